@@ -1,0 +1,104 @@
+// Ways to wait, and to run tasks side by side.
+#pragma once
+
+#include <algorithm>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/future.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace varve {
+
+inline Future<Unit> SleepUntil(Instant when) { return Promise<Unit>().future().OrAt(when, {}); }
+inline Future<Unit> Sleep(Duration duration) { return SleepUntil(Now() + duration); }
+
+// Lets the work that is already posted to this executor run first.
+inline Future<Unit> Yield() {
+  const Promise<Unit> promise;
+  Executor::Current().Post([promise] { promise.Set({}); });
+  return promise.future();
+}
+
+namespace internal {
+
+template <typename T>
+Task<> Forward(Task<T> task, Promise<T> promise) {
+  promise.Set(co_await task);
+}
+
+template <typename Function, typename T>
+Task<> CallAndForward(Function function, Promise<T> promise) {
+  promise.Set(co_await function());
+}
+
+}  // namespace internal
+
+// Starts `task` in `scope` now, so that the caller can await it later.
+template <typename T>
+Future<T> Start(TaskScope& scope, Task<T> task) {
+  const Promise<T> promise;
+  scope.Spawn(internal::Forward(std::move(task), promise));
+  return promise.future();
+}
+
+// Runs the task that `function` returns on another executor. It runs to its end even if the caller
+// is cancelled, so `function`, which lives as long as the task, must own what it uses.
+template <typename Function>
+auto RunOn(Executor& executor, Function function) {
+  const Promise<decltype(function().await_resume())> promise;
+  executor.Post([function = std::move(function), promise]() mutable {
+    Executor::Current().tasks().Spawn(internal::CallAndForward(std::move(function), promise));
+  });
+  return promise.future();
+}
+
+// The task's result, or kUnavailable if it is not done by `deadline`, when it is cancelled.
+template <typename T>
+Task<Result<T>> Within(Instant deadline, Task<Result<T>> task) {
+  TaskScope scope;
+  auto result = Start(scope, std::move(task));
+  if (result.ready()) co_return result.Take();
+  co_return co_await std::move(result).OrAt(
+      deadline, Error{ErrorCode::kUnavailable, "the store did not answer in time; try again"});
+}
+
+// Wakes the tasks of one thread when something that they watch may have changed.
+class Signal {
+ public:
+  Future<Unit> Wait() { return waiters_.emplace_back().future(); }
+
+  // For a signal with one waiter, which waits again and again.
+  Future<Unit> WaitUntil(Instant deadline) {
+    waiters_.clear();
+    return Wait().OrAt(deadline, {});
+  }
+
+  void Notify() {
+    for (const Promise<Unit>& waiter : waiters_) waiter.Set({});
+    waiters_.clear();
+  }
+
+ private:
+  std::vector<Promise<Unit>> waiters_;
+};
+
+// Jittered pauses between attempts, each about twice the last.
+class Backoff {
+ public:
+  Backoff(Duration first, Duration longest) : next_(first), longest_(longest) {}
+
+  Future<Unit> Wait() {
+    const Duration pause = std::exchange(next_, std::min(2 * next_, longest_));
+    return Sleep(pause / 2 + Jitter(pause / 2));
+  }
+
+ private:
+  Duration next_;
+  Duration longest_;
+};
+
+}  // namespace varve

@@ -1,0 +1,26 @@
+// The limits that users see. docs/commands.md states each one.
+#pragma once
+
+#include "base/types.h"
+
+namespace varve {
+
+inline constexpr size_t kMaxKeyBytes = 4096;
+inline constexpr size_t kMaxValueBytes = 64 * kMiB;  // Also for all of a commit's values together.
+inline constexpr size_t kMaxCommitOps = 10'000;
+inline constexpr size_t kMaxTokenBytes = 64;
+inline constexpr size_t kDefaultPageRows = 1'000;
+inline constexpr size_t kMaxPageRows = 100'000;
+inline constexpr size_t kMaxPins = 1'024;
+inline constexpr Duration kMaxPinLifetime = 24h;
+
+// How long a request is held. Answers are promised within 4 s, before common clients resend.
+inline constexpr Duration kRequestTimeout = 3500ms;
+// Past this lag, a node refuses LATEST and RECENT.
+inline constexpr Duration kMaxLag = 5s;
+// A pause this long makes the requests in a node's buffers too stale to submit.
+inline constexpr Duration kLongPause = 5s;
+// Tokens are promised for 60 s. The rest covers a copy that is on its way when they end.
+inline constexpr Duration kTokenLifetime = 75s;
+
+}  // namespace varve

@@ -1,0 +1,45 @@
+// Connections between nodes. Everything here runs on the node's protocol executor.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/types.h"
+
+namespace varve {
+
+// The largest commit, with its keys, fits in one message.
+inline constexpr size_t kMaxPeerMessageBytes = 128 * kMiB;
+
+// Whole messages, in order and at most once, until the link breaks. It can also stall in silence.
+// Destroying a link closes it: no handler runs after that, and messages still queued may be lost.
+class Link {
+ public:
+  struct Handlers {
+    std::function<void(Bytes message)> on_message;
+    std::function<void()> on_close;  // At most once, and last. Also for a failed dial.
+  };
+
+  virtual ~Link() = default;
+
+  // Call once, at once. A handler may destroy the link, and never runs inside Start or Send.
+  virtual void Start(Handlers handlers) = 0;
+  // Queues the message, even while the link is still connecting.
+  virtual void Send(Bytes message) = 0;
+  // Bytes sent that the network has not yet taken.
+  virtual size_t queued_bytes() const = 0;
+};
+
+// Gives links only to and from peers that have proved that they belong to the cluster.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  virtual std::unique_ptr<Link> Dial(const std::string& address) = 0;
+  // Replaces the handler of incoming links. Without one they are closed.
+  virtual void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/task.h"
+#include "store/object_id.h"
+#include "store/store.h"
+
+namespace varve {
+
+// A range of a table or a blob.
+struct Piece {
+  ObjectKind kind = ObjectKind::kTable;
+  ObjectId object;
+  uint64_t object_size = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// Checks a piece's stored bytes and turns them into the form that readers use. Fails with kCorrupt.
+using PieceDecoder = Result<Bytes> (*)(ClusterId cluster, const Piece& piece, const Bytes& stored);
+
+struct CacheOptions {
+  size_t memory_bytes = 1 * kGiB;
+  uint64_t disk_bytes = 0;  // Zero for no disk cache.
+  std::string directory;
+};
+
+// Decoded pieces in memory, over stored bytes on the local disk, over the store. Entries are keyed
+// by object, so a pickup keeps them. Any executor may call, and no call blocks. Reads fail with
+// kNotFound, kUnavailable or kCorrupt (for a short object too), and a damaged cached copy is
+// replaced from the store.
+class Cache {
+ public:
+  // Without a disk cache it starts no thread, so the simulator can run it.
+  static Result<std::unique_ptr<Cache>> Open(Store& store, ClusterId cluster,
+                                             const CacheOptions& options);
+
+  virtual ~Cache() = default;
+
+  // The decoded piece, if it is in memory. A hot piece costs no shared lock or counter.
+  virtual std::optional<Bytes> Find(const Piece& piece) = 0;
+
+  // Fetches and decodes a piece that Find missed, and keeps it in memory. Identical fetches join.
+  virtual Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) = 0;
+
+  // Stored bytes, for scans and compaction. They do not enter memory or evict the hot set.
+  virtual Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) = 0;
+
+  virtual size_t memory_bytes() const = 0;
+  virtual uint64_t disk_bytes() const = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace varve {
+
+// A node, as others know it.
+struct Member {
+  std::string name;
+  std::string client_address;  // HOST:PORT
+  std::string peer_address;
+  bool may_lead = true;
+};
+
+// Names are 1 to 64 letters, digits, dots, dashes and underscores.
+Status ValidateNodeName(std::string_view name);
+
+}  // namespace varve

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "base/task.h"
+#include "layers/manifest.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Fails with kNotFound, kUnavailable or kCorrupt.
+Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref);
+Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
+
+// A manifest, open for reading through the cache. Immutable, and shared by all threads.
+class Checkpoint {
+ public:
+  Checkpoint(Storage storage, Manifest manifest);
+
+  // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
+  // this checkpoint's new tables. Failures are left for readers to meet.
+  Task<> Warm(const Checkpoint& previous) const;
+
+  const Storage& storage() const { return storage_; }
+  const Manifest& manifest() const { return manifest_; }
+  CheckpointId id() const { return manifest_.ref.id; }
+  Timestamp cut_ts() const { return manifest_.cut.time.ts; }
+
+ private:
+  Storage storage_;
+  Manifest manifest_;
+};
+
+}  // namespace varve

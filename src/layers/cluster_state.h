@@ -1,0 +1,67 @@
+// What the log says about the cluster, apart from its rows. Only records change it, and checkpoints
+// carry it.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace varve {
+
+struct Settings {
+  Duration retention = 10min;
+  Duration checkpoint_interval = 30s;
+  Duration lease = 1s;
+};
+
+// A setting as `init` and CONFIG name it.
+struct SettingSpec {
+  std::string_view name;
+  Duration Settings::* field;
+  Duration least;
+  Duration most;
+};
+
+inline constexpr std::array<SettingSpec, 3> kSettingSpecs = {{
+    {"retention", &Settings::retention, 1s, 24h * 365 * 10},
+    {"checkpoint-interval", &Settings::checkpoint_interval, 100ms, 24h},
+    {"lease", &Settings::lease, 100ms, 1min},
+}};
+
+// Fails with kInvalid for an unknown name or a value out of range.
+Status ChangeSetting(Settings& settings, std::string_view name, Duration value);
+
+struct Pin {
+  int64_t id = 0;
+  Timestamp ts;
+  // On the steady clock, so that a step of the cluster's clock expires nothing.
+  Timestamp steady_expiry;
+};
+
+struct ClusterState {
+  Settings settings;
+  // The oldest readable timestamp.
+  Timestamp horizon;
+  // Tokens committed at or before this are forgotten.
+  Timestamp token_horizon;
+  // The leader refuses pointers to blobs whose ticket is at or before this.
+  Timestamp closed_blob_ticket;
+  // When the cluster's clock last stepped. Both horizons stand still for their full span after it.
+  Timestamp last_step_ts;
+  std::vector<Pin> pins;
+};
+
+// A reading of the cluster's clock.
+struct ClusterTime {
+  Timestamp ts;
+  // All that the clock has ever gained on real time by stepping and slewing.
+  Duration gained{};
+
+  // The steady clock never runs faster than real time.
+  Timestamp steady() const { return ts - gained; }
+};
+
+}  // namespace varve

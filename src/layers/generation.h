@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "layers/space.h"
+#include "table/row.h"
+
+namespace varve {
+
+// The committed rows between two cuts, in memory. One thread adds while any number read, without
+// locks. A row never moves or changes while its generation lives.
+class Generation {
+ public:
+  explicit Generation(Timestamp after_ts);
+  ~Generation();
+
+  // Every row is later than this.
+  Timestamp after_ts() const;
+  // The memory held. Any thread may call.
+  size_t bytes() const;
+
+  // Copies the row. It must be newer than the key's other rows.
+  void Add(Space space, const RowView& row);
+
+  // The key's newest row at or before `at`, deletes included.
+  std::optional<RowView> Find(Space space, std::string_view key, Timestamp at) const;
+};
+
+}  // namespace varve

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/task.h"
+#include "layers/query.h"
+#include "layers/view.h"
+
+namespace varve {
+
+// The committed state as of one timestamp, read through one View. A missing or damaged object is an
+// error (kNotFound, kUnavailable or kCorrupt), never an absent key. The snapshot and the arguments
+// must outlive each task.
+class Snapshot {
+ public:
+  // Fails with kTooOld below the View's horizon, and kNotYet above its applied timestamp.
+  static Result<Snapshot> At(ViewPtr view, Timestamp ts);
+
+  Timestamp ts() const { return ts_; }
+  const View& view() const { return *view_; }
+
+  // The key's newest row, deletes included, without fetching a large value. A delete at or below
+  // the horizon may be gone.
+  Task<Result<std::optional<Version>>> Find(Space space, std::string_view key) const;
+
+  Task<Result<Entry>> Get(std::string_view key, ValueRange part = {}) const;
+
+  Task<Result<Page>> Range(const RangeQuery& query) const;
+
+  // Newest first: every version above the horizon, then the value that the key had at the horizon.
+  // The same on every node with that horizon, whatever has been compacted.
+  Task<Result<std::vector<HistoryEntry>>> History(std::string_view key, size_t limit) const;
+
+ private:
+  Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
+
+  ViewPtr view_;
+  Timestamp ts_;
+};
+
+}  // namespace varve

@@ -1,0 +1,35 @@
+// The tables and blobs of a checkpoint.
+#pragma once
+
+#include <vector>
+
+#include "layers/space.h"
+#include "store/object_id.h"
+#include "table/table_info.h"
+
+namespace varve {
+
+// Tables in key order whose keys do not overlap. All of a key's rows in a run are in one table.
+struct Run {
+  std::vector<TableInfo> tables;
+};
+
+struct BlobInfo {
+  ObjectId id;
+  uint64_t size = 0;
+  // The bytes that this checkpoint's rows point to.
+  uint64_t live_bytes = 0;
+};
+
+// Runs are newest first: a key's rows in one run are all newer than its rows in the next.
+struct Tree {
+  std::vector<Run> row_runs;
+  std::vector<Run> token_runs;
+  std::vector<BlobInfo> blobs;  // In order of id.
+
+  const std::vector<Run>& runs(Space space) const {
+    return space == Space::kRows ? row_runs : token_runs;
+  }
+};
+
+}  // namespace varve

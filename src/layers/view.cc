@@ -1,0 +1,37 @@
+#include "layers/view.h"
+
+#include <ranges>
+
+namespace varve {
+
+size_t View::ingest_bytes() const {
+  size_t bytes = 0;
+  for (const auto& generation : generations) bytes += generation->bytes();
+  return bytes;
+}
+
+ClusterTime View::EstimateTime(Instant now) const {
+  if (!freshness.clock) return applied;
+  const Timestamp ts = freshness.clock->ts + Elapsed(freshness.clock_at, now);
+  return ts > applied.ts ? ClusterTime{ts, freshness.clock->gained} : applied;
+}
+
+std::optional<RowView> View::FindInIngest(Space space, std::string_view key,
+                                          Timestamp after_ts) const {
+  for (const auto& generation : generations | std::views::reverse) {
+    if (const std::optional<RowView> row = generation->Find(space, key, applied.ts)) {
+      return row->ts > after_ts ? row : std::nullopt;
+    }
+    if (generation->after_ts() <= after_ts) break;
+  }
+  return std::nullopt;
+}
+
+Error TooOld(Timestamp asked, Timestamp horizon) {
+  return MakeError(ErrorCode::kTooOld,
+                   "timestamp {} is below the horizon; the oldest readable is {}. Use a later one, "
+                   "or PIN a timestamp to keep it",
+                   asked, horizon);
+}
+
+}  // namespace varve

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+#include "layers/checkpoint.h"
+#include "layers/cluster_state.h"
+#include "layers/generation.h"
+
+namespace varve {
+
+// How far a View can be trusted to be current, on this process's monotonic clock.
+struct Freshness {
+  // The View has every write acknowledged before this, under a live leader. Lag runs from here.
+  Instant fresh_at = kLongAgo;
+  // The same, but on a leaseholder's word. A LATEST read that arrived before this may use the View.
+  Instant vouched_at = kLongAgo;
+  // This node leads, and no other node can commit before this.
+  Instant lease_until = kLongAgo;
+  // A leaseholder's clock said `clock` no later than `clock_at`. Unset until one has spoken.
+  std::optional<ClusterTime> clock;
+  Instant clock_at = kLongAgo;
+};
+
+// The layers that one read sees. Nothing that it can reach changes or is freed while it lives,
+// except that the newest generation gains rows above `applied.ts`.
+struct View {
+  std::shared_ptr<const Checkpoint> checkpoint;
+  // Oldest first, never empty, and contiguous from the checkpoint's cut.
+  std::vector<std::shared_ptr<const Generation>> generations;
+  std::shared_ptr<const ClusterState> state;
+  // No later commit, in any epoch, is at or below `applied.ts`.
+  ClusterTime applied;
+  Freshness freshness;
+  std::shared_ptr<const Leadership> leadership;
+  bool leading = false;
+  // Why this node cannot follow the log, if the store is damaged.
+  std::optional<Error> damage;
+
+  Timestamp horizon() const { return state->horizon; }
+  Timestamp applied_ts() const { return applied.ts; }
+  size_t ingest_bytes() const;
+  Duration Lag(Instant now) const { return Elapsed(freshness.fresh_at, now); }
+  // The cluster's clock, as well as this node knows it.
+  ClusterTime EstimateTime(Instant now) const;
+
+  // The key's newest applied row in ingest that is later than `after_ts`, deletes included.
+  std::optional<RowView> FindInIngest(Space space, std::string_view key, Timestamp after_ts) const;
+};
+
+using ViewPtr = std::shared_ptr<const View>;
+
+Error TooOld(Timestamp asked, Timestamp horizon);
+
+}  // namespace varve

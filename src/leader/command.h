@@ -1,0 +1,78 @@
+// What a client can ask the leader to do.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/types.h"
+
+namespace varve {
+
+enum class OpKind : uint8_t {
+  kPut,
+  kInsert,     // The key must be absent.
+  kUpdate,     // The key must be present.
+  kDelete,     // The key must be present.
+  kDel,        // Deletes the key if it is present.
+  kCheck,      // Writes nothing. Names the key for `if_version` and the commit's `read_at`.
+  kIncrement,  // Adds `delta` to a decimal value, or to zero. kInvalid, in Redis's words,
+               // otherwise.
+  kLast = kIncrement,
+};
+
+struct Op {
+  OpKind kind = OpKind::kPut;
+  std::string key;
+  Bytes value;
+  std::optional<Timestamp> if_version;
+  int64_t delta = 0;
+  // Set by the receiving node when it has replaced `value` with an encoded BlobPointer.
+  bool separated = false;
+};
+
+// All its ops apply at one timestamp, or none does.
+struct Commit {
+  std::vector<Op> ops;
+  // Conflict if any named key was written or deleted after this.
+  std::optional<Timestamp> read_at;
+  std::string token;  // Empty for none.
+};
+
+struct AddPin {
+  Timestamp ts;
+  Duration lifetime{};
+};
+
+struct RenewPin {
+  int64_t id = 0;
+  Duration lifetime{};
+};
+
+struct RemovePin {
+  int64_t id = 0;
+};
+
+struct SetSetting {
+  std::string name;
+  Duration value{};
+};
+
+struct CutNow {};
+
+struct HandOver {
+  std::string successor;  // Empty for any node that may lead.
+};
+
+using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, SetSetting, CutNow, HandOver>;
+
+// Fails with kInvalid if the command breaks a limit, or writes a key twice.
+Status Validate(const Command& command);
+
+// A decimal integer as Redis reads one: no spaces, plus sign or leading zeros.
+std::optional<int64_t> ParseInteger(std::string_view text);
+
+}  // namespace varve

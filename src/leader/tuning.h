@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace varve {
+
+// Bounds and pacing of the protocol. Any positive values are safe, and the simulator draws extreme
+// ones.
+struct Tuning {
+  // A batch larger than this is split over several records.
+  size_t record_bytes = 1 * kMiB;
+  size_t records_in_flight = 4;
+  // The least time between two records, unless the first was full.
+  Duration record_spacing = 1ms;
+
+  // The leader cuts early when the open generation reaches the first size, and holds writes when
+  // all of ingest reaches the second, which must be the larger.
+  size_t generation_bytes = 256 * kMiB;
+  size_t ingest_bytes = 640 * kMiB;
+
+  // Bounds each queue of writes and of records. One message may always pass.
+  size_t queue_bytes = 64 * kMiB;
+  // Recent records that the leader keeps for followers that reconnect.
+  size_t backlog_bytes = 32 * kMiB;
+  // A commit with more inline bytes than this sends its values by way of a blob.
+  size_t inline_commit_bytes = 1 * kMiB;
+
+  // How long collection waits for a node that still holds an old checkpoint, or an open ticket.
+  Duration retire_patience = 10s;
+  Duration ticket_patience = 2min;
+};
+
+}  // namespace varve

@@ -1,0 +1,27 @@
+#include "store/create.h"
+
+#include "base/async.h"
+#include "base/hooks.h"
+
+namespace varve {
+
+Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lane,
+                           Duration patience) {
+  const Instant deadline = Now() + patience;
+  for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
+    Status created = co_await store.Create(name, bytes, lane);
+    if (created.Is(ErrorCode::kExists)) {
+      const Result<Bytes> found = co_await store.Get(name, {.lane = lane, .durable = true});
+      if (found.ok() && *found == bytes) {
+        PROBE("store.found_own_create");
+        co_return kOk;
+      }
+      if (found.ok() || found.Is(ErrorCode::kNotFound)) co_return created;
+      created = found.error();
+    }
+    if (!created.Is(ErrorCode::kUnavailable) || Now() >= deadline) co_return created;
+    PROBE("store.create_retried");
+  }
+}
+
+}  // namespace varve

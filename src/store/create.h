@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "base/task.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Creates an object through lost replies and passing faults, by sending the same bytes again for up
+// to `patience`. Succeeds once these bytes are durable under the name. Fails with kExists if the
+// name holds, or held, anything else.
+Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lane,
+                           Duration patience);
+
+}  // namespace varve

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/task.h"
+#include "store/store.h"
+
+namespace varve {
+
+struct StoreOptions {
+  // A directory path, file:///path or s3://bucket/prefix.
+  std::string url;
+  bool create_directory = false;
+  // Added to every request, to try a distant store on one machine.
+  Duration delay{};
+};
+
+// The store counts its requests and bytes. Destroying it waits for its threads, and leaves
+// unfinished requests unanswered.
+Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options);
+
+// Fails, saying why, unless the store can be written and honours create-if-absent.
+Task<Status> ProbeStore(Store& store);
+
+}  // namespace varve

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/future.h"
+#include "base/result.h"
+
+namespace varve {
+
+// Requests in one lane never wait behind those in another.
+enum class Lane : uint8_t {
+  kLog,     // Records, fences and roots: the lease depends on them.
+  kClient,  // A client is waiting.
+  kBulk,    // Checkpoints, compaction and collection. Writes are paced to spare the log's syncs.
+};
+
+struct GetOptions {
+  static constexpr uint64_t kToEnd = UINT64_MAX;
+
+  Lane lane = Lane::kClient;
+  uint64_t offset = 0;
+  uint64_t size = kToEnd;
+  // For an object found by looking, whose writer may have died before syncing it: make sure that
+  // it will survive a power cut before returning it.
+  bool durable = false;
+};
+
+struct ObjectInfo {
+  std::string name;
+  uint64_t size = 0;
+};
+
+// Shared object storage. An object is visible only when whole, and never changes. Names are paths
+// such as "log/1-a/7". Any thread may call, and no call blocks. kUnavailable means that the request
+// may or may not have taken effect, or may still.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Succeeds once the object is durable. Fails with kExists if the name is taken, perhaps by an
+  // earlier attempt of the caller's.
+  virtual Future<Status> Create(std::string name, Bytes bytes, Lane lane) = 0;
+
+  // Fails with kNotFound. The result is short, or empty, if the object ends within the range.
+  virtual Future<Result<Bytes>> Get(std::string name, GetOptions options) = 0;
+
+  // The objects at any depth under `prefix` (empty, or ending in "/") whose names sort after
+  // `after`, in order. Objects created or deleted meanwhile may or may not appear.
+  virtual Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                                       Lane lane) = 0;
+
+  // Deleting a missing object succeeds. A power cut may undo a delete.
+  virtual Future<Status> Delete(std::vector<std::string> names) = 0;
+};
+
+}  // namespace varve

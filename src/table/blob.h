@@ -1,0 +1,32 @@
+// Blobs: objects that hold large values, so that rows need only point to them.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/task.h"
+#include "table/row.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Up to `size` bytes of a value from `offset`, checked. Fetches little more than it returns.
+Task<Result<Bytes>> ReadBlobValue(Storage storage, BlobPointer pointer, uint64_t offset = 0,
+                                  uint64_t size = UINT64_MAX);
+
+// Packs the large values that a node receives into blobs. Values that arrive during an upload share
+// the next one.
+class BlobPacker {
+ public:
+  // Packs on `executor`, which stops before the packer is destroyed. `ticket` is called there as
+  // each upload begins.
+  static std::unique_ptr<BlobPacker> Create(Storage storage, Executor& executor,
+                                            std::function<Timestamp()> ticket);
+
+  virtual ~BlobPacker() = default;
+
+  // Ready once the value is durable. Fails with kUnavailable. Any thread may call.
+  virtual Future<Result<BlobPointer>> Add(Bytes value) = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/types.h"
+#include "cache/cache.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Sizes that trade one cost for another. Any positive values are correct, and the simulator draws
+// extreme ones.
+struct StorageTuning {
+  size_t block_bytes = 4 * kKiB;
+  size_t table_bytes = 32 * kMiB;
+  // Values of this size and above go to blobs.
+  size_t large_value_bytes = 4 * kKiB;
+  size_t blob_bytes = 32 * kMiB;
+  // A page of a scan ends once it holds this many bytes, or has stepped over this many rows.
+  size_t page_bytes = 4 * kMiB;
+  size_t page_steps = 200'000;
+};
+
+// What reading and writing tables and blobs needs. The store and the cache outlive every task.
+struct Storage {
+  Store* store = nullptr;
+  Cache* cache = nullptr;
+  ClusterId cluster;
+  StorageTuning tuning;
+};
+
+}  // namespace varve

@@ -1,0 +1,63 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/envelope.h"
+#include "base/units.h"
+
+namespace varve {
+namespace {
+
+struct Sample {
+  Timestamp ts;
+  std::optional<Error> error;
+  std::vector<Bytes> values;
+  std::variant<Unit, Duration> choice;
+  bool flag = false;
+};
+
+const Sample kSample{{300}, Error{ErrorCode::kTooOld, "x"}, {Bytes("ab"), Bytes()}, 5us, true};
+
+TEST(Codec, WritesFieldsInOrder) {
+  EXPECT_EQ(Encode(kSample).view(), std::string_view("\xac\x02\x01\x01\x01x\x02\x02"
+                                                     "ab\x00\x01\x05\x01",
+                                                     14));
+  EXPECT_EQ(Encode(*Decode<Sample>(Encode(kSample))), Encode(kSample));
+}
+
+TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
+  const Bytes whole = Encode(kSample);
+  for (size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_TRUE(Decode<Sample>(whole.Slice(0, size)).Is(ErrorCode::kCorrupt)) << size;
+  }
+  EXPECT_FALSE(Decode<Sample>(Bytes(std::string(whole.view()) + "x")).ok());
+}
+
+TEST(Envelope, OpensOnlyUnderItsOwnNameAndCluster) {
+  const Bytes object = Seal({1}, "a", kSample);
+  EXPECT_TRUE(Unseal<Sample>({1}, "a", object).ok());
+  EXPECT_TRUE(Unseal<Sample>({1}, "b", object).Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(Unseal<Sample>({2}, "a", object).Is(ErrorCode::kCorrupt));
+}
+
+TEST(Envelope, NoticesAnyChangedByte) {
+  const Bytes object = Seal({1}, "a", kSample);
+  for (size_t i = 0; i < object.size(); ++i) {
+    std::string damaged(object.view());
+    damaged[i] ^= 1;
+    EXPECT_TRUE(Unseal<Sample>({1}, "a", Bytes(damaged)).Is(ErrorCode::kCorrupt)) << i;
+  }
+}
+
+TEST(Units, ComeBackAsTheyWereWritten) {
+  for (const char* text : {"250ms", "2s", "90s", "10m", "1h"}) {
+    EXPECT_EQ(FormatDuration(*ParseDuration(text)), text);
+  }
+  EXPECT_EQ(*ParseSize("64MiB"), 64 * kMiB);
+  EXPECT_EQ(*ParseSize("0"), 0U);
+  for (const char* text : {"", "-1s", "5", "inf", "1 s"}) EXPECT_FALSE(ParseDuration(text).ok());
+  for (const char* text : {"", "-1", "1GB", "99999999999TiB"}) EXPECT_FALSE(ParseSize(text).ok());
+}
+
+}  // namespace
+}  // namespace varve
