@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+
+namespace varve {
+
+// One line of INFO. The status page and /metrics report the same fields.
+struct InfoField {
+  std::string_view section;  // "Server", "Clients", "Memory", "CPU", "Varve" or "Counters".
+  std::string name;          // "varve_lag_ms", "connected_clients".
+  std::variant<std::string, int64_t, double> value;
+  std::string_view help;
+  bool cumulative = false;  // It only rises while the process lives.
+};
+
+}  // namespace varve

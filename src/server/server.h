@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/task.h"
+#include "cache/cache.h"
+#include "cluster/node.h"
+#include "server/info.h"
+#include "server/options.h"
+
+namespace varve {
+
+class EventLoop;
+class Listener;
+
+// Serves Redis's protocol for one node. Each connection lives on one of the serving loops.
+class Server {
+ public:
+  // Starts to accept at once. The node has started. It, the cache and the running loops outlive
+  // the server. Any thread may call this.
+  Server(Node& node, const Cache& cache, const std::vector<EventLoop*>& loops,
+         std::unique_ptr<Listener> listener, ServerOptions options);
+  // Only after Stop.
+  ~Server();
+
+  // On any executor. Stops accepting, answers what each connection has already sent, and closes it.
+  // Ends when none is left, or after `patience`.
+  Task<> Drain(Duration patience);
+  // On any executor. Closes every connection, and destroys the sessions and gateways.
+  Task<> Stop();
+
+  // What INFO reports. Any executor may call this.
+  std::vector<InfoField> Info() const;
+};
+
+}  // namespace varve
