@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 
 #include "layers/space.h"
 #include "table/row.h"
+#include "table/row_cursor.h"
 
 namespace varve {
 
@@ -25,6 +27,10 @@ class Generation {
 
   // The key's newest row at or before `at`, deletes included.
   std::optional<RowView> Find(Space space, std::string_view key, Timestamp at) const;
+
+  // The cursor never waits, and must not outlive the generation. It may or may not see rows that
+  // are added while it lives.
+  std::unique_ptr<RowCursor> NewCursor(Space space, const CursorStart& start = {}) const;
 };
 
 }  // namespace varve

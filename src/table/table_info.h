@@ -11,6 +11,8 @@ namespace varve {
 struct TableInfo {
   ObjectId id;
   uint64_t size = 0;
+  // The root block is the table's last bytes.
+  uint64_t root_size = 0;
   std::string first_key;
   std::string last_key;
   Timestamp oldest_ts;

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "table/row_cursor.h"
+#include "table/storage.h"
+#include "table/table_info.h"
+
+namespace varve {
+
+// How a cursor reads tables. The defaults suit compaction.
+struct TableReadOptions {
+  // Under kBulk, nothing that the cursor reads enters the memory cache.
+  Lane lane = Lane::kBulk;
+  // The size of the first read. Later ones double, up to a limit.
+  size_t read_ahead_bytes = 4 * kMiB;
+  // Payloads may be left empty, which saves decompressing them.
+  bool keys_only = false;
+  // The cursor may leave out rows later than this,
+  Timestamp at = Timestamp::Max();
+  // and rows that lie beyond this key in its direction.
+  std::optional<std::string> stop_key;
+};
+
+// A cursor over one table, or several in key order that do not overlap. They must outlive it.
+std::unique_ptr<RowCursor> NewRunCursor(const Storage& storage, std::span<const TableInfo> tables,
+                                        const CursorStart& start = {},
+                                        TableReadOptions options = {});
+
+}  // namespace varve

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "table/block_builder.h"
+#include "table/row.h"
+#include "table/storage.h"
+#include "table/table_info.h"
+
+namespace varve {
+
+struct BuiltTable {
+  TableInfo info;
+  // To be stored as ObjectName(ObjectKind::kTable, info.id).
+  Bytes bytes;
+};
+
+// Builds one table in memory. It does no I/O.
+class TableBuilder {
+ public:
+  TableBuilder(const Storage& storage, ObjectId id);
+
+  // Copies the row. Rows must come by key, then newest first, with timestamps above zero.
+  void Add(const RowView& row);
+
+  bool empty() const { return info_.rows == 0; }
+  // The key of the last row added.
+  const std::string& last_key() const { return info_.last_key; }
+  // About the size that the table would have if it ended here.
+  uint64_t estimated_size() const;
+
+  // Needs at least one row.
+  BuiltTable Finish() &&;
+
+ private:
+  // An index block whose place in the table is not yet known.
+  struct PendingIndex {
+    std::string last_key;
+    Timestamp last_ts;
+    std::string block;
+  };
+
+  void EndDataBlock();
+  void EndIndexBlock();
+  void Append(std::string_view block);
+
+  ClusterId cluster_;
+  size_t block_bytes_;
+  TableInfo info_;
+  Timestamp last_ts_;
+  std::string out_;
+
+  BlockBuilder data_;
+  std::string payloads_;
+  BlockBuilder index_;
+  std::vector<uint64_t> key_hashes_;  // Of the keys under `index_`.
+  std::vector<PendingIndex> indexes_;
+  size_t indexes_bytes_ = 0;
+};
+
+}  // namespace varve
