@@ -1,0 +1,127 @@
+#include "sim/world/process.h"
+
+#include <algorithm>
+
+namespace varve::sim {
+namespace {
+
+constexpr int64_t kMillion = 1'000'000;
+// How long a thread may take to notice work.
+constexpr WorldTime kLongestWake = 20us;
+// Timers further off than this never fire, so that no arithmetic overflows.
+constexpr WorldTime kForever = 24h * 365 * 20;
+
+WorldTime Scale(WorldTime time, int64_t numerator, int64_t denominator) {
+  return WorldTime(static_cast<int64_t>(__int128{time.count()} * numerator / denominator));
+}
+
+}  // namespace
+
+class Process::Thread : public Executor {
+ public:
+  explicit Thread(Process& process) : process_(process) {}
+
+  Process& process() const { return process_; }
+
+  void Post(Callback callback) override {
+    if (!process_.alive_) return;
+    ready_.push_back(std::move(callback));
+    Wake();
+  }
+
+  void PostAt(Instant when, Callback callback) override {
+    if (!process_.alive_) return;
+    if (free_timers_.empty()) {
+      free_timers_.push_back(timers_.size());
+      timers_.emplace_back();
+    }
+    const size_t timer = free_timers_.back();
+    free_timers_.pop_back();
+    timers_[timer] = std::move(callback);
+    process_.world_.At(process_.TrueTimeOf(when), [this, timer] { Fire(timer); });
+  }
+
+  Instant Now() const override { return process_.Now(); }
+  Timestamp WallTime() const override { return process_.WallTime(); }
+  uint64_t Random() override { return process_.world_.random().Next(); }
+
+  void Wake() {
+    if (ready_.empty() || std::exchange(waking_, true)) return;
+    process_.world_.After(WorldTime(Random() % kLongestWake.count()), [this] {
+      waking_ = false;
+      RunReady();
+    });
+  }
+
+  void Stop() {
+    const Enter enter(*this);
+    tasks().Cancel();
+    ready_.clear();
+    timers_.clear();
+  }
+
+ private:
+  void Fire(size_t timer) {
+    if (!process_.alive_) return;
+    ready_.push_back(std::move(timers_[timer]));
+    free_timers_.push_back(timer);
+    RunReady();
+  }
+
+  void RunReady() {
+    if (process_.paused_) return;
+    const Enter enter(*this);
+    running_.swap(ready_);
+    for (Callback& callback : running_) std::exchange(callback, nullptr)();
+    running_.clear();
+  }
+
+  Process& process_;
+  std::vector<Callback> ready_;
+  std::vector<Callback> running_;
+  // Kept here and not in the world's events, so that a crash destroys them at once.
+  std::vector<Callback> timers_;
+  std::vector<size_t> free_timers_;
+  bool waking_ = false;
+};
+
+Process::Process(World& world, std::string name, ClockError error)
+    : world_(world),
+      name_(std::move(name)),
+      error_(error),
+      origin_(world.random().Between(1s, 24h * 100)) {
+  AddExecutor();
+}
+
+Process::~Process() = default;
+
+Process& Process::Current() { return dynamic_cast<Thread&>(Executor::Current()).process(); }
+
+Executor& Process::executor() const { return *threads_.front(); }
+
+Executor& Process::AddExecutor() { return *threads_.emplace_back(std::make_unique<Thread>(*this)); }
+
+void Process::Resume() {
+  paused_ = false;
+  for (const auto& thread : threads_) thread->Wake();
+}
+
+void Process::Crash() {
+  alive_ = false;
+  for (const auto& thread : threads_) thread->Stop();
+}
+
+Instant Process::Now() const {
+  return origin_ + Scale(world_.now(), kMillion + error_.drift_ppm, kMillion);
+}
+
+Timestamp Process::WallTime() const {
+  return World::kGenesis + std::chrono::duration_cast<Duration>(world_.now()) + error_.wall_offset;
+}
+
+WorldTime Process::TrueTimeOf(Instant when) const {
+  const WorldTime uptime = std::clamp(when, origin_, origin_ + kForever) - origin_;
+  return Scale(uptime, kMillion, kMillion + error_.drift_ppm) + 1ns;
+}
+
+}  // namespace varve::sim

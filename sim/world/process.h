@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/executor.h"
+#include "sim/world/world.h"
+
+namespace varve::sim {
+
+// One run of a program on a simulated machine: its clocks and its threads.
+class Process {
+ public:
+  Process(World& world, std::string name, ClockError error);
+  ~Process();
+
+  World& world() const { return world_; }
+  const std::string& name() const { return name_; }
+
+  // The first thread.
+  Executor& executor() const;
+  // Threads interleave at random.
+  Executor& AddExecutor();
+
+  // Like SIGSTOP and SIGCONT. The clocks go on.
+  void Pause() { paused_ = true; }
+  void Resume();
+  bool paused() const { return paused_; }
+
+  // Stops every executor for good. The process must not call this itself.
+  void Crash();
+  bool alive() const { return alive_; }
+
+  Instant Now() const;
+  Timestamp WallTime() const;
+  void StepWallClock(Duration step) { error_.wall_offset += step; }
+
+  // The process that is running the caller, which must be on a simulated executor.
+  static Process& Current();
+
+ private:
+  class Thread;
+
+  // No earlier than the true time at which Now() reaches `when`.
+  WorldTime TrueTimeOf(Instant when) const;
+
+  World& world_;
+  std::string name_;
+  ClockError error_;
+  Instant origin_;
+  bool paused_ = false;
+  bool alive_ = true;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace varve::sim

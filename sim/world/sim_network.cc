@@ -1,0 +1,175 @@
+#include "sim/world/sim_network.h"
+
+#include <deque>
+
+#include "base/envelope.h"
+
+namespace varve::sim {
+
+// One side of a connection, and all that is on its way there.
+struct SimNetwork::End {
+  struct Packet {
+    WorldTime due;
+    std::optional<Bytes> message;  // Unset for the close.
+  };
+
+  void Handle(std::optional<Bytes> message) {
+    if (message) unread_bytes -= message->size();
+    if (closed) return;
+    closed = !message;
+    // A copy, since the handler may destroy the link.
+    const Link::Handlers copy = handlers;
+    message ? copy.on_message(std::move(*message)) : copy.on_close();
+  }
+
+  std::string address;
+  std::string peer_address;
+  std::weak_ptr<End> peer;
+  Executor* executor = nullptr;  // Unset until accepted.
+  Link::Handlers handlers;
+  std::deque<Packet> incoming;
+  size_t unread_bytes = 0;
+  bool pumping = false;
+  bool closed = false;
+};
+
+class SimNetwork::SimLink : public Link {
+ public:
+  SimLink(SimNetwork& network, std::shared_ptr<End> end)
+      : network_(network), end_(std::move(end)) {}
+
+  ~SimLink() override {
+    end_->closed = true;
+    end_->handlers = {};
+    const std::shared_ptr<End> peer = end_->peer.lock();
+    if (!peer) return;
+    Random& random = network_.world_.random();
+    if (random.Chance(0.5)) peer->incoming.resize(random.Below(peer->incoming.size() + 1));
+    network_.Send(peer, std::nullopt);
+  }
+
+  void Start(Handlers handlers) override { end_->handlers = std::move(handlers); }
+
+  void Send(Bytes message) override {
+    INVARIANT_LE(message.size(), kMaxPeerMessageBytes, "a message fits the transport");
+    network_.world_.Note(Checksum(message.view()));
+    if (const std::shared_ptr<End> peer = end_->peer.lock()) network_.Send(peer, message);
+  }
+
+  size_t queued_bytes() const override {
+    const std::shared_ptr<End> peer = end_->peer.lock();
+    const size_t unread = peer ? peer->unread_bytes : 0;
+    return unread - std::min(unread, network_.conditions_.socket_bytes);
+  }
+
+ private:
+  SimNetwork& network_;
+  std::shared_ptr<End> end_;
+};
+
+class SimNetwork::Listener : public Transport {
+ public:
+  Listener(SimNetwork& network, Process& process) : network_(network), process_(process) {
+    INVARIANT(network_.listeners_.emplace(process.name(), this).second, "an address has one user");
+  }
+  ~Listener() override { network_.listeners_.erase(process_.name()); }
+
+  std::unique_ptr<Link> Dial(const std::string& address) override {
+    std::erase_if(network_.ends_, [](const auto& end) { return end->closed; });
+    const auto near = std::make_shared<End>(End{process_.name(), address, {}, &executor()});
+    const auto far = std::make_shared<End>(End{address, process_.name(), near});
+    near->peer = far;
+    network_.ends_.insert(network_.ends_.end(), {near, far});
+    network_.Pump(far);
+    return std::make_unique<SimLink>(network_, near);
+  }
+
+  void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) override {
+    *on_accept_ = std::move(handler);
+  }
+
+  Executor& executor() const { return process_.executor(); }
+
+  void Offer(std::unique_ptr<Link> link) {
+    executor().Post([weak = std::weak_ptr(on_accept_), link = std::move(link)]() mutable {
+      if (const auto handler = weak.lock(); handler && *handler) (*handler)(std::move(link));
+    });
+  }
+
+ private:
+  using AcceptHandler = std::function<void(std::unique_ptr<Link>)>;
+
+  SimNetwork& network_;
+  Process& process_;
+  std::shared_ptr<AcceptHandler> on_accept_ = std::make_shared<AcceptHandler>();
+};
+
+std::unique_ptr<Transport> SimNetwork::Listen(Process& process) {
+  return std::make_unique<Listener>(*this, process);
+}
+
+void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> message) {
+  if (to->closed) return;
+  if (message) to->unread_bytes += message->size();
+  const Duration latency =
+      world_.random().Between(conditions_.least_latency, conditions_.most_latency);
+  to->incoming.push_back({world_.now() + latency, std::move(message)});
+  Pump(to);
+}
+
+void SimNetwork::Pump(const std::shared_ptr<End>& end) {
+  const bool connecting = end->executor == nullptr;
+  if (end->closed || (!connecting && end->incoming.empty())) return;
+  if (std::exchange(end->pumping, true)) return;
+  world_.At(connecting ? world_.now() + 3 * conditions_.most_latency : end->incoming.front().due,
+            [this, end] { Arrive(end); });
+}
+
+void SimNetwork::Arrive(const std::shared_ptr<End>& end) {
+  end->pumping = false;
+  if (!blocked_.empty() && blocked_.contains({end->peer_address, end->address})) return;
+  if (end->executor == nullptr) {
+    if (blocked_.contains({end->address, end->peer_address})) return;
+    Accept(end);
+  }
+  for (; !end->closed && !end->incoming.empty() && end->incoming.front().due <= world_.now();
+       end->incoming.pop_front()) {
+    end->executor->Post([end, message = std::move(end->incoming.front().message)]() mutable {
+      end->Handle(std::move(message));
+    });
+  }
+  Pump(end);
+}
+
+void SimNetwork::Accept(const std::shared_ptr<End>& end) {
+  // With no listener the link is destroyed here, which refuses the dial.
+  auto link = std::make_unique<SimLink>(*this, end);
+  const auto listener = listeners_.find(end->address);
+  if (listener == listeners_.end()) return;
+  end->executor = &listener->second->executor();
+  listener->second->Offer(std::move(link));
+}
+
+void SimNetwork::Unblock(const std::string& from, const std::string& to) {
+  blocked_.erase({from, to});
+  PumpAll();
+}
+
+void SimNetwork::Heal() {
+  blocked_.clear();
+  PumpAll();
+}
+
+void SimNetwork::PumpAll() {
+  for (const std::shared_ptr<End>& end : ends_) Pump(end);
+}
+
+void SimNetwork::BreakLinks(const std::string& address) {
+  for (const std::shared_ptr<End>& end : ends_) {
+    if (end->address != address && end->peer_address != address) continue;
+    end->incoming.clear();
+    Send(end, std::nullopt);
+  }
+}
+
+}  // namespace varve::sim

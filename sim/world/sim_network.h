@@ -1,0 +1,63 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/transport.h"
+#include "sim/world/process.h"
+
+namespace varve::sim {
+
+struct NetworkConditions {
+  // One way.
+  Duration least_latency = 50us;
+  Duration most_latency = 500us;
+  // The network takes this many bytes that the receiver has not read.
+  size_t socket_bytes = 256 * kKiB;
+};
+
+// Links that behave like TCP connections. A process's address is its name. The network outlives
+// its transports and the world's last event.
+class SimNetwork {
+ public:
+  explicit SimNetwork(World& world) : world_(world) {}
+
+  // Handlers run on the process's first executor.
+  std::unique_ptr<Transport> Listen(Process& process);
+
+  NetworkConditions& conditions() { return conditions_; }
+
+  // What `from` sends to `to` stalls in silence, and so do new links between them, until unblocked.
+  void Block(const std::string& from, const std::string& to) { blocked_.emplace(from, to); }
+  void Unblock(const std::string& from, const std::string& to);
+  void Heal();
+
+  // Resets the links that this address has now. What was on its way is lost.
+  void BreakLinks(const std::string& address);
+
+ private:
+  class Listener;
+  class SimLink;
+  struct End;
+
+  // Sends what has waited for a partition to end.
+  void PumpAll();
+  // Starts delivering what was sent to `end`, unless that is under way.
+  void Pump(const std::shared_ptr<End>& end);
+  void Arrive(const std::shared_ptr<End>& end);
+  void Accept(const std::shared_ptr<End>& end);
+  void Send(const std::shared_ptr<End>& to, std::optional<Bytes> message);
+
+  World& world_;
+  NetworkConditions conditions_;
+  std::map<std::string, Listener*> listeners_;
+  std::set<std::pair<std::string, std::string>> blocked_;
+  std::list<std::shared_ptr<End>> ends_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,232 @@
+#include "sim/world/sim_store.h"
+
+#include <algorithm>
+
+#include "base/envelope.h"
+
+namespace varve::sim {
+namespace {
+
+// A power cut can undo a delete for this long.
+constexpr Duration kDeleteSyncDelay = 30s;
+
+Error Unavailable() { return {ErrorCode::kUnavailable, "the simulated store did not answer"}; }
+
+}  // namespace
+
+class SimStore::Client : public Store {
+ public:
+  Client(SimStore& store, Process& process) : store_(store), process_(process) {}
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane /*lane*/) override {
+    store_.world_.Note(Checksum(bytes.view()));
+    return store_.Submit<Unit>(store_.Admit(process_, StoreOp::kCreate, {name}),
+                               [&store = store_, name, bytes](Request& request) {
+                                 return store.Create(request, name, bytes);
+                               });
+  }
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    return store_.Submit<Bytes>(
+        store_.Admit(process_, StoreOp::kGet, {name}),
+        [&store = store_, name, options](Request&) { return store.Get(name, options); });
+  }
+
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane /*lane*/) override {
+    return store_.Submit<std::vector<ObjectInfo>>(
+        store_.Admit(process_, StoreOp::kList, {prefix}),
+        [&store = store_, prefix, after](Request&) { return store.List(prefix, after); });
+  }
+
+  Future<Status> Delete(std::vector<std::string> names) override {
+    return store_.Submit<Unit>(store_.Admit(process_, StoreOp::kDelete, names),
+                               [&store = store_, names](Request&) { return store.Delete(names); });
+  }
+
+ private:
+  SimStore& store_;
+  Process& process_;
+};
+
+SimStore::Trap::Trap(SimStore& store, StoreFilter filter, Fate fate)
+    : store_(store), filter_(std::move(filter)), fate_(fate) {
+  store_.traps_.push_back(this);
+}
+
+void SimStore::Trap::Release() {
+  store_.traps_.remove(this);
+  released_.Notify();
+}
+
+SimStore::SimStore(World& world) : world_(world), process_(world.AddProcess("store")) {}
+
+SimStore::~SimStore() { process_.Crash(); }
+
+std::unique_ptr<Store> SimStore::Connect(Process& client) {
+  return std::make_unique<Client>(*this, client);
+}
+
+SimStore::Request SimStore::Admit(const Process& client, StoreOp op,
+                                  const std::vector<std::string>& names) {
+  ++requests_[static_cast<size_t>(op)];
+  if (!client.alive() || cut_off_.contains(client.name())) return {&client, Fate::kFail};
+  for (Trap* trap : traps_) {
+    const StoreFilter& filter = trap->filter_;
+    const auto name = std::ranges::find_if(
+        names, [&](const std::string& each) { return each.starts_with(filter.prefix); });
+    if (name == names.end() || filter.op.value_or(op) != op) continue;
+    if (!filter.process.empty() && filter.process != client.name()) continue;
+    if (trap->caught_.size() == filter.limit) continue;
+    trap->caught_.push_back(*name);
+    return {&client, trap->fate_, trap->released_.Wait()};
+  }
+  if (!world_.random().Chance(conditions_.fault_rate)) return {&client};
+  return {&client,
+          world_.random().OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
+                                 Fate::kHold, Fate::kHoldSync, Fate::kHoldReply})};
+}
+
+template <typename T, typename Effect>
+Future<Result<T>> SimStore::Submit(Request request, Effect effect) {
+  const Executor::Enter enter(process_.executor());
+  const Promise<Result<T>> reply;
+  process_.executor().tasks().Spawn(Serve<T>(std::move(request), std::move(effect), reply));
+  return reply.future();
+}
+
+template <typename T, typename Effect>
+Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply) {
+  const Fate fate = request.fate;
+  co_await Travel();
+  while (stalled_) co_await resumed_.Wait();
+  if (fate == Fate::kFail || fate == Fate::kLandLate) reply.Set(Unavailable());
+  if (fate == Fate::kFail) co_return;
+  if (fate == Fate::kLandLate || fate == Fate::kHold) co_await Hold(request);
+  Result<T> result = co_await effect(request);
+  if (fate == Fate::kHoldReply) co_await Hold(request);
+  reply.Set(fate == Fate::kLoseReply ? Result<T>(Unavailable()) : std::move(result));
+  if (fate != Fate::kLandTwice) co_return;
+  co_await Hold(request);
+  std::ignore = co_await effect(request);
+}
+
+Future<Unit> SimStore::Hold(Request& request) {
+  if (request.trap_released) return std::move(*request.trap_released);
+  return Sleep(world_.random().Spread(1ms, conditions_.longest_hold));
+}
+
+Future<Unit> SimStore::Travel(size_t bytes) {
+  return Sleep(world_.random().Between(conditions_.least_latency, conditions_.most_latency) / 2 +
+               Duration(bytes * 1'000'000 / conditions_.bytes_per_second));
+}
+
+Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes) {
+  if (conditions_.full) co_return Error{ErrorCode::kUnavailable, "the simulated store is full"};
+  if (!objects_.try_emplace(name, Object{bytes}).second) {
+    co_await Travel();
+    co_return MakeError(ErrorCode::kExists, "{} exists", name);
+  }
+  const uint64_t power_cuts = power_cuts_;
+  co_await Travel(bytes.size());
+  if (request.fate == Fate::kHoldSync) co_await Hold(request);
+  if (power_cuts != power_cuts_ || !request.client->alive()) co_return Unavailable();
+  if (const auto found = objects_.find(name); found != objects_.end()) found->second.synced = true;
+  co_return kOk;
+}
+
+Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
+  const auto found = objects_.find(name);
+  if (found == objects_.end()) {
+    co_await Travel();
+    co_return MakeError(ErrorCode::kNotFound, "{} is missing from the store", name);
+  }
+  Object& object = found->second;
+  object.synced |= options.durable;
+  const Bytes part =
+      object.bytes.Slice(std::min(options.offset, object.bytes.size()), options.size);
+  co_await Travel(part.size());
+  co_return part;
+}
+
+Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
+                                                     const std::string& after) {
+  std::vector<ObjectInfo> listed;
+  for (auto it = objects_.lower_bound(std::max(prefix, after));
+       it != objects_.end() && it->first.starts_with(prefix); ++it) {
+    if (it->first > after) listed.push_back({it->first, it->second.bytes.size()});
+  }
+  co_await Travel();
+  co_return listed;
+}
+
+Task<Status> SimStore::Delete(const std::vector<std::string>& names) {
+  while (!deleted_.empty() && deleted_.front().when + kDeleteSyncDelay < world_.now()) {
+    deleted_.pop_front();
+  }
+  for (const std::string& name : names) {
+    auto found = objects_.extract(name);
+    if (found) deleted_.push_back({world_.now(), name, std::move(found.mapped())});
+  }
+  co_await Travel();
+  co_return kOk;
+}
+
+void SimStore::SetStalled(bool stalled) {
+  stalled_ = stalled;
+  resumed_.Notify();
+}
+
+void SimStore::SetCutOff(const std::string& process, bool cut_off) {
+  if (cut_off) {
+    cut_off_.insert(process);
+  } else {
+    cut_off_.erase(process);
+  }
+}
+
+void SimStore::CutPower(double loss) {
+  ++power_cuts_;
+  std::erase_if(objects_, [&](const auto& object) {
+    return !object.second.synced && world_.random().Chance(loss);
+  });
+  for (Deleted& deleted : std::exchange(deleted_, {})) {
+    if (deleted.when + kDeleteSyncDelay >= world_.now() && world_.random().Chance(loss)) {
+      objects_.try_emplace(std::move(deleted.name), std::move(deleted.object));
+    }
+  }
+  for (auto& [name, object] : objects_) object.synced = true;
+}
+
+std::vector<std::string> SimStore::Names(std::string_view prefix) const {
+  std::vector<std::string> names;
+  for (auto it = objects_.lower_bound(prefix);
+       it != objects_.end() && it->first.starts_with(prefix); ++it) {
+    names.push_back(it->first);
+  }
+  return names;
+}
+
+std::optional<Bytes> SimStore::Read(const std::string& name) const {
+  const auto found = objects_.find(name);
+  if (found == objects_.end()) return std::nullopt;
+  return found->second.bytes;
+}
+
+void SimStore::Write(const std::string& name, Bytes bytes) {
+  objects_[name] = {std::move(bytes), true};
+}
+
+void SimStore::FlipBit(const std::string& name, size_t offset) {
+  std::string bytes(objects_.at(name).bytes.view());
+  bytes.at(offset) ^= 1;
+  Write(name, Bytes(std::move(bytes)));
+}
+
+uint64_t SimStore::TotalBytes(std::string_view prefix) const {
+  uint64_t total = 0;
+  for (const std::string& name : Names(prefix)) total += objects_.at(name).bytes.size();
+  return total;
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+#include "sim/world/process.h"
+#include "store/store.h"
+
+namespace varve::sim {
+
+enum class StoreOp : uint8_t { kCreate, kGet, kList, kDelete };
+
+// What becomes of one request.
+enum class Fate : uint8_t {
+  kNormal,
+  kFail,       // kUnavailable, with no effect.
+  kLoseReply,  // Takes effect, and then kUnavailable.
+  kLandLate,   // kUnavailable, and takes effect after a hold.
+  kLandTwice,  // As normal, and takes effect again after a hold.
+  kHold,       // Held before it takes effect.
+  kHoldSync,   // A create that is held while its object is visible but unsynced.
+  kHoldReply,  // Held after it has taken effect.
+};
+
+struct StoreConditions {
+  // For a whole request.
+  Duration least_latency = 200us;
+  Duration most_latency = 2ms;
+  uint64_t bytes_per_second = 300 * kMiB;
+  // The share of requests that draw a fate other than kNormal, and the longest hold that they get.
+  double fault_rate = 0;
+  Duration longest_hold = 5s;
+  // Creates fail with kUnavailable.
+  bool full = false;
+};
+
+// Chooses requests. Fields that are left out match all.
+struct StoreFilter {
+  std::optional<StoreOp> op;
+  std::string prefix;  // Of the object's name, of any name in a delete, or of a listing's prefix.
+  std::string process;
+  size_t limit = SIZE_MAX;  // Only this many requests.
+};
+
+// An object store that does all that Store's contract allows. An object is unsynced from when it
+// appears until its create finishes or a durable get finds it, and for good if its writer dies.
+class SimStore {
+ public:
+  // Gives the chosen requests a fate for as long as it lives. Holds last until Release.
+  class Trap {
+   public:
+    Trap(SimStore& store, StoreFilter filter, Fate fate);
+    Trap(const Trap&) = delete;
+    Trap& operator=(const Trap&) = delete;
+    ~Trap() { Release(); }
+
+    // The names in the requests caught so far.
+    const std::vector<std::string>& caught() const { return caught_; }
+    // Lets the held requests go on, and catches no more.
+    void Release();
+
+   private:
+    friend class SimStore;
+
+    SimStore& store_;
+    StoreFilter filter_;
+    Fate fate_;
+    std::vector<std::string> caught_;
+    Signal released_;
+  };
+
+  explicit SimStore(World& world);
+  ~SimStore();
+
+  // A process's way in. Its requests may still land after it has crashed.
+  std::unique_ptr<Store> Connect(Process& client);
+
+  StoreConditions& conditions() { return conditions_; }
+  // While stalled, the store holds every request.
+  void SetStalled(bool stalled);
+  // The requests of processes with this name fail.
+  void SetCutOff(const std::string& process, bool cut_off);
+  // Drops each unsynced object, and undoes each recent delete, with this probability. Creates that
+  // were syncing fail.
+  void CutPower(double loss = 1);
+
+  // Direct access, with no delay and no fault.
+  std::vector<std::string> Names(std::string_view prefix = "") const;
+  std::optional<Bytes> Read(const std::string& name) const;
+  void Write(const std::string& name, Bytes bytes);  // Replaces what is there.
+  void Remove(const std::string& name) { objects_.erase(name); }
+  void FlipBit(const std::string& name, size_t offset);
+  uint64_t TotalBytes(std::string_view prefix = "") const;
+  uint64_t requests(StoreOp op) const { return requests_[static_cast<size_t>(op)]; }
+
+ private:
+  class Client;
+
+  struct Object {
+    Bytes bytes;
+    bool synced = false;
+  };
+
+  struct Deleted {
+    WorldTime when;
+    std::string name;
+    Object object;
+  };
+
+  struct Request {
+    const Process* client = nullptr;
+    Fate fate = Fate::kNormal;
+    std::optional<Future<Unit>> trap_released;
+  };
+
+  Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);
+  template <typename T, typename Effect>
+  Future<Result<T>> Submit(Request request, Effect effect);
+  template <typename T, typename Effect>
+  Task<> Serve(Request request, Effect effect, Promise<Result<T>> reply);
+  Future<Unit> Hold(Request& request);
+  Future<Unit> Travel(size_t bytes = 0);
+
+  Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes);
+  Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
+  Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const std::string& after);
+  Task<Status> Delete(const std::vector<std::string>& names);
+
+  World& world_;
+  Process& process_;
+  StoreConditions conditions_;
+  std::map<std::string, Object, std::less<>> objects_;
+  std::list<Deleted> deleted_;  // Oldest first.
+  std::list<Trap*> traps_;
+  std::set<std::string> cut_off_;
+  bool stalled_ = false;
+  Signal resumed_;
+  uint64_t power_cuts_ = 0;
+  std::array<uint64_t, 4> requests_{};
+};
+
+}  // namespace varve::sim
