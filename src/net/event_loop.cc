@@ -1,0 +1,215 @@
+#include "net/event_loop.h"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <functional>
+
+#include <absl/time/time.h>
+
+#include "base/invariant.h"
+
+namespace varve {
+namespace {
+
+// A chain of short callbacks runs without a poll between its links, for at most this long.
+constexpr Duration kPostedSlice = 50us;
+
+Descriptor Opened(int number) {
+  INVARIANT(number >= 0, SystemMessage());
+  return Descriptor(number);
+}
+
+std::mt19937_64 SeededFromSystem() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+void Pollable::Attach(Descriptor descriptor, uint32_t events) {
+  loop_ = &EventLoop::Current();
+  descriptor_ = std::move(descriptor);
+  awaited_ = events;
+  loop_->Control(EPOLL_CTL_ADD, descriptor_, events, this);
+}
+
+void Pollable::Detach() {
+  if (!descriptor_.valid()) return;
+  // Closing is not enough while a forked child still holds a copy of the descriptor.
+  loop_->Control(EPOLL_CTL_DEL, descriptor_, 0, nullptr);
+  descriptor_ = {};
+  for (epoll_event& event : loop_->unserved_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void Pollable::Await(uint32_t events) {
+  if (std::exchange(awaited_, events) == events) return;
+  loop_->Control(EPOLL_CTL_MOD, descriptor_, events, this);
+}
+
+void Pollable::DeferToTurnEnd() {
+  if (is_linked()) return;
+  if (loop_ == nullptr) loop_ = &EventLoop::Current();
+  loop_->deferred_.push_back(*this);
+}
+
+EventLoop::EventLoop()
+    : poller_(Opened(epoll_create1(EPOLL_CLOEXEC))),
+      waker_(Opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      alarm_(Opened(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK))),
+      random_(SeededFromSystem()) {
+  // Edge-triggered, so that neither ever needs to be read.
+  Control(EPOLL_CTL_ADD, waker_, EPOLLIN | EPOLLET, nullptr);
+  Control(EPOLL_CTL_ADD, alarm_, EPOLLIN | EPOLLET, nullptr);
+}
+
+EventLoop& EventLoop::Current() { return dynamic_cast<EventLoop&>(Executor::Current()); }
+
+void EventLoop::Start(std::string name, int niceness) {
+  finished_ = false;
+  thread_ = std::thread([this, name = std::move(name), niceness] {
+    pthread_setname_np(pthread_self(), name.c_str());
+    std::ignore = nice(niceness);  // Linux gives each thread its own.
+    const Enter enter(*this);
+    while (!finished_) Turn();
+    Discard();
+  });
+}
+
+void EventLoop::Stop() {
+  if (thread_.joinable()) {
+    Post([this] { finished_ = true; });
+    thread_.join();
+  } else {
+    const Enter enter(*this);
+    Discard();
+  }
+}
+
+void EventLoop::Discard() {
+  std::vector<Callback> posted;
+  {
+    const std::scoped_lock lock(mutex_);
+    stopped_ = true;
+    posted.swap(posted_);
+  }
+  tasks().Cancel();
+  std::exchange(timers_, {});
+}
+
+void EventLoop::Post(Callback callback) {
+  const std::scoped_lock lock(mutex_);
+  if (stopped_) return;
+  posted_.push_back(std::move(callback));
+  // Under the lock, since the callback may be what lets this loop be destroyed.
+  if (std::exchange(sleeping_, false)) eventfd_write(waker_.number(), 1);
+}
+
+void EventLoop::PostAt(Instant when, Callback callback) {
+  if (stopped_) return;  // Only this thread changes it.
+  timers_.push_back({when, timers_set_++, std::move(callback)});
+  std::ranges::push_heap(timers_, std::greater());
+}
+
+Instant EventLoop::Now() const {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return Instant(std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec));
+}
+
+Timestamp EventLoop::WallTime() const {
+  const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
+  return Timestamp() + std::chrono::duration_cast<Duration>(since_1970);
+}
+
+void EventLoop::Turn() {
+  Poll();
+  RunTimers();
+  RunPosted();
+  EndTurn();
+}
+
+void EventLoop::Poll() {
+  const bool sleep = PrepareToSleep();
+  const int count = epoll_wait(poller_.number(), events_.data(), static_cast<int>(events_.size()),
+                               sleep ? -1 : 0);
+  if (sleep) {
+    const std::scoped_lock lock(mutex_);
+    sleeping_ = false;
+  }
+  unserved_ = std::span(events_).first(std::max(count, 0));
+  while (!unserved_.empty()) {
+    const epoll_event event = unserved_.front();
+    unserved_ = unserved_.subspan(1);
+    if (auto* target = static_cast<Pollable*>(event.data.ptr)) target->OnReady(event.events);
+  }
+}
+
+bool EventLoop::PrepareToSleep() {
+  if (!deferred_.empty()) return false;
+  if (!timers_.empty()) {
+    const Instant now = Now();
+    const Instant first = timers_.front().when;
+    if (first <= now) return false;
+    if (first < alarm_time_ || alarm_time_ <= now) {
+      alarm_time_ = first;
+      const itimerspec setting{.it_value =
+                                   absl::ToTimespec(absl::FromChrono(first.time_since_epoch()))};
+      timerfd_settime(alarm_.number(), TFD_TIMER_ABSTIME, &setting, nullptr);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  sleeping_ = posted_.empty();
+  return sleeping_;
+}
+
+void EventLoop::RunTimers() {
+  if (timers_.empty()) return;
+  const Instant now = Now();
+  // A timer that a callback sets for the past waits a turn, so that it cannot starve the rest.
+  const uint64_t set_before = timers_set_;
+  while (!timers_.empty() && timers_.front().when <= now && timers_.front().order < set_before) {
+    std::ranges::pop_heap(timers_, std::greater());
+    Callback callback = std::move(timers_.back().callback);
+    timers_.pop_back();
+    callback();
+  }
+}
+
+void EventLoop::RunPosted() {
+  const Instant end = Now() + kPostedSlice;
+  do {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (posted_.empty()) return;
+      running_.swap(posted_);
+    }
+    for (Callback& callback : running_) std::exchange(callback, nullptr)();
+    running_.clear();
+  } while (Now() < end);
+}
+
+void EventLoop::EndTurn() {
+  PollableList due;
+  due.swap(deferred_);
+  while (!due.empty()) {
+    Pollable& next = due.front();
+    due.pop_front();
+    next.OnTurnEnd();
+  }
+}
+
+void EventLoop::Control(int operation, const Descriptor& descriptor, uint32_t events,
+                        Pollable* target) {
+  epoll_event event{.events = events, .data = {.ptr = target}};
+  const int result = epoll_ctl(poller_.number(), operation, descriptor.number(), &event);
+  INVARIANT(result == 0, SystemMessage());
+}
+
+}  // namespace varve

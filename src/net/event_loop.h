@@ -1,0 +1,168 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <future>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/executor.h"
+#include "net/descriptor.h"
+
+namespace varve {
+
+class EventLoop;
+
+// Something that waits on a descriptor. It belongs to the thread of the loop that it is attached
+// to, and may be destroyed inside its own callbacks.
+class Pollable : public boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  Pollable(const Pollable&) = delete;
+  Pollable& operator=(const Pollable&) = delete;
+  virtual ~Pollable() { Detach(); }
+
+ protected:
+  Pollable() = default;
+
+  // Takes `descriptor` to the current loop, and waits for the epoll `events`, level-triggered.
+  void Attach(Descriptor descriptor, uint32_t events);
+  // Closes the descriptor. OnReady is not called again.
+  void Detach();
+  // Changes the events to wait for. Free if they are the same.
+  void Await(uint32_t events);
+  // Asks for one call of OnTurnEnd, before the current loop next waits.
+  void DeferToTurnEnd();
+
+  const Descriptor& descriptor() const { return descriptor_; }
+  uint32_t awaited() const { return awaited_; }
+
+ private:
+  friend class EventLoop;
+
+  virtual void OnReady(uint32_t events) = 0;
+  virtual void OnTurnEnd() {}
+
+  EventLoop* loop_ = nullptr;
+  Descriptor descriptor_;
+  uint32_t awaited_ = 0;
+};
+
+// The production executor. Each turn it serves ready descriptors, due timers and posted callbacks,
+// and then sends what they wrote. It runs either on a thread of its own (Start) or on the caller's
+// (Run).
+class EventLoop final : public Executor {
+ public:
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop() override { Stop(); }
+
+  // The loop that is running the caller.
+  static EventLoop& Current();
+
+  // Starts a thread that shows as `name` (up to 15 bytes). A higher `niceness` yields the CPU.
+  void Start(std::string name, int niceness = 0);
+
+  // Runs the loop on this thread until `task` is done. Other work stays queued for the next call.
+  template <typename T>
+  T Run(Task<T> task) {
+    const Enter enter(*this);
+    std::promise<T> result;
+    finished_ = false;
+    tasks().Spawn(Finish(std::move(task), result));
+    while (!finished_) Turn();
+    return result.get_future().get();
+  }
+
+  // Calls `function` on a started loop, and blocks this other thread until it returns.
+  template <typename Function>
+  auto Call(Function function) {
+    std::packaged_task<decltype(function())()> call(std::move(function));
+    auto result = call.get_future();
+    Post(std::move(call));
+    return result.get();
+  }
+
+  // Runs what is already posted if the loop has a thread, and ends that thread. Then cancels
+  // tasks(), and drops all callbacks from now on. Never call it from the loop itself.
+  void Stop();
+
+  void Post(Callback callback) override;
+  void PostAt(Instant when, Callback callback) override;
+  Instant Now() const override;
+  Timestamp WallTime() const override;
+  uint64_t Random() override { return random_(); }
+
+ private:
+  friend class Pollable;
+  using PollableList =
+      boost::intrusive::list<Pollable, boost::intrusive::constant_time_size<false>>;
+
+  struct Timer {
+    Instant when;
+    uint64_t order;
+    Callback callback;
+
+    bool operator>(const Timer& other) const {
+      return std::tie(when, order) > std::tie(other.when, other.order);
+    }
+  };
+
+  template <typename T>
+  Task<> Finish(Task<T> task, std::promise<T>& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+      result.set_value();
+    } else {
+      result.set_value(co_await task);
+    }
+    finished_ = true;
+  }
+
+  void Turn();
+  void Poll();
+  bool PrepareToSleep();
+  void RunTimers();
+  void RunPosted();
+  void EndTurn();
+  void Discard();
+  void Control(int operation, const Descriptor& descriptor, uint32_t events, Pollable* target);
+
+  Descriptor poller_;
+  Descriptor waker_;
+  Descriptor alarm_;
+  std::thread thread_;
+  std::mt19937_64 random_;
+  bool finished_ = false;
+
+  std::array<epoll_event, 128> events_{};
+  std::span<epoll_event> unserved_;
+  PollableList deferred_;
+  std::vector<Timer> timers_;  // A heap, with the earliest first.
+  uint64_t timers_set_ = 0;
+  Instant alarm_time_ = kLongAgo;
+  std::vector<Callback> running_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<Callback> posted_;
+  bool sleeping_ = false;
+  bool stopped_ = false;
+};
+
+// Runs one task to its end on this thread, in a loop of its own. Streams and listeners must not
+// outlive the task.
+template <typename T>
+T RunTask(Task<T> task) {
+  return EventLoop().Run(std::move(task));
+}
+
+}  // namespace varve

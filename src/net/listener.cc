@@ -1,0 +1,57 @@
+#include "net/listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/async.h"
+
+namespace varve {
+namespace {
+
+// A storm of connections must leave the loop time for those that it already has.
+constexpr int kAcceptsPerTurn = 32;
+constexpr int kBacklog = 16'384;
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
+  ASSIGN_OR_RETURN(Endpoint endpoint, Resolve(address));
+  Descriptor port(
+      socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (!port.valid() || setsockopt(port.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0 ||
+      bind(port.number(), endpoint.raw(), endpoint.size) != 0 ||
+      listen(port.number(), kBacklog) != 0 ||
+      getsockname(port.number(), endpoint.raw(), &endpoint.size) != 0) {
+    const std::string cause = SystemMessage();
+    return MakeError(ErrorCode::kInvalid, "cannot listen on {}: {}", address.ToString(), cause);
+  }
+  return std::make_unique<Listener>(std::move(port), endpoint);
+}
+
+void Listener::Start(Handler handler) {
+  handler_ = std::move(handler);
+  Attach(std::move(socket_), EPOLLIN);
+}
+
+void Listener::OnReady(uint32_t /*events*/) {
+  for (int i = 0; i < kAcceptsPerTurn; ++i) {
+    Descriptor socket(
+        accept4(descriptor().number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.valid()) {
+      if (errno != EAGAIN && errno != ECONNABORTED) tasks_.Spawn(Rest());
+      return;
+    }
+    handler_(std::move(socket));
+  }
+}
+
+// With no descriptor to spare the port stays ready, and the loop would spin.
+Task<> Listener::Rest() {
+  const std::string cause = SystemMessage();
+  spdlog::warn("cannot accept a connection on {}: {}", address().ToString(), cause);
+  Await(0);
+  co_await Sleep(250ms);
+  Await(EPOLLIN);
+}
+
+}  // namespace varve

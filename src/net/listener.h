@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/address.h"
+#include "net/event_loop.h"
+
+namespace varve {
+
+// A TCP port that takes connections. Destroying it closes the port.
+class Listener final : private Pollable {
+ public:
+  // Gets each connection's socket, which it may Post to another loop and make a Stream of there.
+  // It must not destroy the listener.
+  using Handler = std::function<void(Descriptor socket)>;
+
+  // Binds the port now, on any thread, or says why not. Port 0 picks a free one.
+  static Result<std::unique_ptr<Listener>> Open(const Address& address);
+
+  Listener(Descriptor socket, Endpoint endpoint)
+      : socket_(std::move(socket)), endpoint_(endpoint) {}
+
+  // Starts accepting on the current loop, which the listener belongs to from then on.
+  void Start(Handler handler);
+
+  const Endpoint& endpoint() const { return endpoint_; }
+  Address address() const { return endpoint_.ToAddress(); }
+
+ private:
+  void OnReady(uint32_t events) override;
+  Task<> Rest();
+
+  Descriptor socket_;  // Until Start.
+  Endpoint endpoint_;
+  Handler handler_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

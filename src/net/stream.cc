@@ -1,0 +1,218 @@
+#include "net/stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace varve {
+namespace {
+
+constexpr size_t kReceiveBytes = 256 * kKiB;
+// A large value gives way to other connections after this much.
+constexpr size_t kSendBytesPerTurn = 1 * kMiB;
+constexpr size_t kPartsPerSend = 64;
+
+Error Broken(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
+
+void SetOption(const Descriptor& socket, int level, int name, int value) {
+  setsockopt(socket.number(), level, name, &value, sizeof(value));
+}
+
+int PendingError(const Descriptor& socket) {
+  int error = 0;
+  socklen_t size = sizeof(error);
+  getsockopt(socket.number(), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error;
+}
+
+// Sends from the front of `queue`, with one system call.
+ssize_t SendSome(const Descriptor& socket, const WriteQueue& queue) {
+  std::array<iovec, kPartsPerSend> room;  // NOLINT(*-member-init)
+  const std::span<iovec> parts = queue.Peek(room);
+  if (parts.size() == 1) {
+    return send(socket.number(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL);
+  }
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return sendmsg(socket.number(), &message, MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+Stream::Stream(Handler& handler, Descriptor socket, const TlsContextPtr& tls)
+    : handler_(handler),
+      tls_(tls ? std::make_unique<TlsSession>(*tls, "") : nullptr),
+      state_(State::kConnected) {
+  Adopt(std::move(socket), EPOLLIN);
+  DeferToTurnEnd();
+}
+
+Stream::Stream(Handler& handler, const Address& address, const TlsContextPtr& tls)
+    : handler_(handler), tls_(tls ? std::make_unique<TlsSession>(*tls, address.host) : nullptr) {
+  dialling_.Spawn(Dial(address));
+}
+
+Stream::~Stream() {
+  if (destroyed_ != nullptr) *destroyed_ = true;
+}
+
+Task<> Stream::Dial(Address address) {
+  const Result<Endpoint> endpoint = co_await ResolveAsync(std::move(address));
+  if (!endpoint.ok()) co_return Fail(endpoint.error());
+  Descriptor dialler(
+      socket(endpoint->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!dialler.valid() ||
+      (connect(dialler.number(), endpoint->raw(), endpoint->size) != 0 && errno != EINPROGRESS)) {
+    co_return Fail(Broken(SystemMessage()));
+  }
+  Adopt(std::move(dialler), EPOLLOUT);
+}
+
+void Stream::Adopt(Descriptor socket, uint32_t events) {
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A machine that vanished must not hold a connection for ever.
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  Attach(std::move(socket), events);
+}
+
+void Stream::Write(std::string_view bytes) {
+  if (state_ == State::kClosed) return;
+  output().Append(bytes);
+  written_ = true;
+  DeferToTurnEnd();
+}
+
+void Stream::Write(Bytes bytes) {
+  if (state_ == State::kClosed) return;
+  output().Append(std::move(bytes));
+  written_ = true;
+  DeferToTurnEnd();
+}
+
+void Stream::Flush() {
+  if (state_ != State::kOpen) return;
+  if (const Status sent = Send(); !sent.ok()) Fail(sent.error());
+}
+
+void Stream::Close() {
+  closing_ = true;
+  DeferToTurnEnd();
+}
+
+void Stream::ResumeReading() {
+  paused_ = false;
+  if (reading() && (state_ == State::kConnected || state_ == State::kOpen)) {
+    Await(awaited() | EPOLLIN);
+  }
+}
+
+std::string Stream::RemoteAddress() const {
+  Endpoint endpoint;
+  if (getpeername(descriptor().number(), endpoint.raw(), &endpoint.size) != 0) return "";
+  return endpoint.ToAddress().ToString();
+}
+
+template <typename Function>
+bool Stream::Survives(Function notify) {
+  bool destroyed = false;
+  destroyed_ = &destroyed;
+  notify();
+  if (!destroyed) destroyed_ = nullptr;
+  return !destroyed;  // NOLINT(clang-analyzer-core.StackAddressEscape)
+}
+
+bool Stream::AnnounceIfOpen() {
+  if (state_ != State::kConnected || (tls_ && !tls_->established())) return true;
+  state_ = State::kOpen;
+  return Survives([this] { handler_.OnOpen(); });
+}
+
+void Stream::OnReady(uint32_t events) {
+  const bool broken = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (state_ == State::kDialling && !broken) {
+    state_ = State::kConnected;
+    Await(EPOLLIN);
+    DeferToTurnEnd();
+    return;
+  }
+  if ((events & EPOLLOUT) != 0) {
+    Await(awaited() & ~EPOLLOUT);
+    DeferToTurnEnd();
+  }
+  // The TLS handshake goes on even if the handler wants no input.
+  const bool handshaking = tls_ && state_ == State::kConnected;
+  if ((events & EPOLLIN) != 0 && (reading() || handshaking)) {
+    Receive();
+  } else if (broken) {
+    const int error = PendingError(descriptor());
+    Fail(Broken(SystemMessage(error != 0 ? error : ECONNRESET)));
+  } else if ((events & EPOLLIN) != 0) {
+    Await(awaited() & ~EPOLLIN);
+  }
+}
+
+void Stream::Receive() {
+  thread_local std::string buffer(kReceiveBytes, '\0');
+  const ssize_t count = recv(descriptor().number(), buffer.data(), buffer.size(), 0);
+  if (count < 0) {
+    if (errno != EAGAIN) Fail(Broken(SystemMessage()));
+    return;
+  }
+  std::string_view bytes(buffer.data(), count);
+  if (tls_ && count > 0) {
+    thread_local std::string decrypted;
+    decrypted.clear();
+    if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) return Fail(read.error());
+    bytes = decrypted;
+    DeferToTurnEnd();  // The handshake may have an answer to send.
+  }
+  if (!AnnounceIfOpen()) return;
+  if (!bytes.empty()) return handler_.OnData(bytes);
+  if (count > 0) return;
+  input_ended_ = true;
+  bool stay_open = false;
+  if (state_ == State::kOpen && !Survives([&] { stay_open = handler_.OnEndOfInput(); })) return;
+  if (!stay_open) Fail(Broken("the other end closed the connection"));
+}
+
+Status Stream::Send() {
+  if ((awaited() & EPOLLOUT) != 0) return kOk;
+  for (size_t sent = 0; sent < kSendBytesPerTurn;) {
+    if (tls_ && wire_.empty()) RETURN_IF_ERROR(tls_->Encrypt(plain_, wire_));
+    if (wire_.empty()) return kOk;
+    const ssize_t count = SendSome(descriptor(), wire_);
+    if (count < 0 && errno != EAGAIN) return Broken(SystemMessage());
+    if (count < 0) break;
+    wire_.Consume(count);
+    sent += count;
+  }
+  if (queued_bytes() > 0) Await(awaited() | EPOLLOUT);
+  return kOk;
+}
+
+void Stream::OnTurnEnd() {
+  if (failure_) {
+    const Error reason = *std::exchange(failure_, std::nullopt);
+    return handler_.OnClose(reason);
+  }
+  if (state_ == State::kDialling || !AnnounceIfOpen() || state_ == State::kClosed) return;
+  if (const Status sent = Send(); !sent.ok()) return Fail(sent.error());
+  if (queued_bytes() > 0) return;
+  if (closing_) return Fail(Broken("this end closed the connection"));
+  if (std::exchange(written_, false)) handler_.OnDrained();
+}
+
+void Stream::Fail(Error reason) {
+  if (state_ == State::kClosed) return;
+  state_ = State::kClosed;
+  failure_ = std::move(reason);
+  plain_ = {};
+  wire_ = {};
+  Detach();
+  DeferToTurnEnd();
+}
+
+}  // namespace varve

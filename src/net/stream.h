@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "net/address.h"
+#include "net/event_loop.h"
+#include "net/tls.h"
+#include "net/write_queue.h"
+
+namespace varve {
+
+// A TCP connection, with or without TLS. It belongs to the loop that made it. Input arrives in that
+// loop's own buffer, and all that one turn writes leaves in one system call: so a small request
+// costs one recv and one send, and an idle connection holds no buffer.
+//
+// Destroying a stream closes it and drops what is unsent. That is safe at any time on its thread.
+class Stream final : private Pollable {
+ public:
+  // Called from the loop, never from inside a call to the stream. Each may destroy the stream.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `bytes` is valid only during the call.
+    virtual void OnData(std::string_view bytes) = 0;
+    // The stream is closed and nothing more is called. `reason` is for people.
+    virtual void OnClose(const Error& reason) = 0;
+    // The connection is made, with its TLS handshake. Comes before any OnData.
+    virtual void OnOpen() {}
+    // The network has taken all that was written.
+    virtual void OnDrained() {}
+    // The other end will send nothing more. To go on writing, return true, and Close later.
+    virtual bool OnEndOfInput() { return false; }
+  };
+
+  // Takes over a socket from a Listener. `handler` outlives the stream, and usually owns it.
+  Stream(Handler& handler, Descriptor socket, const TlsContextPtr& tls = nullptr);
+  // Dials `address`. Writes are queued meanwhile, and a failure arrives as OnClose.
+  Stream(Handler& handler, const Address& address, const TlsContextPtr& tls = nullptr);
+  ~Stream() override;
+
+  // Both queue without limit: watch queued_bytes(). The second shares large bytes, with no copy.
+  void Write(std::string_view bytes);
+  void Write(Bytes bytes);
+  // Sends now, not at the end of the turn. For a caller that is about to compute for long.
+  void Flush();
+  // Stops reading, sends what is queued, and then closes and calls OnClose.
+  void Close();
+
+  // While paused there is no OnData or OnEndOfInput. Both are free unless input arrives meanwhile.
+  void PauseReading() { paused_ = true; }
+  void ResumeReading();
+
+  // Bytes written that the network has not yet taken.
+  size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  // HOST:PORT of the other end, or empty if there is no connection.
+  std::string RemoteAddress() const;
+  // See TlsSession. Empty without TLS.
+  std::string ChannelBinding() const { return tls_ ? tls_->ChannelBinding() : ""; }
+
+ private:
+  enum class State : uint8_t { kDialling, kConnected, kOpen, kClosed };
+
+  Task<> Dial(Address address);
+  void Adopt(Descriptor socket, uint32_t events);
+  void OnReady(uint32_t events) override;
+  void OnTurnEnd() override;
+  void Receive();
+  Status Send();
+  void Fail(Error reason);
+  // These return false if the handler destroyed the stream.
+  bool AnnounceIfOpen();
+  template <typename Function>
+  bool Survives(Function notify);
+
+  bool reading() const { return !paused_ && !closing_ && !input_ended_; }
+  WriteQueue& output() { return tls_ ? plain_ : wire_; }
+
+  Handler& handler_;
+  std::unique_ptr<TlsSession> tls_;
+  WriteQueue plain_;  // Only with TLS.
+  WriteQueue wire_;
+  State state_ = State::kDialling;
+  bool paused_ = false;
+  bool closing_ = false;
+  bool input_ended_ = false;
+  bool written_ = false;          // Since the last OnDrained.
+  std::optional<Error> failure_;  // For OnClose, at the end of the turn.
+  bool* destroyed_ = nullptr;     // Set while the handler runs.
+  TaskScope dialling_;
+};
+
+}  // namespace varve
