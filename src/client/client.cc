@@ -1,0 +1,122 @@
+#include "client/client.h"
+
+#include <algorithm>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/async.h"
+
+namespace varve::client {
+namespace {
+
+bool WorthRetrying(ErrorCode code) {
+  return code == ErrorCode::kLagging || code == ErrorCode::kNoLeader ||
+         code == ErrorCode::kOverloaded || code == ErrorCode::kUnknown ||
+         code == ErrorCode::kUnavailable;
+}
+
+Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
+  ReplyReader reader(reply);
+  std::vector<NodeEntry> nodes(reader.Array());
+  for (NodeEntry& node : nodes) {
+    reader.ExpectArray(3);
+    node.name = reader.Text();
+    node.address = reader.Text();
+    node.leader = reader.Text() == "leader";
+  }
+  RETURN_IF_ERROR(reader.Finish());
+  return nodes;
+}
+
+}  // namespace
+
+std::string Info::Text(std::string_view field) const {
+  const auto found = fields.find(field);
+  return found == fields.end() ? "" : found->second;
+}
+
+int64_t Info::Integer(std::string_view field) const {
+  int64_t number = 0;
+  return absl::SimpleAtoi(Text(field), &number) ? number : 0;
+}
+
+double Info::Real(std::string_view field) const {
+  double number = 0;
+  return absl::SimpleAtod(Text(field), &number) ? number : 0;
+}
+
+Task<Result<Info>> FetchInfo(Connection& connection, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await connection.Call({"INFO"}, timeout));
+  CO_ASSIGN_OR_RETURN(const std::string_view text, ParseText(reply.view()));
+  Info info;
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), "\r\n");
+  for (const std::string& line : lines) {
+    const size_t colon = line.find(':');
+    if (colon != std::string::npos) info.fields[line.substr(0, colon)] = line.substr(colon + 1);
+  }
+  co_return info;
+}
+
+Client::Client(const std::vector<std::string>& addresses, Credentials credentials)
+    : credentials_(std::move(credentials)) {
+  INVARIANT(!addresses.empty(), "a client needs a node to start from");
+  for (const std::string& address : addresses) Learn(address);
+}
+
+void Client::Learn(const std::string& address) {
+  if (std::ranges::count(connections_, address, &Connection::address) > 0) return;
+  connections_.emplace_back(address, credentials_);
+}
+
+Task<Result<std::vector<NodeEntry>>> Client::Discover() {
+  Result<Bytes> reply = co_await connection().Call({"NODES"});
+  for (size_t tried = 1; !reply.ok() && tried < connections_.size(); ++tried) {
+    current_ = (current_ + 1) % connections_.size();
+    reply = co_await connection().Call({"NODES"});
+  }
+  CO_RETURN_IF_ERROR(reply);
+  CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> nodes, ParseNodes(reply->view()));
+  for (const NodeEntry& node : nodes) Learn(node.address);
+  co_return nodes;
+}
+
+Task<Result<Bytes>> Client::Retry(Request request, Duration timeout, bool& doubtful) {
+  const Instant give_up = Now() + kPatience;
+  Backoff backoff(10ms, 500ms);
+  while (true) {
+    const size_t tried = current_;
+    Result<Bytes> reply = co_await connection().Call(request, timeout);
+    doubtful |= reply.Is(ErrorCode::kUnknown);
+    if (reply.ok() || !WorthRetrying(reply.error().code) || Now() > give_up) co_return reply;
+    if (current_ == tried) current_ = (tried + 1) % connections_.size();
+    co_await backoff.Wait();
+  }
+}
+
+Task<Result<Bytes>> Client::Call(Request request, Duration timeout) {
+  bool doubtful = false;
+  co_return co_await Retry(std::move(request), timeout, doubtful);
+}
+
+Task<Result<int64_t>> Client::CallForInteger(Request request) {
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await Call(std::move(request)));
+  co_return ParseInteger(reply.view());
+}
+
+Task<Result<Timestamp>> Client::Commit(Request ops) {
+  Executor& executor = Executor::Current();
+  const std::string token = fmt::format("{:016x}{:016x}", executor.Random(), executor.Random());
+  ops.insert(ops.begin(), {"COMMIT", "TOKEN", token});
+  bool doubtful = false;
+  const Result<Bytes> reply = co_await Retry(std::move(ops), kReplyTimeout, doubtful);
+  if (!reply.ok() && doubtful) {
+    co_return MakeError(ErrorCode::kUnknown, "the write may or may not commit; its last try got {}",
+                        reply.error());
+  }
+  CO_RETURN_IF_ERROR(reply);
+  CO_ASSIGN_OR_RETURN(const int64_t ts, ParseInteger(reply->view()));
+  co_return Timestamp{ts};
+}
+
+}  // namespace varve::client

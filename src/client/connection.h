@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/future.h"
+#include "client/resp.h"
+#include "net/stream.h"
+
+namespace varve::client {
+
+using Request = std::vector<std::string>;
+
+// Nodes answer within 4 s, so one that is silent for this long is paused or cut off.
+inline constexpr Duration kReplyTimeout = 6s;
+
+struct Credentials {
+  std::string password;  // Empty if the cluster has none.
+  TlsContextPtr tls;
+};
+
+// Pipelined requests to one node, answered in order. It dials and logs in when it is first used,
+// and again after a failure. An error reply becomes an Error with that word's code. If the
+// connection breaks or falls silent, each request on it fails: with kUnavailable if it never left,
+// and otherwise with kUnknown.
+//
+// It belongs to one event loop. Destroying it leaves its requests unanswered.
+class Connection : private Stream::Handler {
+ public:
+  // The reply's bytes are valid only during the call, which must not destroy the connection.
+  using ReplyHandler = absl::AnyInvocable<void(const Result<std::string_view>&)>;
+
+  Connection(std::string address, Credentials credentials)
+      : address_(std::move(address)), credentials_(std::move(credentials)) {}
+
+  // `timeout` limits the node's silence once it is this request's turn. `handler` runs later.
+  void Send(std::span<const std::string_view> words, ReplyHandler handler,
+            Duration timeout = kReplyTimeout);
+  Future<Result<Bytes>> Call(const Request& request, Duration timeout = kReplyTimeout);
+
+  const std::string& address() const { return address_; }
+  size_t unanswered() const { return waiting_.size(); }
+
+ private:
+  struct Waiting {
+    ReplyHandler handler;
+    Duration timeout;
+  };
+
+  void Dial();
+  Task<> Watch();
+  // Hands over the whole replies at the start of `bytes`, and gives their size.
+  Result<size_t> Deliver(std::string_view bytes);
+  void Drop(const Error& reason);
+
+  void OnOpen() override { open_ = true; }
+  void OnData(std::string_view bytes) override;
+  void OnClose(const Error& reason) override { Drop(reason); }
+
+  const std::string address_;
+  const Credentials credentials_;
+  std::deque<Waiting> waiting_;
+  Instant silent_since_;
+  std::optional<Error> refusal_;  // Why this connection can never work.
+  ReplyFramer framer_;
+  std::string partial_reply_;
+  bool open_ = false;
+  std::unique_ptr<Stream> stream_;
+  TaskScope watching_;
+};
+
+}  // namespace varve::client
