@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "store/directory/open_files.h"
+#include "store/file.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Objects as files under one directory that many processes share, by rule O1. The contracts are
+// Store's, but calls block. Any thread may call.
+class Directory {
+ public:
+  explicit Directory(File root);
+
+  Status Create(const std::string& name, std::string_view bytes, Lane lane);
+  Result<Bytes> Get(const std::string& name, const GetOptions& options);
+  // Never blocks: gives a range of a table or a blob that is open and in the page cache.
+  std::optional<Bytes> GetIfResident(const std::string& name, const GetOptions& options);
+  Result<std::vector<ObjectInfo>> List(const std::string& prefix, const std::string& after) const;
+  Status Delete(const std::vector<std::string>& names);
+
+  // Gives back the space of deleted objects, and of temporary files whose writer died.
+  void Tidy();
+
+ private:
+  // Makes `directory` ("" or ending in "/") exist, and the path to it survive a power cut.
+  Status Establish(const std::string& directory);
+  Status SyncDirectory(const std::string& directory) const;
+  Status Publish(const std::string& temporary, const std::string& name) const;
+  Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
+  Status ListInto(const std::string& prefix, const std::string& after,
+                  std::vector<ObjectInfo>& objects) const;
+
+  const File root_;
+  std::atomic<uint64_t> next_temporary_;
+  OpenFiles open_files_;
+  std::mutex mutex_;
+  absl::flat_hash_set<std::string> established_;
+};
+
+}  // namespace varve

@@ -1,0 +1,73 @@
+#include "store/directory/directory_backend.h"
+
+#include <array>
+
+#include "store/directory/directory.h"
+#include "store/directory/mount.h"
+#include "store/workers.h"
+
+namespace varve {
+namespace {
+
+// Runs a Directory's blocking calls on the threads of their lane.
+class DirectoryBackend : public Backend {
+ public:
+  explicit DirectoryBackend(File root) : directory_(std::move(root)) { TidyAfter(0s); }
+
+  void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
+    Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
+      return directory_.Create(name, bytes.view(), lane);
+    });
+  }
+
+  void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
+    // Bulk work always waits its turn, so that a long job lets the others on its thread run.
+    if (options.lane == Lane::kClient) {
+      if (auto bytes = directory_.GetIfResident(name, options)) return reply(*std::move(bytes));
+    }
+    Run(options.lane, std::move(reply),
+        [this, name = std::move(name), options] { return directory_.Get(name, options); });
+  }
+
+  void List(std::string prefix, std::string after, Lane lane,
+            Reply<std::vector<ObjectInfo>> reply) override {
+    Run(lane, std::move(reply), [this, prefix = std::move(prefix), after = std::move(after)] {
+      return directory_.List(prefix, after);
+    });
+  }
+
+  void Delete(std::vector<std::string> names, Reply<Unit> reply) override {
+    Run(Lane::kBulk, std::move(reply),
+        [this, names = std::move(names)] { return directory_.Delete(names); });
+  }
+
+ private:
+  template <typename T, typename Call>
+  void Run(Lane lane, Reply<T> reply, Call call) {
+    lanes_[static_cast<size_t>(lane)].Post(
+        [reply = std::move(reply), call = std::move(call)]() mutable { reply(call()); });
+  }
+
+  void TidyAfter(Duration delay) {
+    janitor_.PostAfter(delay, [this] {
+      directory_.Tidy();
+      TidyAfter(1s);
+    });
+  }
+
+  Directory directory_;
+  // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
+  std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};
+  Workers janitor_{1};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path, bool create) {
+  Result<File> root = File::OpenDirectory(path, create);
+  if (!root.ok()) return Error{ErrorCode::kInvalid, root.error().message};
+  RETURN_IF_ERROR(CheckMount(*root));
+  return std::make_unique<DirectoryBackend>(*std::move(root));
+}
+
+}  // namespace varve

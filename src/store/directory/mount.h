@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string_view>
+
+#include "base/result.h"
+#include "store/file.h"
+
+namespace varve {
+
+// Refuses a directory on an NFS mount that remembers missing files (O1).
+Status CheckMount(const File& directory);
+
+// Whether the text of /proc/self/mountinfo shows that the NFS mount of `device` asks its server
+// about every missing file.
+bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device);
+
+}  // namespace varve

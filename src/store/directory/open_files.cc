@@ -1,0 +1,61 @@
+#include "store/directory/open_files.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+namespace varve {
+namespace {
+
+// Leaves most of the process's descriptors to its connections.
+size_t MaxOpenFiles() {
+  constexpr size_t kMost = 8192;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(limit.rlim_cur / 4, kMost);
+}
+
+}  // namespace
+
+OpenFiles::OpenFiles() : files_per_shard_(std::max<size_t>(MaxOpenFiles() / kShards, 1)) {}
+
+std::shared_ptr<const File> OpenFiles::Find(const std::string& name) {
+  Shard& shard = ShardOf(name);
+  const std::lock_guard lock(shard.mutex);
+  const auto found = shard.files.find(name);
+  return found == shard.files.end() ? nullptr : found->second;
+}
+
+// Closing a deleted file can take long, so here and below it happens after the lock is released.
+void OpenFiles::Add(const std::string& name, std::shared_ptr<const File> file) {
+  Files::node_type evicted;
+  Shard& shard = ShardOf(name);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.files.size() >= files_per_shard_) evicted = shard.files.extract(shard.files.begin());
+  shard.files.try_emplace(name, std::move(file));
+}
+
+void OpenFiles::Forget(const std::string& name) {
+  Files::node_type forgotten;
+  Shard& shard = ShardOf(name);
+  const std::lock_guard lock(shard.mutex);
+  forgotten = shard.files.extract(name);
+}
+
+void OpenFiles::CloseDeleted() {
+  for (Shard& shard : shards_) {
+    std::unique_lock lock(shard.mutex);
+    const Files files = shard.files;
+    lock.unlock();
+    for (const auto& [name, file] : files) {
+      const Result<struct stat> status = file->Stat();
+      if (!status.ok() || status->st_nlink == 0) Forget(name);
+    }
+  }
+}
+
+OpenFiles::Shard& OpenFiles::ShardOf(const std::string& name) {
+  return shards_[std::hash<std::string>()(name) % kShards];
+}
+
+}  // namespace varve

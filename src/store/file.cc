@@ -1,0 +1,129 @@
+#include "store/file.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <memory>
+#include <system_error>
+
+#include "base/types.h"
+
+namespace varve {
+namespace {
+
+constexpr mode_t kFileMode = 0660;
+constexpr mode_t kDirectoryMode = 0770;
+// Copying more than this would hold up the other requests of a serving thread.
+constexpr size_t kMaxResidentRead = 256 * kKiB;
+
+// NOLINTNEXTLINE(*-avoid-c-arrays): one allocation, and not zeroed.
+auto NewBuffer(size_t size) { return std::make_shared_for_overwrite<char[]>(size); }
+
+}  // namespace
+
+Error SystemError(std::string_view action, std::string_view path) {
+  return MakeError(ErrorCode::kUnavailable, "cannot {} {}: {}", action, path,
+                   std::system_category().message(errno));
+}
+
+Result<File> File::OpenDirectory(const std::string& path, bool create) {
+  const int fd = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (fd >= 0) return File(fd, path);
+  if (errno != ENOENT || !create || path == ".") return SystemError("open the directory", path);
+
+  std::filesystem::path missing(path);
+  if (!missing.has_filename()) missing = missing.parent_path();
+  ASSIGN_OR_RETURN(const File parent,
+                   OpenDirectory(missing.has_parent_path() ? missing.parent_path() : ".", true));
+  RETURN_IF_ERROR(parent.MakeDirectory(missing.filename()));
+  RETURN_IF_ERROR(parent.Sync());
+  return OpenDirectory(path, false);
+}
+
+File::~File() {
+  if (fd_ >= 0) close(fd_);
+}
+
+Result<File> File::Open(const std::string& name, int flags) const {
+  std::string path = path_ + '/' + name;
+  const int fd = openat(fd_, name.empty() ? "." : name.c_str(), flags | O_CLOEXEC, kFileMode);
+  if (fd >= 0) return File(fd, std::move(path));
+  if (errno != ENOENT || (flags & O_CREAT) != 0) return SystemError("open", path);
+  return MakeError(ErrorCode::kNotFound, "{} is missing", path);
+}
+
+Status File::MakeDirectory(const std::string& name) const {
+  if (mkdirat(fd_, name.c_str(), kDirectoryMode) == 0 || errno == EEXIST) return kOk;
+  return SystemError(fmt::format("make the directory {} in", name), path_);
+}
+
+Result<std::vector<File::Entry>> File::Entries() const {
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(fdopendir(fcntl(fd_, F_DUPFD_CLOEXEC, 0)),
+                                                   closedir);
+  if (!stream) return SystemError("list", path_);
+  std::vector<Entry> entries;
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());  // NOLINT(concurrency-mt-unsafe): its own stream.
+    if (entry == nullptr && errno != 0) return SystemError("list", path_);
+    if (entry == nullptr) return entries;
+    if (entry->d_name[0] == '.') continue;
+    struct stat status{.st_mode = static_cast<mode_t>(DTTOIF(entry->d_type))};
+    if (entry->d_type == DT_UNKNOWN || entry->d_type == DT_LNK) {
+      fstatat(fd_, entry->d_name, &status, 0);
+    }
+    entries.push_back({entry->d_name, S_ISDIR(status.st_mode)});
+  }
+}
+
+Result<struct stat> File::Stat() const {
+  struct stat status{};
+  if (fstat(fd_, &status) != 0) return SystemError("examine", path_);
+  return status;
+}
+
+Result<Bytes> File::Read(uint64_t offset, size_t size) const {
+  const auto buffer = NewBuffer(size);
+  size_t done = 0;
+  while (done < size) {
+    const ssize_t count =
+        pread(fd_, buffer.get() + done, size - done, static_cast<off_t>(offset + done));
+    if (count < 0) return SystemError("read", path_);
+    if (count == 0) break;
+    done += count;
+  }
+  return Bytes(buffer, {buffer.get(), done});
+}
+
+std::optional<Bytes> File::ReadIfResident(uint64_t offset, size_t size) const {
+  // To preadv2, an offset of -1 means the file's position.
+  if (size > kMaxResidentRead || offset > INT64_MAX) return std::nullopt;
+  auto buffer = NewBuffer(size);
+  const iovec range{buffer.get(), size};
+  if (preadv2(fd_, &range, 1, static_cast<off_t>(offset), RWF_NOWAIT) !=
+      static_cast<ssize_t>(size)) {
+    return std::nullopt;
+  }
+  const std::string_view view(buffer.get(), size);
+  return Bytes(std::move(buffer), view);
+}
+
+Status File::Write(uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count = pwrite(fd_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0) return SystemError("write", path_);
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+  return kOk;
+}
+
+Status File::Sync() const {
+  if (fsync(fd_) != 0) return SystemError("sync", path_);
+  return kOk;
+}
+
+}  // namespace varve

@@ -1,0 +1,96 @@
+#include "store/open_store.h"
+
+#include <optional>
+
+#include "base/counter.h"
+#include "store/backend.h"
+#include "store/directory/directory_backend.h"
+#include "store/workers.h"
+
+namespace varve {
+namespace {
+
+Counter gets("store_gets", "Gets sent to the store.");
+Counter creates("store_creates", "Creates sent to the store.");
+Counter lists("store_lists", "Listings of the store.");
+Counter deletes("store_deletes", "Objects that the store was asked to delete.");
+Counter read_bytes("store_read_bytes", "Bytes read from the store.");
+Counter written_bytes("store_written_bytes", "Bytes sent to the store.");
+
+// Counts and delays a back end's requests.
+class BackedStore : public Store {
+ public:
+  BackedStore(std::unique_ptr<Backend> backend, Duration delay)
+      : backend_(std::move(backend)), delay_(delay) {
+    if (delay > 0s) timer_.emplace(1);
+  }
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    creates.Add();
+    written_bytes.Add(bytes.size());
+    return Send<Unit>(&Backend::Create, std::move(name), std::move(bytes), lane);
+  }
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    gets.Add();
+    return Send<Bytes>(&Backend::Get, std::move(name), options);
+  }
+
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    lists.Add();
+    return Send<std::vector<ObjectInfo>>(&Backend::List, std::move(prefix), std::move(after), lane);
+  }
+
+  Future<Status> Delete(std::vector<std::string> names) override {
+    deletes.Add(names.size());
+    return Send<Unit>(&Backend::Delete, std::move(names));
+  }
+
+ private:
+  template <typename T, typename Operation, typename... Args>
+  Future<Result<T>> Send(Operation operation, Args... args) {
+    Promise<Result<T>> promise;
+    Future<Result<T>> future = promise.future();
+    Reply<T> reply = [promise = std::move(promise)](Result<T> result) {
+      if constexpr (std::is_same_v<T, Bytes>) read_bytes.Add(result.ok() ? result->size() : 0);
+      promise.Set(std::move(result));
+    };
+    auto send = [this, operation, ... args = std::move(args), reply = std::move(reply)]() mutable {
+      (*backend_.*operation)(std::move(args)..., std::move(reply));
+    };
+    if (timer_) {
+      timer_->PostAfter(delay_, std::move(send));
+    } else {
+      send();
+    }
+    return future;
+  }
+
+  const std::unique_ptr<Backend> backend_;
+  const Duration delay_;
+  std::optional<Workers> timer_;
+};
+
+Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
+  constexpr std::string_view kFileScheme = "file://";
+  const std::string& url = options.url;
+  if (url.starts_with("file:///")) {
+    return OpenDirectoryBackend(url.substr(kFileScheme.size()), options.create_directory);
+  }
+  if (url.empty() || url.find("://") != std::string::npos) {
+    return MakeError(ErrorCode::kInvalid,
+                     "{} is not a store: give a directory, file:///path or s3://bucket/prefix",
+                     Quoted(url));
+  }
+  return OpenDirectoryBackend(url, options.create_directory);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, OpenBackend(options));
+  return std::make_unique<BackedStore>(std::move(backend), options.delay);
+}
+
+}  // namespace varve

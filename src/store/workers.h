@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "base/executor.h"
+
+namespace boost::asio {
+class thread_pool;
+}
+
+namespace varve {
+
+// Threads for calls that block. Any thread may post. Destruction waits for the jobs that are
+// running and drops the rest, so declare it after the members that they use.
+class Workers {
+ public:
+  explicit Workers(size_t threads);
+  ~Workers();
+
+  void Post(Callback job);
+  void PostAfter(Duration delay, Callback job);
+
+ private:
+  std::unique_ptr<boost::asio::thread_pool> pool_;
+};
+
+}  // namespace varve
