@@ -1,0 +1,68 @@
+#include "cache/cache.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "cache/fetch.h"
+#include "cache/flights.h"
+#include "cache/memory_cache.h"
+
+namespace varve {
+namespace {
+
+Counter hits("cache_hits", "Pieces of tables and blobs that were found in memory.");
+Counter misses("cache_misses", "Pieces that had to be loaded from the disk cache or the store.");
+
+class TieredCache : public Cache {
+ public:
+  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes)
+      : store_(store), cluster_(cluster), memory_(memory_bytes) {}
+
+  std::optional<Bytes> Find(const Piece& piece) override {
+    std::optional<Bytes> decoded = memory_.Find(PieceKey(piece));
+    if (decoded) hits.Add();
+    return decoded;
+  }
+
+  Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) override {
+    return flights_.Join(PieceKey(piece), LoadAlone(piece, decoder));
+  }
+
+  Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) override {
+    return FetchPiece(store_, piece, lane);
+  }
+
+  size_t memory_bytes() const override { return memory_.bytes(); }
+  uint64_t disk_bytes() const override { return 0; }
+
+ private:
+  Task<Result<Bytes>> LoadAlone(Piece piece, PieceDecoder decoder) {
+    // Another load may have landed since the caller looked.
+    if (std::optional<Bytes> decoded = Find(piece)) co_return *std::move(decoded);
+    misses.Add();
+    CO_ASSIGN_OR_RETURN(const Bytes stored, co_await FetchPiece(store_, piece, Lane::kClient));
+    co_return DecodeAndKeep(piece, decoder, stored);
+  }
+
+  Result<Bytes> DecodeAndKeep(const Piece& piece, PieceDecoder decoder, const Bytes& stored) {
+    Result<Bytes> decoded = decoder(cluster_, piece, stored);
+    // A decoded piece that is the smaller is a slice of the stored one.
+    if (decoded.ok())
+      memory_.Add(PieceKey(piece), *decoded, std::max(decoded->size(), stored.size()));
+    return decoded;
+  }
+
+  Store& store_;
+  const ClusterId cluster_;
+  MemoryCache memory_;
+  Flights flights_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
+                                           const CacheOptions& options) {
+  return std::make_unique<TieredCache>(store, cluster, options.memory_bytes);
+}
+
+}  // namespace varve

@@ -1,0 +1,16 @@
+#include "cache/fetch.h"
+
+namespace varve {
+
+Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
+  Result<Bytes> stored =
+      co_await store.Get(ObjectName(piece.kind, piece.object),
+                         {.lane = lane, .offset = piece.offset, .size = piece.size});
+  if (stored.ok() && stored->size() != piece.size) {
+    co_return MakeError(ErrorCode::kCorrupt, "{} is cut short: it ends before byte {}",
+                        ObjectName(piece.kind, piece.object), piece.offset + piece.size);
+  }
+  co_return stored;
+}
+
+}  // namespace varve

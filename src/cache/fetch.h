@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cache/cache.h"
+
+namespace varve {
+
+// A piece's stored bytes, straight from the store. Fails with kCorrupt if the object is too short.
+Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane);
+
+}  // namespace varve
