@@ -12,6 +12,8 @@ namespace varve {
 // Tables in key order whose keys do not overlap. All of a key's rows in a run are in one table.
 struct Run {
   std::vector<TableInfo> tables;
+  // Compaction is part way through merging it into the next run.
+  bool merging = false;
 };
 
 struct BlobInfo {
@@ -19,6 +21,10 @@ struct BlobInfo {
   uint64_t size = 0;
   // The bytes that this checkpoint's rows point to.
   uint64_t live_bytes = 0;
+  // Compaction wrote it, as full as it could, so being small is no reason to write it again.
+  bool repacked = false;
+  // Compaction moves each of its values that it meets to a new blob.
+  bool draining = false;
 };
 
 // Runs are newest first: a key's rows in one run are all newer than its rows in the next.
@@ -30,6 +36,7 @@ struct Tree {
   const std::vector<Run>& runs(Space space) const {
     return space == Space::kRows ? row_runs : token_runs;
   }
+  std::vector<Run>& runs(Space space) { return space == Space::kRows ? row_runs : token_runs; }
 };
 
 }  // namespace varve

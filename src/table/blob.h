@@ -25,7 +25,8 @@ class BlobPacker {
 
   virtual ~BlobPacker() = default;
 
-  // Ready once the value is durable. Fails with kUnavailable. Any thread may call.
+  // Ready once the value is durable. Fails with kUnavailable, or with kOverloaded if too many bytes
+  // are waiting already. Any thread may call.
   virtual Future<Result<BlobPointer>> Add(Bytes value) = 0;
 };
 

@@ -14,6 +14,12 @@ struct StorageTuning {
   // Values of this size and above go to blobs.
   size_t large_value_bytes = 4 * kKiB;
   size_t blob_bytes = 32 * kMiB;
+  // With more small blobs than this, the older ones are repacked into large ones.
+  size_t small_blobs = 50'000;
+  // With more runs than this, some are merged.
+  size_t runs = 8;
+  // One step of compaction reads about this many bytes.
+  size_t step_bytes = 512 * kMiB;
   // A page of a scan ends once it holds this many bytes, or has stepped over this many rows.
   size_t page_bytes = 4 * kMiB;
   size_t page_steps = 200'000;

@@ -1,11 +1,22 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 #include "store/object_id.h"
 
 namespace varve {
+
+// One of a table's rows, drawn with a chance in proportion to its weight, that stands for its like.
+struct RowSample {
+  uint64_t key_hash = 0;
+  Timestamp ts;
+  // The weight that it stands for.
+  uint64_t weight = 0;
+  // The horizon from which no read needs the row. Zero while it is its key's current value.
+  Timestamp dead_ts;
+};
 
 // What a manifest knows about a table: enough to skip it, open it, or choose it for compaction.
 struct TableInfo {
@@ -19,6 +30,16 @@ struct TableInfo {
   Timestamp newest_ts;
   uint64_t rows = 0;
   uint64_t deletes = 0;
+
+  // Only the leader's jobs fill and use the rest.
+  // The rows' bytes before compression, with those of the values that they point to.
+  uint64_t weight = 0;
+  uint64_t blob_bytes = 0;
+  // The latest ticket among the small blobs that its rows point to.
+  Timestamp newest_small_blob;
+  std::vector<RowSample> samples;
+  // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
+  bool due = false;
 };
 
 }  // namespace varve

@@ -1,0 +1,110 @@
+#include <deque>
+#include <vector>
+
+#include "base/async.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+#include "base/units.h"
+#include "store/create.h"
+#include "table/blob.h"
+#include "table/blob_format.h"
+
+namespace varve {
+namespace {
+
+Counter written_bytes("blob_written_bytes", "Bytes of blobs uploaded for values that clients sent");
+
+// With a few, a lone value does not wait for another's upload. With more, blobs would be smaller.
+constexpr size_t kUploadsInFlight = 4;
+constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
+constexpr size_t kTurnBytes = 1 * kMiB;
+
+class Packer final : public BlobPacker {
+ public:
+  Packer(const Storage& storage, Executor& executor, std::function<Timestamp()> ticket)
+      : storage_(storage), executor_(executor), ticket_(std::move(ticket)) {}
+
+  Future<Result<BlobPointer>> Add(Bytes value) override {
+    const Promise<Result<BlobPointer>> stored;
+    executor_.Post([this, value = std::move(value), stored]() mutable {
+      Enqueue({std::move(value), stored});
+    });
+    return stored.future();
+  }
+
+ private:
+  struct Waiter {
+    Bytes value;
+    Promise<Result<BlobPointer>> stored;
+  };
+
+  void Enqueue(Waiter waiter) {
+    if (waiting_bytes_ >= kMaxWaitingBytes) {
+      waiter.stored.Set(MakeError(ErrorCode::kOverloaded,
+                                  "{} of large values are waiting for the store; try again",
+                                  FormatSize(waiting_bytes_)));
+      return;
+    }
+    waiting_bytes_ += StoredValueSize(waiter.value.size());
+    waiting_.push_back(std::move(waiter));
+    if (uploaders_ < kUploadsInFlight) executor_.tasks().Spawn(UploadWhileValuesWait());
+  }
+
+  Task<> UploadWhileValuesWait() {
+    ++uploaders_;
+    co_await Yield();  // So that values which came together share a blob.
+    while (!waiting_.empty()) co_await UploadNextBlob();
+    --uploaders_;
+  }
+
+  Task<> UploadNextBlob() {
+    std::vector<Waiter> batch;
+    uint64_t size = kBlobHeaderBytes;
+    do {
+      size += StoredValueSize(waiting_.front().value.size());
+      batch.push_back(std::move(waiting_.front()));
+      waiting_.pop_front();
+    } while (!waiting_.empty() && size < storage_.tuning.blob_bytes);
+    waiting_bytes_ -= size - kBlobHeaderBytes;
+    if (batch.size() > 1) PROBE("blob.values_shared_an_upload");
+
+    const ObjectId id{ticket_(), executor_.Random()};
+    BlobBuilder builder(storage_.cluster, id, size);
+    std::vector<BlobPointer> pointers;
+    size_t turn_bytes = 0;
+    for (Waiter& waiter : batch) {
+      if (turn_bytes >= kTurnBytes) {
+        turn_bytes = 0;
+        co_await Yield();
+      }
+      turn_bytes += waiter.value.size();
+      pointers.push_back(builder.Add(std::exchange(waiter.value, {}).view()));
+    }
+
+    const Status created =
+        co_await CreateExactly(*storage_.store, ObjectName(ObjectKind::kBlob, id),
+                               std::move(builder).Finish(), Lane::kClient, kRequestTimeout / 2);
+    if (created.ok()) written_bytes.Add(size);
+    for (size_t i = 0; i < batch.size(); ++i) {
+      batch[i].stored.Set(created.ok() ? Result<BlobPointer>(pointers[i])
+                                       : Error{ErrorCode::kUnavailable, created.error().message});
+    }
+  }
+
+  Storage storage_;
+  Executor& executor_;
+  std::function<Timestamp()> ticket_;
+  std::deque<Waiter> waiting_;
+  size_t waiting_bytes_ = 0;
+  size_t uploaders_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<BlobPacker> BlobPacker::Create(Storage storage, Executor& executor,
+                                               std::function<Timestamp()> ticket) {
+  return std::make_unique<Packer>(storage, executor, std::move(ticket));
+}
+
+}  // namespace varve
