@@ -1,0 +1,65 @@
+#include "sim/cluster/connection.h"
+
+#include <vector>
+
+namespace varve::sim {
+
+struct Connection::Socket {
+  std::vector<Request> requests;
+  Signal readable;
+  Promise<Unit> hung_up;
+};
+
+Connection::Connection(Machine& machine) {
+  if (!machine.serving()) return;
+  auto socket = std::make_shared<Socket>();
+  socket_ = socket;
+  machine.Serve([socket](Gateway& gateway) { return Serve(socket, gateway); });
+}
+
+Connection::~Connection() {
+  if (const auto socket = socket_.lock()) socket->hung_up.Set({});
+}
+
+bool Connection::open() const { return !socket_.expired(); }
+
+void Connection::Send(Request request) {
+  const auto socket = socket_.lock();
+  if (!socket) return;
+  socket->requests.push_back(std::move(request));
+  socket->readable.Notify();
+}
+
+Future<Result<Receipt>> Connection::Submit(Command command) {
+  auto reply = std::make_unique<Reply<Result<Receipt>>>();
+  Future<Result<Receipt>> future = reply->promise.future();
+  Send([command = std::move(command), reply = std::move(reply)](
+           Session& session, TaskScope& writes) mutable -> Task<> {
+    writes.Spawn(Forward(session.Submit(std::move(command)), std::move(reply)));
+    co_return;
+  });
+  return future;
+}
+
+Task<> Connection::Forward(Future<Result<Receipt>> receipt,
+                           std::unique_ptr<Reply<Result<Receipt>>> reply) {
+  reply->promise.Set(co_await receipt);
+}
+
+Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {
+  Session session(gateway);
+  TaskScope scope;
+  scope.Spawn(ServeRequests(*socket, session));
+  co_await socket->hung_up.future();
+}
+
+Task<> Connection::ServeRequests(Socket& socket, Session& session) {
+  TaskScope writes;
+  while (true) {
+    while (socket.requests.empty()) co_await socket.readable.Wait();
+    session.MarkArrival();
+    for (Request& request : std::exchange(socket.requests, {})) co_await request(session, writes);
+  }
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <type_traits>
+
+#include "cluster/session.h"
+#include "sim/cluster/machine.h"
+
+namespace varve::sim {
+
+// A client's connection to a machine, served by a Session as the real server would serve it. Calls
+// may be pipelined. If the process ends or was not serving, they fail with kUnknown. Destroying the
+// connection hangs up.
+class Connection {
+ public:
+  explicit Connection(Machine& machine);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  bool open() const;
+
+  Future<Result<Receipt>> Submit(Command command);
+
+  // Runs `call`, which takes a Session& and returns a Task of some Result.
+  template <typename Function>
+  auto Call(Function call) {
+    using Answer = decltype(call(std::declval<Session&>()).await_resume());
+    auto reply = std::make_unique<Reply<Answer>>();
+    Future<Answer> future = reply->promise.future();
+    Send([call = std::move(call), reply = std::move(reply)](Session& session,
+                                                            TaskScope&) mutable -> Task<> {
+      reply->promise.Set(co_await call(session));
+    });
+    return future;
+  }
+
+ private:
+  struct Socket;
+  // Lives until its task ends. The scope is for work that overlaps later requests.
+  using Request = absl::AnyInvocable<Task<>(Session&, TaskScope&)>;
+
+  template <typename Answer>
+  struct Reply {
+    ~Reply() { promise.Set(Error{ErrorCode::kUnknown, "the connection was lost"}); }
+    Promise<Answer> promise;
+  };
+
+  static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway);
+  static Task<> ServeRequests(Socket& socket, Session& session);
+  static Task<> Forward(Future<Result<Receipt>> receipt,
+                        std::unique_ptr<Reply<Result<Receipt>>> reply);
+  void Send(Request request);
+
+  // Owned by the serving end.
+  std::weak_ptr<Socket> socket_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cache/cache.h"
+#include "layers/cluster_state.h"
+#include "leader/tuning.h"
+#include "sim/cluster/sim_hooks.h"
+#include "sim/world/sim_network.h"
+#include "sim/world/sim_store.h"
+#include "table/storage.h"
+
+namespace varve::sim {
+
+// What a node is started with.
+struct NodeOptions {
+  Tuning tuning;
+  StorageTuning storage;
+  size_t cache_bytes = 16 * kMiB;
+  bool may_lead = true;
+  // Otherwise all of the node's executors are one and the same.
+  bool separate_threads = true;
+  ClockError clock;
+};
+
+// All that a cluster's machines share: a world, a network, and a store on which `init` has run.
+// Only one may exist at a time. Logs are off unless SPDLOG_LEVEL is set, and show simulated time.
+class Deployment {
+ public:
+  Deployment(uint64_t seed, Settings settings);
+  ~Deployment();
+
+  World& world() { return world_; }
+  SimStore& store() { return store_; }
+  SimNetwork& network() { return network_; }
+  SimHooks& hooks() { return hooks_; }
+  ClusterId cluster_id() const { return cluster_id_; }
+  // Where clients run. It suffers no fault, keeps true time, and is current outside events.
+  Process& outside() { return outside_; }
+
+ private:
+  World world_;
+  SimHooks hooks_{world_};
+  SimStore store_{world_};
+  SimNetwork network_{world_};
+  ClusterId cluster_id_{world_.random().Next()};
+  Process& outside_ = world_.AddProcess("outside");
+  Executor::Enter enter_{outside_.executor()};
+};
+
+}  // namespace varve::sim

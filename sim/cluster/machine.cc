@@ -1,0 +1,112 @@
+#include "sim/cluster/machine.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::sim {
+
+// What one process owns.
+struct Machine::Run {
+  Executor* serving = nullptr;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Cache> cache;
+  std::unique_ptr<Transport> transport;
+  std::unique_ptr<Node> node;
+  std::unique_ptr<Gateway> gateway;
+  TaskScope protocol_tasks;
+  TaskScope connections;
+};
+
+Machine::Machine(Deployment& deployment, std::string name, NodeOptions options)
+    : deployment_(deployment), name_(std::move(name)), options_(options) {}
+
+Machine::~Machine() { Kill(); }
+
+bool Machine::serving() const { return run_ && run_->gateway; }
+
+Node& Machine::node() const {
+  INVARIANT(serving(), "only a machine that is serving has a node");
+  return *run_->node;
+}
+
+void Machine::Start() {
+  INVARIANT(!running(), "a machine runs one process at a time");
+  process_ = &deployment_.world().AddProcess(name_, options_.clock);
+  Executor& protocol = process_->executor();
+  const Executor::Enter enter(protocol);
+  const auto thread = [&] {
+    return options_.separate_threads ? &process_->AddExecutor() : &protocol;
+  };
+  const ClusterId cluster = deployment_.cluster_id();
+  run_ = std::make_shared<Run>();
+  Run& run = *run_;
+  run.serving = thread();
+  run.store = deployment_.store().Connect(*process_);
+  run.cache = *Cache::Open(*run.store, cluster, {.memory_bytes = options_.cache_bytes});
+  run.transport = deployment_.network().Listen(*process_);
+  run.node = std::make_unique<Node>(
+      NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},
+                      .transport = run.transport.get(),
+                      .protocol = &protocol,
+                      .background = thread(),
+                      .flush = thread(),
+                      .compaction = thread()},
+      Member{name_, name_, name_, options_.may_lead}, options_.tuning);
+  protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
+}
+
+Task<> Machine::Boot(Run& run) {
+  if (const Status started = co_await run.node->Start(); !started.ok()) {
+    spdlog::info("failed to start: {}", started.error());
+    co_await Sleep(200ms);
+    ExitSoon(/*start_again=*/true);
+    co_return;
+  }
+  run.serving->Post([&run] { run.gateway = std::make_unique<Gateway>(*run.node); });
+}
+
+void Machine::Terminate() {
+  if (!serving()) return Kill();
+  process_->executor().Post([this] { run_->protocol_tasks.Spawn(RetireAndExit(*run_)); });
+}
+
+Task<> Machine::RetireAndExit(Run& run) {
+  co_await run.node->Retire();
+  ExitSoon(/*start_again=*/false);
+}
+
+void Machine::ExitSoon(bool start_again) {
+  deployment_.outside().executor().Post([this, run = std::weak_ptr(run_), start_again] {
+    if (run.expired()) return;
+    Kill();
+    if (start_again) Start();
+  });
+}
+
+// Follows the order that Node asks for, but all in one instant, so that nothing is finished.
+void Machine::Kill() {
+  if (!running()) return;
+  {
+    const Executor::Enter enter(*run_->serving);
+    run_->connections.Cancel();
+    run_->gateway.reset();
+  }
+  const Executor::Enter enter(process_->executor());
+  run_->protocol_tasks.Cancel();
+  run_->node->Stop();
+  process_->Crash();
+  run_.reset();
+}
+
+void Machine::StepWallClock(Duration step) {
+  options_.clock.wall_offset += step;
+  if (running()) process_->StepWallClock(step);
+}
+
+void Machine::Serve(absl::AnyInvocable<Task<>(Gateway&)> connection) {
+  INVARIANT(serving(), "only a machine that is serving takes connections");
+  run_->serving->Post([&run = *run_, connection = std::move(connection)]() mutable {
+    run.connections.Spawn(connection(*run.gateway));
+  });
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/gateway.h"
+#include "cluster/node.h"
+#include "sim/cluster/deployment.h"
+
+namespace varve::sim {
+
+// A simulated host that runs a production node, one process after another. Its name is also its
+// address, and the name of its processes in the store and the network.
+class Machine {
+ public:
+  Machine(Deployment& deployment, std::string name, NodeOptions options);
+  ~Machine();
+
+  const std::string& name() const { return name_; }
+  // Changes take effect at the next Start.
+  NodeOptions& options() { return options_; }
+
+  // Starts a process with an empty cache. If the node fails to start, it is started again.
+  void Start();
+  // Like kill -9. Does nothing if no process is running.
+  void Kill();
+  // Like SIGTERM: the node retires, and then the process ends.
+  void Terminate();
+  void StepWallClock(Duration step);
+
+  bool running() const { return run_ != nullptr; }
+  // Whether the node has started, and so takes connections.
+  bool serving() const;
+  // The newest process, even if it has ended.
+  Process& process() const { return *process_; }
+  // These need serving().
+  Node& node() const;
+  ViewPtr view() const { return node().view(); }
+
+  // Runs a task on the serving thread, until it ends or the process does. Needs serving().
+  void Serve(absl::AnyInvocable<Task<>(Gateway&)> connection);
+
+ private:
+  struct Run;
+
+  Task<> Boot(Run& run);
+  Task<> RetireAndExit(Run& run);
+  // For a process that ends itself.
+  void ExitSoon(bool start_again);
+
+  Deployment& deployment_;
+  std::string name_;
+  NodeOptions options_;
+  Process* process_ = nullptr;
+  std::shared_ptr<Run> run_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "layers/query.h"
+#include "leader/command.h"
+
+namespace varve::sim {
+
+// What the cluster should hold: every version of every key, in a plain map. It shares no logic with
+// the engine.
+class Oracle {
+ public:
+  // Applies the commit without judging it. Commits may come in any order, and again.
+  void Apply(Timestamp ts, const Commit& commit);
+
+  // The receipt's number if the commit came just after `at`, or kConflict or kInvalid.
+  Result<int64_t> Judge(Timestamp at, const Commit& commit) const;
+
+  Entry Get(Timestamp at, const std::string& key) const;
+  // All the rows, in key order.
+  std::vector<PageRow> Scan(Timestamp at, const KeyRange& range = {}) const;
+  // Newest first, back to the beginning.
+  std::vector<HistoryEntry> History(Timestamp at, const std::string& key) const;
+
+ private:
+  using Versions = std::map<Timestamp, std::optional<Bytes>, std::greater<>>;
+  using Rows = std::map<std::string, Versions>;
+
+  // Folds the commits that are not yet in `rows_`.
+  const Rows& rows() const;
+
+  std::map<Timestamp, Commit> commits_;
+  mutable Rows rows_;
+  mutable Timestamp folded_;
+};
+
+bool Contains(const KeyRange& range, std::string_view key);
+
+}  // namespace varve::sim

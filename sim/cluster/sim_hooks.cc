@@ -1,0 +1,46 @@
+#include "sim/cluster/sim_hooks.h"
+
+#include <stdexcept>
+
+namespace varve::sim {
+
+Future<Unit> SimHooks::Pause(std::string_view point) {
+  Process& process = Process::Current();
+  for (sim::Pause* pause : pauses_) {
+    if (pause->point_ != point || pause->parked_ == pause->limit_) continue;
+    if (!pause->node_.empty() && pause->node_ != process.name()) continue;
+    ++pause->parked_;
+    pause->last_node_ = process.name();
+    return pause->released_.Wait();
+  }
+  const Duration stall = stall_ ? stall_(process) : 0s;
+  return stall > 0s ? Sleep(stall) : Future<Unit>::Ready({});
+}
+
+void SimHooks::Probe(std::string_view name) {
+  auto found = probes_.find(name);
+  if (found == probes_.end()) found = probes_.emplace(name, 0).first;
+  ++found->second;
+}
+
+Pause::Pause(std::string point, std::string node, size_t limit)
+    : hooks_(dynamic_cast<SimHooks&>(*Hooks::installed)),
+      point_(std::move(point)),
+      node_(std::move(node)),
+      limit_(limit) {
+  hooks_.pauses_.push_back(this);
+}
+
+std::string Pause::WaitUntilReached() {
+  if (!hooks_.world_.RunUntil([this] { return parked_ > 0; }, 2min)) {
+    throw std::runtime_error("no task reached " + point_);
+  }
+  return last_node_;
+}
+
+void Pause::Release() {
+  hooks_.pauses_.remove(this);
+  released_.Notify();
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+
+#include "base/async.h"
+#include "base/hooks.h"
+#include "sim/world/process.h"
+
+namespace varve::sim {
+
+class Pause;
+
+// Counts probes and serves pause points, for as long as it lives.
+class SimHooks : public Hooks {
+ public:
+  using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
+
+  explicit SimHooks(World& world) : world_(world) { installed = this; }
+  ~SimHooks() override { installed = nullptr; }
+
+  Future<Unit> Pause(std::string_view point) override;
+  void Probe(std::string_view name) override;
+
+  const ProbeCounts& probes() const { return probes_; }
+  // `stall` says how long to hold each task that no Pause object parks.
+  void SetStalls(std::function<Duration(Process&)> stall) { stall_ = std::move(stall); }
+
+ private:
+  friend class sim::Pause;
+
+  World& world_;
+  std::list<sim::Pause*> pauses_;
+  std::function<Duration(Process&)> stall_;
+  ProbeCounts probes_;
+};
+
+// Parks the first `limit` tasks that reach a pause point, on the named node or on any. Declare it
+// after the cluster.
+class Pause {
+ public:
+  explicit Pause(std::string point, std::string node = "", size_t limit = 1);
+  Pause(const Pause&) = delete;
+  Pause& operator=(const Pause&) = delete;
+  ~Pause() { Release(); }
+
+  size_t parked() const { return parked_; }
+  // Runs the world until a task is parked, and returns its node's name.
+  std::string WaitUntilReached();
+  // Lets the parked tasks go on, and parks no more.
+  void Release();
+
+ private:
+  friend class SimHooks;
+
+  SimHooks& hooks_;
+  std::string point_;
+  std::string node_;
+  size_t limit_;
+  size_t parked_ = 0;
+  std::string last_node_;
+  Signal released_;
+};
+
+}  // namespace varve::sim
