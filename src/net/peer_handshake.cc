@@ -1,0 +1,48 @@
+#include "net/peer_handshake.h"
+
+#include "net/proof.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kMagic = "VARVE/1\n";
+constexpr size_t kGreetingBytes = kMagic.size() + kProofBytes;
+constexpr size_t kHandshakeBytes = kGreetingBytes + kProofBytes;
+
+}  // namespace
+
+PeerHandshake::PeerHandshake(Role role, std::string secret, std::string channel_binding)
+    : role_(role),
+      secret_(std::move(secret)),
+      channel_binding_(std::move(channel_binding)),
+      challenge_(NewSecret()) {}
+
+std::string PeerHandshake::Greeting() const { return std::string(kMagic) + challenge_; }
+
+Result<std::string> PeerHandshake::Receive(std::string_view& input) {
+  const size_t before = received_.size();
+  received_.append(input.substr(0, kHandshakeBytes - before));
+  input.remove_prefix(received_.size() - before);
+  if (!kMagic.starts_with(received_.substr(0, kMagic.size()))) {
+    return Error{ErrorCode::kInvalid, "it does not speak this version of the peer protocol"};
+  }
+
+  std::string reply;
+  const bool dialler = role_ == Role::kDialler;
+  if (dialler && before < kGreetingBytes && received_.size() >= kGreetingBytes) {
+    reply = Prove(secret_, Statement(role_));
+  }
+  if (received_.size() < kHandshakeBytes) return reply;
+  proven_ = IsProof(received_.substr(kGreetingBytes), secret_,
+                    Statement(dialler ? Role::kAcceptor : Role::kDialler));
+  if (!proven_) return Error{ErrorCode::kInvalid, "it does not know this cluster's secret"};
+  return dialler ? reply : Prove(secret_, Statement(role_));
+}
+
+std::string PeerHandshake::Statement(Role prover) const {
+  const std::string other = received_.substr(kMagic.size(), kProofBytes);
+  return (prover == Role::kDialler ? "dial" : "accept") +
+         (prover == role_ ? challenge_ + other : other + challenge_) + channel_binding_;
+}
+
+}  // namespace varve

@@ -1,0 +1,115 @@
+#include "net/tcp_link.h"
+
+#include <array>
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/counter.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kSizeBytes = 4;
+
+Counter sent_bytes("peer_sent_bytes", "Bytes of messages sent to other nodes");
+Counter received_bytes("peer_received_bytes", "Bytes of messages received from other nodes");
+
+}  // namespace
+
+TcpLink::TcpLink(const Address& address, const PeerSecurity& security, Verdict verdict)
+    : role_(PeerHandshake::Role::kDialler),
+      security_(security),
+      verdict_(std::move(verdict)),
+      peer_(address.ToString()),
+      stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), address, security.tls)) {
+  LimitHandshake();
+}
+
+TcpLink::TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdict)
+    : role_(PeerHandshake::Role::kAcceptor),
+      security_(security),
+      verdict_(std::move(verdict)),
+      stream_(
+          std::make_unique<Stream>(static_cast<Handler&>(*this), std::move(socket), security.tls)) {
+  peer_ = stream_->RemoteAddress();
+  LimitHandshake();
+}
+
+void TcpLink::LimitHandshake() {
+  Executor::Current().PostAt(Now() + security_.patience, [this, shared = std::weak_ptr(shared_)] {
+    if (shared.expired() || !verdict_) return;
+    OnClose({ErrorCode::kUnavailable, "it did not prove itself in time"});
+  });
+}
+
+void TcpLink::Send(Bytes message) {
+  INVARIANT_LE(message.size(), kMaxPeerMessageBytes, "a message fits in a frame");
+  if (!stream_) return;
+  if (verdict_) {
+    held_bytes_ += message.size();
+    held_.push_back(std::move(message));
+    return;
+  }
+  std::array<unsigned char, kSizeBytes> size{};
+  boost::endian::store_little_u32(size.data(), message.size());
+  sent_bytes.Add(message.size());
+  stream_->Write(std::string_view(reinterpret_cast<const char*>(size.data()), size.size()));
+  stream_->Write(std::move(message));
+}
+
+size_t TcpLink::queued_bytes() const { return stream_ ? held_bytes_ + stream_->queued_bytes() : 0; }
+
+void TcpLink::OnOpen() {
+  handshake_.emplace(role_, security_.secret, stream_->ChannelBinding());
+  stream_->Write(handshake_->Greeting());
+}
+
+void TcpLink::OnData(std::string_view bytes) {
+  const std::shared_ptr<Shared> shared = shared_;
+  while (!shared->destroyed && stream_ && !bytes.empty()) {
+    verdict_ ? ReceiveHandshake(bytes) : ReceiveMessage(bytes);
+  }
+}
+
+void TcpLink::ReceiveHandshake(std::string_view& bytes) {
+  const Result<std::string> reply = handshake_->Receive(bytes);
+  if (!reply.ok()) return OnClose(reply.error());
+  stream_->Write(*reply);
+  if (!handshake_->proven()) return;
+  const Verdict verdict = std::exchange(verdict_, nullptr);
+  held_bytes_ = 0;
+  for (Bytes& message : std::exchange(held_, {})) Send(std::move(message));
+  verdict(*this, kOk);
+}
+
+void TcpLink::ReceiveMessage(std::string_view& bytes) {
+  const auto fill = [&](size_t size) {
+    const std::string_view part = bytes.substr(0, size - incoming_.size());
+    incoming_.append(part);
+    bytes.remove_prefix(part.size());
+    return incoming_.size() == size;
+  };
+  if (!incoming_size_) {
+    if (!fill(kSizeBytes)) return;
+    const size_t size =
+        boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(incoming_.data()));
+    if (size > kMaxPeerMessageBytes) return OnClose({ErrorCode::kInvalid, "a message is too long"});
+    incoming_size_ = size;
+    incoming_.clear();
+    incoming_.reserve(size);
+  }
+  if (!fill(*incoming_size_)) return;
+  incoming_size_.reset();
+  received_bytes.Add(incoming_.size());
+  shared_->handlers.on_message(Bytes(std::exchange(incoming_, {})));
+}
+
+void TcpLink::OnClose(const Error& reason) {
+  const std::shared_ptr<Shared> shared = shared_;
+  stream_.reset();
+  held_.clear();
+  if (verdict_) std::exchange(verdict_, nullptr)(*this, reason);
+  if (!shared->destroyed && shared->handlers.on_close) shared->handlers.on_close();
+}
+
+}  // namespace varve

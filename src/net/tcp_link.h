@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/transport.h"
+#include "net/peer_handshake.h"
+#include "net/stream.h"
+
+namespace varve {
+
+struct PeerSecurity {
+  std::string secret;
+  TlsContextPtr tls;
+  // How long the other end has to prove itself.
+  Duration patience = 5s;
+};
+
+// A link over one stream. After the handshake, each message follows its size, as four bytes with
+// the lowest first.
+class TcpLink final : public Link, private Stream::Handler {
+ public:
+  // Called once, when the other end has proved itself or failed to. It may destroy the link.
+  using Verdict = std::function<void(TcpLink& link, const Status& proven)>;
+
+  TcpLink(const Address& address, const PeerSecurity& security, Verdict verdict);
+  TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdict);
+  ~TcpLink() override { shared_->destroyed = true; }
+
+  void Start(Handlers handlers) override { shared_->handlers = std::move(handlers); }
+  void Send(Bytes message) override;
+  size_t queued_bytes() const override;
+
+  const std::string& peer() const { return peer_; }
+
+ private:
+  // Outlives the link while a handler runs.
+  struct Shared {
+    Handlers handlers;
+    bool destroyed = false;
+  };
+
+  void OnOpen() override;
+  void OnData(std::string_view bytes) override;
+  void OnClose(const Error& reason) override;
+
+  void LimitHandshake();
+  // Each consumes from the front of `bytes`, and may leave the link closed or destroyed.
+  void ReceiveHandshake(std::string_view& bytes);
+  void ReceiveMessage(std::string_view& bytes);
+
+  const PeerHandshake::Role role_;
+  const PeerSecurity security_;
+  Verdict verdict_;  // Empty once it is given.
+  std::string peer_;
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::optional<PeerHandshake> handshake_;
+  std::vector<Bytes> held_;  // Until the handshake is done.
+  size_t held_bytes_ = 0;
+  std::string incoming_;  // Part of a size, or of the message after it.
+  std::optional<size_t> incoming_size_;
+  std::unique_ptr<Stream> stream_;  // Null once closed.
+};
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+#include "net/tcp_transport.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kComplaintSpacing = 5s;
+
+Counter failed_links("peer_links_failed", "Links to or from peers that ended before their proof");
+
+}  // namespace
+
+TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security)
+    : security_(std::move(security)), listener_(std::move(listener)) {
+  listener_->Start([this](Descriptor socket) { Admit(std::move(socket)); });
+}
+
+std::unique_ptr<Link> TcpTransport::Dial(const std::string& address) {
+  const Result<Address> parsed = ParseAddress(address);
+  // No host has an empty name, so a malformed address fails as any other dial does.
+  return std::make_unique<TcpLink>(parsed.ok() ? *parsed : Address(), security_,
+                                   [this](TcpLink& link, const Status& proven) {
+                                     if (!proven.ok()) Complain(link, proven.error());
+                                   });
+}
+
+void TcpTransport::Admit(Descriptor socket) {
+  if (unproven_.size() == kMaxUnproven) {
+    Judge(*unproven_.front(), Error{ErrorCode::kOverloaded, "too many links await their proof"});
+  }
+  unproven_.push_back(std::make_unique<TcpLink>(
+      std::move(socket), security_,
+      [this](TcpLink& link, const Status& proven) { Judge(link, proven); }));
+}
+
+void TcpTransport::Judge(const TcpLink& link, const Status& proven) {
+  const auto place = std::ranges::find(unproven_, &link, &std::unique_ptr<TcpLink>::get);
+  std::unique_ptr<TcpLink> judged = std::move(*place);
+  unproven_.erase(place);
+  if (!proven.ok()) return Complain(*judged, proven.error());
+  // A copy, since the handler may replace itself.
+  if (const auto handler = on_accept_) handler(std::move(judged));
+}
+
+void TcpTransport::Complain(const TcpLink& link, const Error& reason) {
+  failed_links.Add();
+  if (Now() < last_complaint_ + kComplaintSpacing) return;
+  last_complaint_ = Now();
+  spdlog::warn("no link with the peer at {}: {}", link.peer(), reason.message);
+}
+
+}  // namespace varve

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "base/transport.h"
+#include "net/listener.h"
+#include "net/tcp_link.h"
+
+namespace varve {
+
+// Links between nodes over TCP or TLS. Create and use it on one loop. It outlives its links.
+class TcpTransport final : public Transport {
+ public:
+  // When more than this have yet to prove themselves, the oldest is closed.
+  static constexpr size_t kMaxUnproven = 256;
+
+  TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security);
+
+  std::unique_ptr<Link> Dial(const std::string& address) override;
+  void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) override {
+    on_accept_ = std::move(handler);
+  }
+
+ private:
+  void Admit(Descriptor socket);
+  void Judge(const TcpLink& link, const Status& proven);
+  void Complain(const TcpLink& link, const Error& reason);
+
+  const PeerSecurity security_;
+  std::function<void(std::unique_ptr<Link>)> on_accept_;
+  std::list<std::unique_ptr<TcpLink>> unproven_;
+  Instant last_complaint_ = kLongAgo;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace varve
