@@ -1,0 +1,50 @@
+#include <memory>
+
+#include "base/units.h"
+#include "cli/options.h"
+#include "cli/subcommands.h"
+#include "log/identity.h"
+#include "net/event_loop.h"
+#include "net/proof.h"
+#include "store/open_store.h"
+
+namespace varve {
+namespace {
+
+struct InitOptions {
+  StoreOptions store{.create_directory = true};
+  Settings settings;
+  bool if_needed = false;
+};
+
+Task<Status> Init(Store& store, InitOptions options) {
+  if (options.if_needed && (co_await LoadIdentity(store)).ok()) {
+    fmt::print("{} already holds a cluster, which keeps its settings.\n", options.store.url);
+    co_return kOk;
+  }
+  CO_RETURN_IF_ERROR(co_await ProbeStore(store));
+  const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
+  const Settings& settings = options.settings;
+  CO_RETURN_IF_ERROR(co_await InitCluster(store, identity, settings));
+  fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}.\n",
+             identity.id.value, options.store.url, FormatDuration(settings.retention),
+             FormatDuration(settings.checkpoint_interval), FormatDuration(settings.lease));
+  co_return kOk;
+}
+
+}  // namespace
+
+Action DefineInit(CLI::App& command) {
+  auto options = std::make_shared<InitOptions>();
+  AddStoreOption(command, options->store.url)->required();
+  AddSettingOptions(command, options->settings);
+  command.add_flag("--if-needed", options->if_needed,
+                   "Succeed, and change nothing, if the store already holds a cluster");
+  return [options]() -> Status {
+    EventLoop loop;
+    ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
+    return loop.Run(Init(*store, *options));
+  };
+}
+
+}  // namespace varve

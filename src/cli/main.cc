@@ -1,0 +1,69 @@
+#include <array>
+#include <cstdio>
+#include <exception>
+#include <map>
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/options.h"
+#include "cli/subcommands.h"
+
+namespace varve {
+namespace {
+
+constexpr int kFailure = 1;
+constexpr int kBadUsage = 2;
+
+struct Subcommand {
+  const char* name;
+  Action (*define)(CLI::App& command);
+  const char* description;
+};
+
+constexpr auto kSubcommands = std::to_array<Subcommand>({
+    {"init", DefineInit, "Make a new cluster in an empty store"},
+});
+
+int Main(int argc, char** argv) {
+  CLI::App app("Varve: a replicated key-value store that reads at any timestamp", "varve");
+  app.set_version_flag("--version", "varve " VARVE_VERSION);
+  app.require_subcommand(0, 1);
+  AddConfigOption(app);
+  std::map<const CLI::App*, Action> actions;
+  for (const auto& [name, define, description] : kSubcommands) {
+    CLI::App* command = app.add_subcommand(name, description)->fallthrough();
+    actions[command] = define(*command);
+  }
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadUsage;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kBadUsage;
+  }
+
+  const CLI::App* command = app.get_subcommands().front();
+  const Status status = actions.at(command)();
+  if (status.ok()) return 0;
+  std::ignore = std::fflush(stdout);
+  const bool invalid = status.Is(ErrorCode::kInvalid);
+  fmt::print(stderr, "varve {}: {}\n", command->get_name(),
+             invalid ? status.error().message : fmt::format("{}", status.error()));
+  return invalid ? kBadUsage : kFailure;
+}
+
+}  // namespace
+}  // namespace varve
+
+int main(int argc, char** argv) try {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("varve"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  return varve::Main(argc, argv);
+} catch (const std::exception& error) {
+  spdlog::critical("{}", error.what());
+  return varve::kFailure;
+}

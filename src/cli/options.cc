@@ -1,0 +1,141 @@
+#include "cli/options.h"
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+
+#include <absl/strings/ascii.h>
+
+#include "base/units.h"
+#include "net/descriptor.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kMaxPasswordBytes = 512;
+
+template <typename T, typename Parser>
+CLI::Option* AddParsed(CLI::App& command, const std::string& flag, T& value,
+                       const std::string& help, Parser parse) {
+  const auto assign = [flag, &value, parse](const std::string& text) {
+    Result<T> parsed = parse(text);
+    if (!parsed.ok()) throw CLI::ValidationError(flag, parsed.error().message);
+    value = *std::move(parsed);
+  };
+  return command.add_option_function<std::string>(flag, assign, help);
+}
+
+Result<std::string> ReadPassword(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string password(kMaxPasswordBytes + 3, '\0');
+  file.read(password.data(), std::ssize(password));
+  if (!file.is_open() || file.bad()) {
+    const std::string cause = SystemMessage();
+    return MakeError(ErrorCode::kInvalid, "cannot read {}: {}", Quoted(path), cause);
+  }
+  password.resize(file.gcount());
+  if (password.ends_with('\n')) password.resize(password.size() - 1 - password.ends_with("\r\n"));
+  if (password.empty() || password.size() > kMaxPasswordBytes) {
+    return MakeError(ErrorCode::kInvalid, "{} must hold a password of 1 to {} bytes", Quoted(path),
+                     kMaxPasswordBytes);
+  }
+  return password;
+}
+
+std::string VariableFor(const std::string& option_name) {
+  std::string name = "VARVE_" + absl::AsciiStrToUpper(option_name);
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+// CLI11 would want a section for the subcommand, and would let the file beat the environment.
+class SubcommandConfig : public CLI::ConfigTOML {
+ public:
+  explicit SubcommandConfig(const CLI::App& program) : program_(program) {}
+
+  std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
+    std::vector<CLI::ConfigItem> items;
+    for (const CLI::App* command : program_.get_subcommands()) {
+      for (CLI::ConfigItem& item : CLI::ConfigTOML::from_config(input)) {
+        const CLI::Option* option = command->get_option_no_throw("--" + item.name);
+        if (option == nullptr || !item.parents.empty()) {
+          throw CLI::ConfigError(fmt::format("--config: `varve {}` has no option {}",
+                                             command->get_name(), Quoted(item.fullname())));
+        }
+        const char* variable = secure_getenv(option->get_envname().c_str());
+        if (variable != nullptr && *variable != '\0') continue;
+        item.parents = {command->get_name()};
+        items.push_back(std::move(item));
+      }
+    }
+    return items;
+  }
+
+ private:
+  const CLI::App& program_;
+};
+
+}  // namespace
+
+CLI::Option* AddDuration(CLI::App& command, const std::string& flag, Duration& value,
+                         const std::string& help) {
+  return AddParsed(command, flag, value, help, ParseDuration)
+      ->type_name("DURATION")
+      ->default_str(FormatDuration(value));
+}
+
+CLI::Option* AddSize(CLI::App& command, const std::string& flag, uint64_t& value,
+                     const std::string& help) {
+  return AddParsed(command, flag, value, help, ParseSize)
+      ->type_name("SIZE")
+      ->default_str(FormatSize(value));
+}
+
+CLI::Option* AddAddress(CLI::App& command, const std::string& flag, Address& value,
+                        const std::string& help) {
+  return AddParsed(command, flag, value, help, ParseAddress)
+      ->type_name("HOST:PORT")
+      ->default_str(value.host.empty() ? "" : value.ToString());
+}
+
+CLI::Option* AddStoreOption(CLI::App& command, std::string& url) {
+  return FromEnvironment(
+      command.add_option("--store", url, "A directory, file:///path or s3://bucket/prefix")
+          ->type_name("URL"));
+}
+
+void AddSettingOptions(CLI::App& command, Settings& settings) {
+  const std::map<std::string_view, std::string> help = {
+      {"retention", "How far back reads may go without a pin"},
+      {"checkpoint-interval", "How often the leader publishes a checkpoint"},
+      {"lease", "How long the cluster waits for a silent leader"},
+  };
+  for (const SettingSpec& spec : kSettingSpecs) {
+    const auto in_range = [name = spec.name](const std::string& text) {
+      Settings trial;
+      const Result<Duration> value = ParseDuration(text);
+      const Status changed = value.ok() ? ChangeSetting(trial, name, *value) : value.error();
+      return changed.ok() ? "" : changed.error().message;
+    };
+    const std::string flag = fmt::format("--{}", spec.name);
+    FromEnvironment(AddDuration(command, flag, settings.*spec.field, help.at(spec.name)))
+        ->check(in_range);
+  }
+}
+
+CLI::Option* AddPasswordOption(CLI::App& command, std::string& password) {
+  return FromEnvironment(AddParsed(command, "--password-file", password,
+                                   "A file that holds the clients' password", ReadPassword)
+                             ->type_name("FILE"));
+}
+
+CLI::Option* FromEnvironment(CLI::Option* option) {
+  return option->envname(VariableFor(option->get_single_name()));
+}
+
+void AddConfigOption(CLI::App& program) {
+  program.config_formatter(std::make_shared<SubcommandConfig>(program));
+  program.set_config("--config", "", "A TOML file of the subcommand's options")->type_name("FILE");
+}
+
+}  // namespace varve

@@ -1,0 +1,37 @@
+// Options that several subcommands share. An option comes from the command line, or else the
+// environment, or else the configuration file.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include <CLI/CLI.hpp>
+
+#include "base/result.h"
+#include "base/types.h"
+#include "layers/cluster_state.h"
+#include "net/address.h"
+
+namespace varve {
+
+// These show `value` as the default, and overwrite it. They take "250ms", "64MiB" and "HOST:PORT".
+CLI::Option* AddDuration(CLI::App& command, const std::string& flag, Duration& value,
+                         const std::string& help);
+CLI::Option* AddSize(CLI::App& command, const std::string& flag, uint64_t& value,
+                     const std::string& help);
+CLI::Option* AddAddress(CLI::App& command, const std::string& flag, Address& value,
+                        const std::string& help);
+
+// --store, which also comes from VARVE_STORE.
+CLI::Option* AddStoreOption(CLI::App& command, std::string& url);
+// --retention, --checkpoint-interval and --lease.
+void AddSettingOptions(CLI::App& command, Settings& settings);
+// --password-file, which also comes from VARVE_PASSWORD_FILE. `password` gets what the file holds.
+CLI::Option* AddPasswordOption(CLI::App& command, std::string& password);
+
+// Lets an option such as --cache-dir come from VARVE_CACHE_DIR.
+CLI::Option* FromEnvironment(CLI::Option* option);
+// --config, for the program: a TOML file whose keys are the chosen subcommand's options.
+void AddConfigOption(CLI::App& program);
+
+}  // namespace varve

@@ -1,0 +1,120 @@
+"""Fixtures for tests of real clusters.
+
+VARVE_BINARY chooses the program (build/varve by default). VARVE_TEST_STORE=s3 puts every store in a
+MinIO on loopback.
+"""
+
+import contextlib
+import itertools
+import os
+import shutil
+import urllib.request
+import uuid
+
+import pytest
+from harness import Cluster, Ports, flags, spawn, varve, wait_until
+
+SETTINGS = ("retention", "checkpoint_interval", "lease")
+BUCKET = "varve-test"
+
+
+def answers(url):
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=5):
+        return True
+    return False
+
+
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
+    """The URL of a bucket. The AWS_ variables point at its server for the rest of the run."""
+    if shutil.which("minio") is None:
+        missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        missing("minio is not on PATH: install conda-forge's minio-server")
+    directory = tmp_path_factory.mktemp("minio")
+    (directory / "data" / BUCKET).mkdir(parents=True)
+    with contextlib.closing(Ports()) as ports, pytest.MonkeyPatch.context() as patch:
+        address = f"127.0.0.1:{ports.take()}"
+        user, password = "varve-test", uuid.uuid4().hex
+        patch.delenv("AWS_SESSION_TOKEN", raising=False)
+        patch.setenv("AWS_ENDPOINT_URL", f"http://{address}")
+        patch.setenv("AWS_REGION", "us-east-1")
+        patch.setenv("AWS_ACCESS_KEY_ID", user)
+        patch.setenv("AWS_SECRET_ACCESS_KEY", password)
+        environment = {
+            **os.environ,
+            "MINIO_ROOT_USER": user,
+            "MINIO_ROOT_PASSWORD": password,
+            "MINIO_UPDATE": "off",
+            "MINIO_BROWSER": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+        }
+        command = ["minio", "server", "--address", address, directory / "data"]
+        with spawn(command, directory / "minio.log", env=environment) as server:
+            try:
+                wait_until(lambda: answers(f"http://{address}/minio/health/cluster"), "MinIO")
+                yield f"s3://{BUCKET}"
+            finally:
+                server.kill()
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def new_store(request, tmp_path_factory):
+    """Call it for the URL of an empty store."""
+    if os.environ.get("VARVE_TEST_STORE") == "s3":
+        bucket = request.getfixturevalue("minio")
+        yield lambda: f"{bucket}/{uuid.uuid4().hex}"
+    else:
+        directory = tmp_path_factory.mktemp("stores")
+        numbers = itertools.count()
+        yield lambda: str(directory / str(next(numbers)))
+        shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def cluster_starter(tmp_path_factory, new_store):
+    with contextlib.ExitStack() as clusters:
+
+        def start(nodes=3, store=None, client_options=None, **options):
+            settings = {name: options.pop(name) for name in SETTINGS if name in options}
+            if store is None:
+                store = new_store()
+                varve("init", "--store", store, *flags(settings))
+            cluster = Cluster(tmp_path_factory.mktemp("nodes"), store, options, client_options or {})
+            clusters.callback(cluster.close)
+            for node in [cluster.add_node(wait=False) for _ in range(nodes)]:
+                node.wait_until_ready()
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, new_store):
+    """Call it for a ready cluster, with any of init's and serve's options.
+
+    start_cluster(nodes=2, retention="1s", cache_disk=0) makes a new store, and
+    start_cluster(store=url) serves one that already holds a cluster.
+    """
+    with cluster_starter(tmp_path_factory, new_store) as start:
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three nodes with the default settings, for this test alone."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory, new_store):
+    """Three nodes for a whole file of tests, which leave its nodes and settings alone."""
+    with cluster_starter(tmp_path_factory, new_store) as start:
+        yield start()
+
+
+@pytest.fixture
+def free_port():
+    """The first of four ports in a row that nodes can use."""
+    with contextlib.closing(Ports()) as ports:
+        yield ports.take()

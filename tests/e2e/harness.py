@@ -1,0 +1,250 @@
+"""Real clusters of `varve` processes on loopback, for the end-to-end tests."""
+
+import contextlib
+import fcntl
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import redis
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("VARVE_BINARY", ROOT / "build" / "varve")).resolve()
+PEER_OFFSET = 1000
+HTTP_OFFSET = 2000
+# Tests run under sanitizers on busy machines, so they wait for conditions, and for long.
+PATIENCE = 60
+FATAL_LINE = re.compile(r"^.*(Sanitizer|runtime error:|[Ii]nvariant).*$", re.MULTILINE)
+
+
+def wait_until(condition, what="the condition", timeout=PATIENCE):
+    """Returns the first true value of `condition()`. Redis errors count as "not yet"."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            outcome = condition()
+            if outcome:
+                return outcome
+        except redis.RedisError as error:
+            outcome = error
+        assert time.monotonic() < deadline, f"gave up waiting for {what}: {outcome!r}"
+        time.sleep(0.02)
+
+
+def varve(*arguments, check=True, timeout=300, text=True, **options):
+    """Runs one subcommand to its end. `options` go to subprocess.run."""
+    result = subprocess.run(
+        [BINARY, *map(str, arguments)],
+        capture_output=True,
+        check=False,
+        text=text,
+        timeout=timeout,
+        **options,
+    )
+    assert not check or result.returncode == 0, result.stderr
+    return result
+
+
+def flags(options):
+    """{"cache_disk": 0, "never_lead": True} as ["--cache-disk=0", "--never-lead=True"]."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
+def is_free(port):
+    with socket.socket() as probe, contextlib.suppress(OSError):
+        probe.bind(("127.0.0.1", port))
+        return True
+    return False
+
+
+class Ports:
+    """Ports that no other test takes until close(), even while nothing listens on them.
+
+    They lie below those that the kernel gives to outgoing connections.
+    """
+
+    def __init__(self):
+        self._locks = contextlib.ExitStack()
+        self._directory = Path(tempfile.gettempdir()) / f"varve-test-ports-{os.getuid()}"
+        self._directory.mkdir(exist_ok=True)
+
+    def take(self):
+        """The first of four ports in a row, each free along with its peer and HTTP ports."""
+        while True:
+            first = random.choice([21_000, 24_000, 27_000]) + 4 * random.randrange(250)
+            lock = self._locks.enter_context((self._directory / str(first)).open("w"))
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                offsets = (0, PEER_OFFSET, HTTP_OFFSET)
+                if all(is_free(first + i + offset) for i in range(4) for offset in offsets):
+                    return first
+
+    def close(self):
+        self._locks.close()
+
+
+def spawn(command, log_file, **options):
+    """Starts a process that appends to `log_file`, and dies with the thread that starts it."""
+    with log_file.open("ab") as log:
+        return subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
+            stdout=log,
+            stderr=log,
+            **options,
+        )
+
+
+class Node:
+    """One `varve serve`. `options` may be changed between runs."""
+
+    def __init__(self, cluster, name, options):
+        self.name = name
+        self.port = cluster.ports.take()
+        self.peer_port = self.port + PEER_OFFSET
+        self.address = f"127.0.0.1:{self.port}"
+        self.url = f"http://127.0.0.1:{self.port + HTTP_OFFSET}"
+        self.cache_dir = cluster.directory / f"{name}-cache"
+        self.log_file = cluster.directory / f"{name}.log"
+        self.options = {
+            "store": cluster.store,
+            "name": name,
+            "listen": self.address,
+            "cache_dir": self.cache_dir,
+            "cache_memory": "64MiB",
+            "cache_disk": "256MiB",
+            "threads": 2,
+            **options,
+        }
+        self.process = None
+        self._client_options = cluster.client_options
+        self._clients = []
+        self._admin = self.client()
+
+    def client(self, **options):
+        """A new redis-py client. It never resends, and gives bytes unless told otherwise."""
+        defaults = {"socket_timeout": PATIENCE, **self._client_options}
+        self._clients.append(redis.Redis("127.0.0.1", self.port, **{**defaults, **options}))
+        return self._clients[-1]
+
+    def call(self, *command):
+        """Sends one command, on a connection that the node's other callers share."""
+        return self._admin.execute_command(*command)
+
+    def info(self):
+        return self._admin.info()
+
+    def log(self):
+        return self.log_file.read_text(errors="replace")
+
+    @property
+    def running(self):
+        return self.process is not None
+
+    def start(self, wait=True):
+        self.process = spawn([BINARY, "serve", *flags(self.options)], self.log_file)
+        if wait:
+            self.wait_until_ready()
+
+    def wait_until_ready(self):
+        def ready():
+            assert self.process.poll() is None, f"{self.name} exited:\n{self.log()}"
+            return self.call("NOW")
+
+        wait_until(ready, f"{self.name} to be ready")
+
+    def kill(self):
+        self._end(signal.SIGKILL, -signal.SIGKILL)
+
+    def stop(self):
+        """With SIGTERM, so that it hands over and drains."""
+        self._end(signal.SIGTERM, 0)
+
+    def interrupt(self):
+        """With SIGINT, so that it exits cleanly with no handover."""
+        self._end(signal.SIGINT, 0)
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def close(self):
+        """Fails if the node died by itself, cannot exit cleanly, or ever logged a fatal report."""
+        for client in self._clients:
+            client.connection_pool.disconnect()
+        if self.running:
+            self.resume()
+            self.interrupt()
+        assert not FATAL_LINE.search(self.log()), self.log()
+
+    def _end(self, signal_number, expected_code):
+        process, self.process = self.process, None
+        assert process.poll() is None, f"{self.name} died:\n{self.log()}"
+        process.send_signal(signal_number)
+        try:
+            assert process.wait(PATIENCE) == expected_code, self.log()
+        finally:
+            process.kill()
+
+
+class Cluster:
+    """A store and its nodes. `client_options` go to every redis-py client."""
+
+    def __init__(self, directory, store, serve_options, client_options):
+        self.directory = directory
+        self.store = store
+        self.client_options = client_options
+        self.ports = Ports()
+        self.nodes = []
+        self._serve_options = serve_options
+
+    def add_node(self, wait=True, **options):
+        node = Node(self, f"node{len(self.nodes)}", {**self._serve_options, **options})
+        self.nodes.append(node)
+        node.start(wait)
+        return node
+
+    def leader(self, among=None):
+        """Waits until exactly one running node leads. Leave paused nodes out of `among`."""
+
+        def sole_leader():
+            running = [node for node in among or self.nodes if node.running]
+            leaders = [node for node in running if node.info()["varve_role"] == "leader"]
+            return leaders[0] if len(leaders) == 1 else None
+
+        return wait_until(sole_leader, "a leader")
+
+    def followers(self):
+        leader = self.leader()
+        return [node for node in self.nodes if node.running and node is not leader]
+
+    def follower(self):
+        return self.followers()[0]
+
+    def checkpoint(self):
+        """Publishes a checkpoint, waits until every running node adopts it, and gives its id."""
+        published = self.leader().call("CHECKPOINT")
+        running = [node for node in self.nodes if node.running]
+        wait_until(
+            lambda: all(node.info()["varve_checkpoint_id"] >= published for node in running),
+            f"the pickup of checkpoint {published}",
+        )
+        return published
+
+    def close(self):
+        with contextlib.ExitStack() as steps:
+            steps.callback(self.ports.close)
+            for node in self.nodes:
+                steps.callback(node.close)
