@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "base/task.h"
 #include "layers/manifest.h"
@@ -15,7 +16,8 @@ Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
 // A manifest, open for reading through the cache. Immutable, and shared by all threads.
 class Checkpoint {
  public:
-  Checkpoint(Storage storage, Manifest manifest);
+  Checkpoint(Storage storage, Manifest manifest)
+      : storage_(storage), manifest_(std::move(manifest)) {}
 
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
   // this checkpoint's new tables. Failures are left for readers to meet.

@@ -1,9 +1,13 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string_view>
 
+#include "layers/arena.h"
+#include "layers/key_index.h"
+#include "layers/skip_list.h"
 #include "layers/space.h"
 #include "table/row.h"
 #include "table/row_cursor.h"
@@ -14,11 +18,10 @@ namespace varve {
 // locks. A row never moves or changes while its generation lives.
 class Generation {
  public:
-  explicit Generation(Timestamp after_ts);
-  ~Generation();
+  explicit Generation(Timestamp after_ts) : after_ts_(after_ts) {}
 
   // Every row is later than this.
-  Timestamp after_ts() const;
+  Timestamp after_ts() const { return after_ts_; }
   // The memory held. Any thread may call.
   size_t bytes() const;
 
@@ -31,6 +34,21 @@ class Generation {
   // The cursor never waits, and must not outlive the generation. It may or may not see rows that
   // are added while it lives.
   std::unique_ptr<RowCursor> NewCursor(Space space, const CursorStart& start = {}) const;
+
+ private:
+  // The keys of one space: in order for scans, and by hash for everything else.
+  struct Keys {
+    explicit Keys(Arena& arena) : sorted(arena), index(arena) {}
+
+    SkipList sorted;
+    KeyIndex index;
+  };
+
+  // Keys lie apart from rows, so that a search touches few pages.
+  Arena key_arena_;
+  Arena row_arena_;
+  std::array<Keys, 2> spaces_ = {Keys(key_arena_), Keys(key_arena_)};
+  Timestamp after_ts_;
 };
 
 }  // namespace varve

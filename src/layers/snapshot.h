@@ -30,7 +30,8 @@ class Snapshot {
   Task<Result<Page>> Range(const RangeQuery& query) const;
 
   // Newest first: every version above the horizon, then the value that the key had at the horizon.
-  // The same on every node with that horizon, whatever has been compacted.
+  // The same on every node with that horizon, whatever has been compacted. Fails with kInvalid if
+  // the values come to more than 256 MiB.
   Task<Result<std::vector<HistoryEntry>>> History(std::string_view key, size_t limit) const;
 
  private:

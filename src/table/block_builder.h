@@ -22,7 +22,7 @@ class BlockBuilder {
   // About the size of the block without its tail.
   size_t head_bytes() const;
 
-  // The block, with `tail` compressed if that pays. Needs at least one entry.
+  // The block, with room for its checksum. Needs at least one entry.
   std::string Finish(std::string_view tail) const;
 
  private:

@@ -15,7 +15,7 @@ namespace varve {
 struct TableReadOptions {
   // Under kBulk, nothing that the cursor reads enters the memory cache.
   Lane lane = Lane::kBulk;
-  // The size of the first read. Later ones double, up to a limit.
+  // The size of the first read. Later ones follow how much has been read.
   size_t read_ahead_bytes = 4 * kMiB;
   // Payloads may be left empty, which saves decompressing them.
   bool keys_only = false;

@@ -1,0 +1,61 @@
+#include "layers/checkpoint.h"
+
+#include <algorithm>
+
+#include "base/envelope.h"
+#include "store/create.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kSavePatience = 30s;
+
+bool IsSound(const TableInfo& table) {
+  return table.root_size > 0 && table.root_size < table.size && table.first_key <= table.last_key &&
+         table.oldest_ts <= table.newest_ts && table.rows > 0 && table.deletes <= table.rows;
+}
+
+// Checks what readers take for granted.
+Status CheckTree(const Tree& tree, std::string_view name) {
+  for (const Space space : {Space::kRows, Space::kTokens}) {
+    for (const Run& run : tree.runs(space)) {
+      const TableInfo* previous = nullptr;
+      for (const TableInfo& table : run.tables) {
+        if (!IsSound(table) || (previous != nullptr && previous->last_key >= table.first_key)) {
+          return MakeError(ErrorCode::kCorrupt, "{} has an impossible entry for {}", name,
+                           ObjectName(ObjectKind::kTable, table.id));
+        }
+        previous = &table;
+      }
+    }
+  }
+  if (std::ranges::adjacent_find(tree.blobs, std::greater_equal(), &BlobInfo::id) !=
+      tree.blobs.end()) {
+    return MakeError(ErrorCode::kCorrupt, "{} lists its blobs out of order", name);
+  }
+  return kOk;
+}
+
+}  // namespace
+
+Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
+  const std::string name = ManifestName(ref);
+  CO_ASSIGN_OR_RETURN(const Bytes object, co_await storage.store->Get(name, {}));
+  CO_ASSIGN_OR_RETURN(Manifest manifest, Unseal<Manifest>(storage.cluster, name, object));
+  if (manifest.ref != ref) {
+    co_return MakeError(ErrorCode::kCorrupt, "{} calls itself {}", name,
+                        ManifestName(manifest.ref));
+  }
+  CO_RETURN_IF_ERROR(CheckTree(manifest.tree, name));
+  co_return manifest;
+}
+
+Task<Status> SaveManifest(Storage storage, const Manifest& manifest) {
+  const std::string name = ManifestName(manifest.ref);
+  // Once committed, a manifest that nobody can load would stop every pickup.
+  CO_RETURN_IF_ERROR(CheckTree(manifest.tree, name));
+  co_return co_await CreateExactly(*storage.store, name, Seal(storage.cluster, name, manifest),
+                                   Lane::kBulk, kSavePatience);
+}
+
+}  // namespace varve

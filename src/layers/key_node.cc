@@ -1,0 +1,37 @@
+#include "layers/key_node.h"
+
+#include <algorithm>
+#include <memory>
+#include <new>
+
+namespace varve {
+
+RowNode::RowNode(const RowView& row, const RowNode* older)
+    : ts_(row.ts),
+      older_(older),
+      jump_(older),
+      payload_size_(static_cast<uint32_t>(row.payload.size())),
+      kind_(row.kind) {
+  // Two equal jumps, and the step to the first, make one of the next order.
+  if (older != nullptr && older->jump_ != nullptr &&
+      older->jump_order_ == older->jump_->jump_order_) {
+    jump_ = older->jump_->jump_;
+    jump_order_ = older->jump_order_ + 1;
+  }
+}
+
+const RowNode* RowNode::Create(Arena& arena, const RowView& row, const RowNode* older) {
+  auto* node = new (arena.Allocate(sizeof(RowNode) + row.payload.size())) RowNode(row, older);
+  std::ranges::copy(row.payload, reinterpret_cast<char*>(node + 1));
+  return node;
+}
+
+KeyNode* KeyNode::Create(Arena& arena, std::string_view key, size_t height, const RowNode* row) {
+  auto* links = reinterpret_cast<Link*>(
+      arena.Allocate((height * sizeof(Link)) + sizeof(KeyNode) + key.size()));
+  auto* node = new (std::uninitialized_value_construct_n(links, height)) KeyNode(key.size(), row);
+  std::ranges::copy(key, reinterpret_cast<char*>(node + 1));
+  return node;
+}
+
+}  // namespace varve

@@ -1,0 +1,70 @@
+#include "layers/row_collector.h"
+
+#include <algorithm>
+
+#include "base/async.h"
+#include "base/codec.h"
+#include "table/blob.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kSmallestBufferBytes = 1 * kKiB;
+constexpr size_t kLargestBufferBytes = 64 * kKiB;
+constexpr size_t kParallelFetches = 32;
+
+}  // namespace
+
+Status RowCollector::Add(const RowView& row) {
+  PageRow& added = rows_.emplace_back(PageRow{.key = Copy(row.key), .version = row.ts});
+  bytes_ += row.key.size();
+  if (keys_only_) return kOk;
+  if (row.kind == RowKind::kPointer) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodePointer(row.key, row.payload));
+    large_values_.push_back({rows_.size() - 1, pointer});
+    bytes_ += pointer.value_size;
+  } else {
+    added.value = Copy(row.payload);
+    bytes_ += row.payload.size();
+  }
+  return kOk;
+}
+
+Task<Result<std::vector<PageRow>>> RowCollector::Finish(Storage storage) {
+  TaskScope scope;
+  std::vector<Future<Status>> fetchers;
+  while (fetchers.size() < kParallelFetches && next_large_value_ < large_values_.size()) {
+    fetchers.push_back(Start(scope, FetchLargeValues(storage)));
+  }
+  for (const Future<Status>& fetcher : fetchers) CO_RETURN_IF_ERROR(co_await fetcher);
+  co_return std::move(rows_);
+}
+
+Task<Status> RowCollector::FetchLargeValues(Storage storage) {
+  while (next_large_value_ < large_values_.size()) {
+    const LargeValue& large = large_values_[next_large_value_++];
+    CO_ASSIGN_OR_RETURN(rows_[large.row].value, co_await ReadBlobValue(storage, large.pointer));
+  }
+  co_return kOk;
+}
+
+Bytes RowCollector::Copy(std::string_view bytes) {
+  if (bytes.size() > buffer_size_ - buffer_used_) {
+    buffer_size_ = std::max(
+        bytes.size(), std::clamp(4 * buffer_size_, kSmallestBufferBytes, kLargestBufferBytes));
+    buffer_ = std::make_shared_for_overwrite<char[]>(buffer_size_);
+    buffer_used_ = 0;
+  }
+  char* copy = buffer_.get() + buffer_used_;
+  std::ranges::copy(bytes, copy);
+  buffer_used_ += bytes.size();
+  return {buffer_, {copy, bytes.size()}};
+}
+
+Result<BlobPointer> DecodePointer(std::string_view key, std::string_view payload) {
+  Result<BlobPointer> pointer = Decode<BlobPointer>(Bytes(nullptr, payload));
+  if (pointer.ok() && pointer->value_size <= kMaxValueBytes) return pointer;
+  return MakeError(ErrorCode::kCorrupt, "the pointer to the value of {} is malformed", Quoted(key));
+}
+
+}  // namespace varve

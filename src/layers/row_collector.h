@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/task.h"
+#include "layers/query.h"
+#include "table/row.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Gathers the rows of a reply. It copies them into a few shared buffers, so that a slow client
+// holds neither a View nor blocks that are mostly other rows.
+class RowCollector {
+ public:
+  explicit RowCollector(bool keys_only) : keys_only_(keys_only) {}
+
+  // A delete gets an empty value. Fails with kCorrupt.
+  Status Add(const RowView& row);
+
+  size_t count() const { return rows_.size(); }
+  // Of keys and values, large ones included.
+  uint64_t bytes() const { return bytes_; }
+
+  // The rows, with their large values fetched side by side.
+  Task<Result<std::vector<PageRow>>> Finish(Storage storage);
+
+ private:
+  struct LargeValue {
+    size_t row;
+    BlobPointer pointer;
+  };
+
+  Bytes Copy(std::string_view bytes);
+  Task<Status> FetchLargeValues(Storage storage);
+
+  bool keys_only_;
+  std::vector<PageRow> rows_;
+  uint64_t bytes_ = 0;
+  std::vector<LargeValue> large_values_;
+  size_t next_large_value_ = 0;
+
+  std::shared_ptr<char[]> buffer_;
+  size_t buffer_size_ = 0;
+  size_t buffer_used_ = 0;
+};
+
+// The payload of a row of kind kPointer. Fails with kCorrupt.
+Result<BlobPointer> DecodePointer(std::string_view key, std::string_view payload);
+
+}  // namespace varve

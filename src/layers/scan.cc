@@ -1,0 +1,168 @@
+// Snapshot::Range and Snapshot::History.
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "layers/row_collector.h"
+#include "layers/snapshot.h"
+#include "table/merging_cursor.h"
+#include "table/run_cursor.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
+
+// A query's range, as the scan meets it.
+class Course {
+ public:
+  explicit Course(const RangeQuery& query)
+      : reverse_(query.reverse), from_(query.range.lower), to_(query.range.upper) {
+    NarrowToPrefix(query.range.prefix);
+    if (reverse_) std::swap(from_, to_);
+  }
+
+  CursorStart start() const {
+    if (!from_) return {.reverse = reverse_};
+    return {from_->key, from_->inclusive ? Timestamp::Max() : Timestamp{}, reverse_};
+  }
+
+  std::optional<std::string> stop_key() const {
+    return to_ ? std::optional(to_->key) : std::nullopt;
+  }
+
+  bool EndsBefore(std::string_view key) const {
+    if (!to_) return false;
+    const int order = key.compare(to_->key);
+    return order == 0 ? !to_->inclusive : (order > 0) != reverse_;
+  }
+
+ private:
+  void NarrowToPrefix(std::string prefix) {
+    if (!prefix.empty() && (!from_ || from_->key < prefix)) from_ = Bound{prefix, true};
+    // The first string after all that have the prefix. If it is all 0xFF, there is none.
+    prefix.erase(prefix.find_last_not_of('\xff') + 1);
+    if (prefix.empty()) return;
+    prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+    if (!to_ || to_->key >= prefix) to_ = Bound{std::move(prefix), false};
+  }
+
+  bool reverse_;
+  std::optional<Bound> from_;
+  std::optional<Bound> to_;
+};
+
+uint64_t Sum(const Run& run, uint64_t TableInfo::* field) {
+  uint64_t sum = 0;
+  for (const TableInfo& table : run.tables) sum += table.*field;
+  return sum;
+}
+
+// A cursor over all of a View's layers that expects to give about `rows` keys.
+std::unique_ptr<RowCursor> NewViewCursor(const View& view, const CursorStart& start, size_t rows,
+                                         TableReadOptions options) {
+  std::vector<std::unique_ptr<RowCursor>> cursors;
+  for (const auto& generation : view.generations) {
+    if (generation->after_ts() >= options.at) break;
+    cursors.push_back(generation->NewCursor(Space::kRows, start));
+  }
+
+  // The largest run has about one row for each key. A page takes the same share of every run, and
+  // reading a little more than that makes one read enough.
+  const std::vector<Run>& runs = view.checkpoint->manifest().tree.row_runs;
+  uint64_t keys = 1;
+  for (const Run& run : runs) keys = std::max(keys, Sum(run, &TableInfo::rows));
+  const double share = std::min(1.0, 1.1 * static_cast<double>(rows) / static_cast<double>(keys));
+  options.lane = Lane::kClient;
+  for (const Run& run : runs) {
+    const auto run_bytes = static_cast<double>(std::min(Sum(run, &TableInfo::size), kGiB * kMiB));
+    options.read_ahead_bytes =
+        static_cast<size_t>(share * run_bytes) + view.checkpoint->storage().tuning.block_bytes;
+    cursors.push_back(NewRunCursor(view.checkpoint->storage(), run.tables, start, options));
+  }
+  return NewMergingCursor(std::move(cursors), start.reverse);
+}
+
+// For a planted bug: whether the page resumes from a key that has since been deleted.
+Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
+  if (!start.key || start.ts != Timestamp{}) co_return false;
+  const Snapshot newest = *Snapshot::At(view, view->applied_ts());
+  const Result<Entry> entry = co_await newest.Get(*start.key, {.size = 0});
+  co_return entry.ok() && !entry->present();
+}
+
+}  // namespace
+
+Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
+  const Storage& storage = view_->checkpoint->storage();
+  const Course course(query);
+  const std::unique_ptr<RowCursor> cursor =
+      NewViewCursor(*view_, course.start(), query.limit,
+                    {.keys_only = query.keys_only, .at = ts_, .stop_key = course.stop_key()});
+  bool drop_a_row =
+      PLANTED_BUG("cursor_needs_its_key") && co_await ResumesFromLostKey(view_, course.start());
+
+  Page page{.ts = ts_};
+  RowCollector rows(query.keys_only);
+  std::string last_key;
+  for (size_t steps = 0;; ++steps) {
+    if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
+    if (cursor->done() || course.EndsBefore(cursor->row().key)) break;
+    const RowView& row = cursor->row();
+
+    const bool full = rows.count() >= query.limit || rows.bytes() >= storage.tuning.page_bytes ||
+                      steps >= storage.tuning.page_steps;
+    // A page ends only between keys, and after at least one, so `next` always advances.
+    if (full && steps > 0 && row.key != last_key) {
+      if (rows.count() == 0) PROBE("scan.empty_page");
+      page.next = std::move(last_key);
+      break;
+    }
+    last_key = row.key;
+
+    if (row.ts > ts_) {
+      cursor->SkipTo(ts_);
+      continue;
+    }
+    if (row.kind != RowKind::kDelete && !std::exchange(drop_a_row, false)) {
+      CO_RETURN_IF_ERROR(rows.Add(row));
+    }
+    cursor->NextKey();
+  }
+  CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage));
+  co_return page;
+}
+
+Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
+                                                          size_t limit) const {
+  const std::unique_ptr<RowCursor> cursor =
+      NewViewCursor(*view_, {.key = key, .ts = ts_}, 0, {.at = ts_, .stop_key = std::string(key)});
+
+  std::vector<HistoryEntry> history;
+  RowCollector rows(/*keys_only=*/false);
+  for (; history.size() < limit; cursor->Next()) {
+    if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
+    if (cursor->done() || cursor->row().key != key) break;
+    const RowView& row = cursor->row();
+    const bool is_last = row.ts <= view_->horizon();
+    const bool is_delete = row.kind == RowKind::kDelete;
+    if (is_last && is_delete) break;
+
+    history.push_back({row.ts, is_delete ? std::nullopt : std::optional(Bytes())});
+    CO_RETURN_IF_ERROR(rows.Add({.kind = row.kind, .payload = row.payload}));
+    if (rows.bytes() > kMaxHistoryBytes) {
+      co_return MakeError(
+          ErrorCode::kInvalid,
+          "the history of {} is over {} MiB; ask for at most {} versions with LIMIT", Quoted(key),
+          kMaxHistoryBytes / kMiB, history.size() - 1);
+    }
+    if (is_last) break;
+  }
+
+  CO_ASSIGN_OR_RETURN(auto values, co_await rows.Finish(view_->checkpoint->storage()));
+  for (size_t i = 0; i < history.size(); ++i) {
+    if (history[i].value) history[i].value = std::move(values[i].value);
+  }
+  co_return history;
+}
+
+}  // namespace varve

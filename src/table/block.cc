@@ -1,0 +1,172 @@
+#include "table/block.h"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include <lz4.h>
+#include <boost/endian/arithmetic.hpp>
+
+#include "base/codec.h"
+#include "base/envelope.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+// No LZ4 stream grows by more, so a false size cannot allocate much.
+constexpr uint64_t kMaxInflation = 255;
+
+bool TakeBytes(std::string_view& in, uint64_t size, std::string_view& taken) {
+  if (size > in.size()) return false;
+  taken = in.substr(0, size);
+  in.remove_prefix(size);
+  return true;
+}
+
+// The first number below `count` for which `is_before` is false, or `count`.
+template <typename Predicate>
+size_t PartitionPoint(size_t count, Predicate is_before) {
+  size_t first = 0;
+  while (count > 0) {
+    const size_t half = count / 2;
+    const bool before = is_before(first + half);
+    first += before ? half + 1 : 0;
+    count = before ? count - half - 1 : half;
+  }
+  return first;
+}
+
+}  // namespace
+
+bool Block::Column::Parse(std::string_view& in, size_t count) {
+  std::string_view data;
+  if (!GetVarint(in, base_) || !GetVarint(in, width_) || width_ > sizeof(uint64_t) ||
+      !TakeBytes(in, count * width_, data)) {
+    return false;
+  }
+  data_ = reinterpret_cast<const unsigned char*>(data.data());
+  return true;
+}
+
+bool Block::Parse(std::string_view bytes) {
+  tail_ = bytes.substr(kBlockChecksumBytes + sizeof(kFormatVersion));
+  std::string_view& in = tail_;
+  uint64_t prefix_size = 0;
+  return GetVarint(in, count_) && count_ > 0 && count_ <= bytes.size() &&
+         GetVarint(in, tail_size_) && GetVarint(in, prefix_size) &&
+         TakeBytes(in, prefix_size, prefix_) && suffix_bounds_.Parse(in, count_ + 1) &&
+         timestamps_.Parse(in, count_) && kinds_.Parse(in, count_) &&
+         extent_bounds_.Parse(in, count_ + 1) && TakeBytes(in, suffix_bounds_[count_], suffixes_);
+}
+
+bool Block::IsWellFormed() const {
+  if (tail_size_ < tail_.size() || tail_size_ > tail_.size() * kMaxInflation ||
+      tail_size_ > LZ4_MAX_INPUT_SIZE) {
+    return false;
+  }
+  for (size_t entry = 0; entry < count_; ++entry) {
+    const uint64_t key_end = suffix_bounds_[entry + 1];
+    if (suffix_bounds_[entry] > key_end || key_end > suffixes_.size() ||
+        prefix_.size() + Suffix(entry).size() > kMaxKeyBytes || offset(entry) > offset(entry + 1) ||
+        ts(entry) <= Timestamp{} || kinds_[entry] > static_cast<uint64_t>(RowKind::kLast)) {
+      return false;
+    }
+    if (entry == 0) continue;
+    const int order = Suffix(entry - 1).compare(Suffix(entry));
+    if (order > 0 || (order == 0 && ts(entry - 1) <= ts(entry))) return false;
+  }
+  return true;
+}
+
+Result<Block> Block::Check(ClusterId cluster, const Piece& piece, std::string_view stored) {
+  if (stored.size() <= kBlockChecksumBytes ||
+      boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(stored.data())) !=
+          BlockChecksum(cluster, piece.object, piece.offset, stored)) {
+    return DamagedBlock(piece, "fails its checksum");
+  }
+  if (const auto version = static_cast<uint8_t>(stored[kBlockChecksumBytes]);
+      version != kFormatVersion) {
+    return DamagedBlock(piece, fmt::format("has format version {}, and this release reads {}",
+                                           version, kFormatVersion));
+  }
+  Block block;
+  if (!block.Parse(stored) || !block.IsWellFormed()) return DamagedBlock(piece, "is malformed");
+  return block;
+}
+
+Result<Bytes> Block::Decode(ClusterId cluster, const Piece& piece, const Bytes& stored) {
+  ASSIGN_OR_RETURN(const Block block, Check(cluster, piece, stored.view()));
+  const size_t head_size = stored.size() - block.tail_.size();
+  const size_t size = head_size + block.tail_size_;
+  auto decoded = std::make_shared_for_overwrite<char[]>(size);
+  std::copy_n(stored.data(), head_size, decoded.get());
+  RETURN_IF_ERROR(block.InflateTo(piece, decoded.get() + head_size));
+  const std::string_view view(decoded.get(), size);
+  return Bytes(std::move(decoded), view);
+}
+
+Block Block::Of(std::string_view decoded) {
+  Block block;
+  const bool parsed = block.Parse(decoded);
+  INVARIANT(parsed, "a decoded block has been checked");
+  return block;
+}
+
+Status Block::Inflate(const Piece& piece, std::string& buffer) {
+  if (tail_.size() == tail_size_) return kOk;
+  if (buffer.size() < tail_size_) buffer.resize(tail_size_);
+  RETURN_IF_ERROR(InflateTo(piece, buffer.data()));
+  tail_ = std::string_view(buffer).substr(0, tail_size_);
+  return kOk;
+}
+
+Status Block::InflateTo(const Piece& piece, char* out) const {
+  const auto size = static_cast<int>(tail_size_);
+  if (tail_.size() == tail_size_) {
+    std::ranges::copy(tail_, out);
+  } else if (LZ4_decompress_safe(tail_.data(), out, static_cast<int>(tail_.size()), size) != size) {
+    return DamagedBlock(piece, "does not decompress");
+  }
+  return kOk;
+}
+
+size_t Block::LowerBound(std::string_view key, Timestamp ts) const {
+  if (const int order = key.substr(0, prefix_.size()).compare(prefix_); order != 0) {
+    return order < 0 ? 0 : count_;
+  }
+  key.remove_prefix(prefix_.size());
+  return PartitionPoint(count_, [&](size_t entry) {
+    const int order = Suffix(entry).compare(key);
+    return order < 0 || (order == 0 && this->ts(entry) > ts);
+  });
+}
+
+size_t Block::FirstOfKey(size_t entry) const {
+  if (entry == 0 || !SameKey(entry - 1, entry)) return entry;
+  return PartitionPoint(entry, [&](size_t other) { return !SameKey(other, entry); });
+}
+
+uint64_t BlockChecksum(ClusterId cluster, ObjectId table, uint64_t offset, std::string_view block) {
+  using boost::endian::little_uint64_t;
+  const std::array<little_uint64_t, 3> place = {static_cast<uint64_t>(table.ticket.value),
+                                                table.nonce, offset};
+  const uint64_t seed =
+      Checksum({reinterpret_cast<const char*>(place.data()), sizeof(place)}, cluster.value);
+  return Checksum(block.substr(kBlockChecksumBytes), seed);
+}
+
+Result<Piece> ChildPiece(const TableInfo& table, const Block& parent, size_t entry) {
+  const Piece piece = TablePiece(table, parent.offset(entry), parent.offset(entry + 1));
+  if (piece.size == 0 || parent.offset(entry + 1) > table.size) {
+    return DamagedBlock(piece, "is not within the table");
+  }
+  return piece;
+}
+
+Error DamagedBlock(const Piece& piece, std::string_view fault) {
+  return MakeError(ErrorCode::kCorrupt, "the block at byte {} of {} {}", piece.offset,
+                   ObjectName(piece.kind, piece.object), fault);
+}
+
+}  // namespace varve

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+
+#include "table/block.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Holds one block at a time for a cursor, and reads ahead for the blocks next to it. What it reads
+// ahead stays out of the memory cache, so a long scan leaves the hot set alone.
+class BlockReader {
+ public:
+  struct Options {
+    Lane lane = Lane::kClient;
+    // The size of the first read. Zero never reads ahead.
+    size_t read_ahead_bytes = 0;
+    bool reverse = false;
+    bool needs_tail = false;
+  };
+
+  BlockReader(const Storage& storage, Options options)
+      : cache_(*storage.cache), cluster_(storage.cluster), options_(options) {}
+
+  // Moves to the block at `piece`. False if that takes a Fetch.
+  bool MoveTo(const Piece& piece);
+
+  // Moves to the block that MoveTo last refused. It reads ahead no further than byte `limit`.
+  Task<Status> Fetch(uint64_t limit);
+
+  const Piece& piece() const { return piece_; }
+  const Block& block() const { return block_; }
+
+ private:
+  Piece ReadAheadPiece(uint64_t limit) const;
+  Status TakeFromWindow();
+  void TakeDecoded(Bytes decoded);
+
+  Cache& cache_;
+  ClusterId cluster_;
+  Options options_;
+  uint64_t fetched_bytes_ = 0;
+
+  Piece piece_;
+  Block block_;  // Points into the three below.
+  Bytes decoded_;
+  Bytes window_;
+  std::string inflated_;
+  Piece window_piece_;
+};
+
+}  // namespace varve

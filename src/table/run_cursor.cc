@@ -1,0 +1,240 @@
+#include "table/run_cursor.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/hooks.h"
+#include "table/block_reader.h"
+
+namespace varve {
+namespace {
+
+// A move within a data block is a step. Any other sets a target and seeks it from the root, through
+// blocks that the readers usually still hold. So a seek that has to wait can simply start again.
+class RunCursor final : public RowCursor {
+ public:
+  RunCursor(const Storage& storage, std::span<const TableInfo> tables, const CursorStart& start,
+            TableReadOptions options);
+
+  Task<Status> Load() override;
+  void SkipTo(Timestamp ts) override;
+
+ private:
+  enum Level : uint8_t { kRoot, kIndex, kData, kLevels };
+  enum class Descent : uint8_t { kFound, kPastTable, kStopped };
+
+  const TableInfo& table() const { return reverse_ ? tables_.back() : tables_.front(); }
+  const Block& block(size_t level) const { return readers_[level].block(); }
+  void LeaveTable() { tables_ = tables_.subspan(reverse_ ? 0 : 1, tables_.size() - 1); }
+
+  bool StepBack();
+  void Seek();
+  void SeekForward();
+  void SeekBackward();
+  bool ChooseTable();
+  Descent Descend(Timestamp ts);
+  Descent Fail(Error error);
+  bool TargetPreviousKey();
+  void LandOn(size_t entry);
+  uint64_t ReadAheadLimit() const;
+
+  std::span<const TableInfo> tables_;  // Those that are not yet behind the cursor.
+  bool reverse_;
+  TableReadOptions options_;
+  std::array<BlockReader, kLevels> readers_;
+  std::array<size_t, kLevels> entries_ = {};
+
+  // The target of a seek. On a row, `key_` is that row's.
+  std::string key_;
+  Timestamp ts_;
+
+  // Why the cursor is waiting.
+  size_t missing_level_ = kRoot;
+  std::optional<Error> error_;
+};
+
+RunCursor::RunCursor(const Storage& storage, std::span<const TableInfo> tables,
+                     const CursorStart& start, TableReadOptions options)
+    : tables_(tables),
+      reverse_(start.reverse),
+      options_(std::move(options)),
+      readers_{{{storage, {.lane = options_.lane}},
+                {storage,
+                 {.lane = options_.lane,
+                  .read_ahead_bytes = options_.lane == Lane::kBulk ? options_.read_ahead_bytes : 0,
+                  .reverse = reverse_}},
+                {storage,
+                 {.lane = options_.lane,
+                  .read_ahead_bytes = options_.read_ahead_bytes,
+                  .reverse = reverse_,
+                  .needs_tail = !options_.keys_only}}}},
+      ts_(start.key ? start.ts : Timestamp::Max()) {
+  if (start.key) {
+    key_ = *start.key;
+    const auto first_above = std::ranges::partition_point(tables, [this](const TableInfo& table) {
+      return reverse_ ? table.first_key <= key_ : table.last_key < key_;
+    });
+    tables_ =
+        reverse_ ? std::span(tables.begin(), first_above) : std::span(first_above, tables.end());
+  } else if (reverse_ && !tables.empty()) {
+    key_ = tables.back().last_key;
+  }
+  Seek();
+}
+
+Task<Status> RunCursor::Load() {
+  while (waiting()) {
+    if (error_) co_return *error_;
+    const Status fetched = co_await readers_[missing_level_].Fetch(ReadAheadLimit());
+    if (fetched.Is(ErrorCode::kNotFound) && PLANTED_BUG("missing_table_is_absent")) {
+      LeaveTable();
+    } else if (!fetched.ok()) {
+      co_return fetched;
+    }
+    Seek();
+  }
+  co_return kOk;
+}
+
+void RunCursor::SkipTo(Timestamp ts) {
+  const Block& data = block(kData);
+  const size_t entry = entries_[kData];
+  size_t next = entry + 1;
+  if (next < data.count() && data.ts(next) > ts && data.SameKey(entry, next)) {
+    next = data.LowerBound(key_, ts);
+  }
+  if (next < data.count() && (!reverse_ || data.SameKey(entry, next))) return LandOn(next);
+
+  const bool key_is_over = next < data.count() || ts <= Timestamp{};
+  if (reverse_ && key_is_over && StepBack()) return;
+  ts_ = key_is_over ? Timestamp{} : ts;
+  Seek();
+}
+
+// Moves to the previous key, if all of its rows are surely in this data block.
+bool RunCursor::StepBack() {
+  const size_t first = block(kData).FirstOfKey(entries_[kData]);
+  const size_t previous = first == 0 ? 0 : block(kData).FirstOfKey(first - 1);
+  if (previous > 0) LandOn(previous);
+  return previous > 0;
+}
+
+void RunCursor::Seek() {
+  state_ = State::kWaiting;
+  reverse_ ? SeekBackward() : SeekForward();
+}
+
+void RunCursor::SeekForward() {
+  for (; ChooseTable(); LeaveTable()) {
+    const Descent descent = Descend(ts_);
+    if (descent == Descent::kFound) LandOn(entries_[kData]);
+    if (descent != Descent::kPastTable) return;
+  }
+}
+
+// A target timestamp of zero means the key before the target key.
+void RunCursor::SeekBackward() {
+  while (ChooseTable()) {
+    if (table().last_key < key_) {
+      key_ = table().last_key;
+      ts_ = Timestamp::Max();
+    }
+    const bool wants_previous = ts_ <= Timestamp{};
+    const Descent descent = Descend(wants_previous ? Timestamp::Max() : ts_);
+    if (descent == Descent::kStopped) return;
+    if (wants_previous) {
+      if (descent == Descent::kPastTable || !TargetPreviousKey()) LeaveTable();
+    } else if (descent == Descent::kFound && block(kData).HasKey(entries_[kData], key_)) {
+      return LandOn(entries_[kData]);
+    } else {
+      ts_ = Timestamp{};
+    }
+  }
+}
+
+// Leaves the tables that have nothing to give. False, and done, if none is left.
+bool RunCursor::ChooseTable() {
+  const std::optional<std::string>& stop = options_.stop_key;
+  for (; !tables_.empty(); LeaveTable()) {
+    if (stop && (reverse_ ? table().last_key < *stop : table().first_key > *stop)) break;
+    if (table().oldest_ts <= options_.at) return true;
+    PROBE("table.too_new_to_scan");
+  }
+  state_ = State::kDone;
+  return false;
+}
+
+// Sets `entries_` to the path to this table's first row at or after (key_, ts).
+RunCursor::Descent RunCursor::Descend(Timestamp ts) {
+  Piece piece = RootPiece(table());
+  for (size_t level = kRoot;; ++level) {
+    if (!readers_[level].MoveTo(piece)) {
+      missing_level_ = level;
+      return Descent::kStopped;
+    }
+    entries_[level] = block(level).LowerBound(key_, ts);
+    if (entries_[level] == block(level).count()) {
+      if (level == kRoot) return Descent::kPastTable;
+      return Fail(DamagedBlock(piece, "ends before its index says"));
+    }
+    if (level == kData) break;
+    const Result<Piece> child = ChildPiece(table(), block(level), entries_[level]);
+    if (!child.ok()) return Fail(child.error());
+    piece = *child;
+  }
+  return block(kData).holds_rows() ? Descent::kFound
+                                   : Fail(DamagedBlock(piece, "is not a data block"));
+}
+
+// The cursor stays waiting, and Load gives the error.
+RunCursor::Descent RunCursor::Fail(Error error) {
+  error_ = std::move(error);
+  return Descent::kStopped;
+}
+
+// Targets the key of the row before the path. Indexes hold each block's last key, so that takes no
+// other block. False at the start of the table.
+bool RunCursor::TargetPreviousKey() {
+  for (const Level level : {kData, kIndex, kRoot}) {
+    if (entries_[level] == 0) continue;
+    block(level).CopyKey(entries_[level] - 1, key_);
+    ts_ = Timestamp::Max();
+    return true;
+  }
+  return false;
+}
+
+void RunCursor::LandOn(size_t entry) {
+  const Block& data = block(kData);
+  entries_[kData] = entry;
+  data.CopyKey(entry, key_);
+  row_ = {key_, data.ts(entry), data.kind(entry),
+          options_.keys_only ? std::string_view() : data.Payload(entry)};
+  state_ = State::kOnRow;
+}
+
+// The furthest byte in the cursor's direction that can hold a wanted block of the missing level.
+uint64_t RunCursor::ReadAheadLimit() const {
+  if (missing_level_ == kRoot) return 0;
+  const uint64_t data_end = std::min(block(kRoot).offset(0), table().size);
+  if (missing_level_ == kIndex) return reverse_ ? data_end : RootPiece(table()).offset;
+
+  const Block& index = block(kIndex);
+  if (options_.stop_key && reverse_) {
+    const size_t last = index.LowerBound(*options_.stop_key, Timestamp::Max());
+    if (last > 0) return index.offset(last);
+  } else if (options_.stop_key) {
+    const size_t last = index.LowerBound(*options_.stop_key, Timestamp{});
+    if (last < index.count()) return std::min(index.offset(last + 1), data_end);
+  }
+  return reverse_ ? 0 : data_end;
+}
+
+}  // namespace
+
+std::unique_ptr<RowCursor> NewRunCursor(const Storage& storage, std::span<const TableInfo> tables,
+                                        const CursorStart& start, TableReadOptions options) {
+  return std::make_unique<RunCursor>(storage, tables, start, std::move(options));
+}
+
+}  // namespace varve

@@ -1,0 +1,87 @@
+#include "table/table_builder.h"
+
+#include <algorithm>
+
+#include "table/block.h"
+#include "table/filter.h"
+
+namespace varve {
+namespace {
+
+// With its share of the filter. It makes index blocks about as large as data blocks.
+constexpr size_t kIndexEntryBytes = 32;
+
+// Index entries have no kind, and a column of equal numbers takes no room.
+constexpr RowKind kNoKind{};
+
+}  // namespace
+
+TableBuilder::TableBuilder(const Storage& storage, ObjectId id)
+    : cluster_(storage.cluster),
+      block_bytes_(storage.tuning.block_bytes),
+      info_{.id = id, .oldest_ts = Timestamp::Max()} {}
+
+void TableBuilder::Add(const RowView& row) {
+  const int order = empty() ? 1 : row.key.compare(info_.last_key);
+  INVARIANT(order > 0 || (order == 0 && row.ts < last_ts_), "rows come by key, then newest first");
+  INVARIANT_LT(Timestamp{}, row.ts, "a row has a timestamp");
+
+  if (empty()) info_.first_key = row.key;
+  if (order != 0) info_.last_key = row.key;
+  last_ts_ = row.ts;
+  info_.oldest_ts = std::min(info_.oldest_ts, row.ts);
+  info_.newest_ts = std::max(info_.newest_ts, row.ts);
+  ++info_.rows;
+  if (row.kind == RowKind::kDelete) ++info_.deletes;
+
+  if (order != 0 || key_hashes_.empty()) key_hashes_.push_back(KeyHash(row.key));
+  payloads_.append(row.payload);
+  data_.Add(row.key, row.ts, row.kind, payloads_.size());
+  if (data_.head_bytes() + payloads_.size() >= block_bytes_) EndDataBlock();
+}
+
+uint64_t TableBuilder::estimated_size() const {
+  return out_.size() + data_.head_bytes() + payloads_.size() + index_.head_bytes() + indexes_bytes_;
+}
+
+BuiltTable TableBuilder::Finish() && {
+  INVARIANT(!empty(), "a table has rows");
+  if (data_.count() > 0) EndDataBlock();
+  if (index_.count() > 0) EndIndexBlock();
+
+  BlockBuilder root;
+  root.Reset(out_.size());
+  for (const PendingIndex& index : indexes_) {
+    Append(index.block);
+    root.Add(index.last_key, index.last_ts, kNoKind, out_.size());
+  }
+  const std::string root_block = root.Finish({});
+  Append(root_block);
+  info_.root_size = root_block.size();
+  info_.size = out_.size();
+  return {std::move(info_), Bytes(std::move(out_))};
+}
+
+void TableBuilder::EndDataBlock() {
+  Append(data_.Finish(payloads_));
+  data_.Reset();
+  payloads_.clear();
+  index_.Add(info_.last_key, last_ts_, kNoKind, out_.size());
+  if (index_.count() > std::max<size_t>(1, block_bytes_ / kIndexEntryBytes)) EndIndexBlock();
+}
+
+void TableBuilder::EndIndexBlock() {
+  indexes_.push_back({info_.last_key, last_ts_, index_.Finish(BuildFilter(key_hashes_))});
+  indexes_bytes_ += indexes_.back().block.size();
+  index_.Reset(out_.size());
+  key_hashes_.clear();
+}
+
+void TableBuilder::Append(std::string_view block) {
+  const size_t offset = out_.size();
+  out_.append(block);
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&out_[offset]),
+                                  BlockChecksum(cluster_, info_.id, offset, block));
+}
+
+}  // namespace varve
