@@ -1,11 +1,38 @@
 #pragma once
 
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
 #include "layers/tree.h"
 
 namespace varve {
 
+// A flush adds a run on top. A compaction replaces all the runs that it saw, which are the oldest.
+struct RunsEdit {
+  Run added;
+  size_t replaced = 0;
+  std::vector<Run> replacements;
+};
+
+// A change in the bytes that rows point to in one blob.
+struct BlobEdit {
+  // Listed as this if the tree lacks it. `live_bytes` is unused.
+  BlobInfo blob;
+  int64_t live_change = 0;
+};
+
 // What a flush or a compaction changes in a tree.
-struct TreeEdit {};
+struct TreeEdit {
+  RunsEdit rows;
+  RunsEdit tokens;
+  std::vector<BlobEdit> blobs;  // In order of id.
+  std::vector<ObjectId> start_draining;
+  // When the flush first wrote each key that the base has a sample of, by the key's hash.
+  absl::flat_hash_map<uint64_t, Timestamp> overwritten;
+
+  RunsEdit& runs(Space space) { return space == Space::kRows ? rows : tokens; }
+};
 
 // `tree` is the job's base, or that with edits of the other kind of job applied.
 void ApplyEdit(const TreeEdit& edit, Tree& tree);

@@ -8,11 +8,12 @@
 
 namespace varve {
 
-// One of a table's rows, drawn with a chance in proportion to its weight, that stands for its like.
+// One of a table's rows, drawn with a chance in proportion to its weight: its own bytes and those
+// of the value that it points to.
 struct RowSample {
   uint64_t key_hash = 0;
   Timestamp ts;
-  // The weight that it stands for.
+  // The weight of all the rows that it stands for.
   uint64_t weight = 0;
   // The horizon from which no read needs the row. Zero while it is its key's current value.
   Timestamp dead_ts;
@@ -32,8 +33,7 @@ struct TableInfo {
   uint64_t deletes = 0;
 
   // Only the leader's jobs fill and use the rest.
-  // The rows' bytes before compression, with those of the values that they point to.
-  uint64_t weight = 0;
+  // The stored size of the values that its rows point to.
   uint64_t blob_bytes = 0;
   // The latest ticket among the small blobs that its rows point to.
   Timestamp newest_small_blob;

@@ -1,0 +1,92 @@
+#include "leader/jobs/blob_plan.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "table/blob_format.h"
+
+namespace varve {
+namespace {
+
+// Dead values are left until they are the first share of the store, and then cut to the second. The
+// later, the less is copied, but the store must stay within 1.5 times what is live.
+constexpr uint64_t kMostDeadPercent = 26;
+constexpr uint64_t kDeadPercentAfterDraining = 22;
+
+using Blobs = std::vector<const BlobInfo*>;
+
+uint64_t DeadBytes(const BlobInfo& blob) {
+  return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
+}
+
+double DeadShare(const BlobInfo* blob) {
+  return static_cast<double>(DeadBytes(*blob)) / static_cast<double>(blob->size);
+}
+
+uint64_t StoredBytes(const Tree& tree) {
+  uint64_t bytes = 0;
+  for (const BlobInfo& blob : tree.blobs) bytes += blob.size;
+  for (const Run& run : tree.row_runs) {
+    for (const TableInfo& table : run.tables) bytes += table.size;
+  }
+  return bytes;
+}
+
+void ChooseEmptiest(Blobs candidates, uint64_t stored, std::vector<ObjectId>& chosen) {
+  uint64_t dead = 0;
+  for (const BlobInfo* blob : candidates) dead += DeadBytes(*blob);
+  if (100 * dead <= kMostDeadPercent * stored) return;
+  std::ranges::sort(candidates, std::greater(), DeadShare);
+  for (const BlobInfo* blob : candidates) {
+    // One that is nearly all dead frees much for little, so it goes in any case.
+    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < 0.75) break;
+    chosen.push_back(blob->id);
+    dead -= DeadBytes(*blob);
+    stored -= DeadBytes(*blob);
+  }
+}
+
+// The young are left, since a value that dies in a blob of its own is never copied.
+void ChooseOldestSmall(Blobs candidates, const StorageTuning& tuning,
+                       std::vector<ObjectId>& chosen) {
+  std::erase_if(candidates, [&](const BlobInfo* blob) {
+    return blob->repacked || !IsSmallBlob(blob->size, tuning);
+  });
+  if (candidates.size() <= tuning.small_blobs) return;
+  candidates.resize(candidates.size() - tuning.small_blobs * 3 / 4);
+  for (const BlobInfo* blob : candidates) chosen.push_back(blob->id);
+}
+
+}  // namespace
+
+std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning) {
+  Blobs candidates;
+  for (const BlobInfo& blob : manifest.tree.blobs) {
+    if (!blob.draining && blob.id.ticket <= manifest.cut.state.closed_blob_ticket) {
+      candidates.push_back(&blob);
+    }
+  }
+  std::vector<ObjectId> chosen;
+  ChooseEmptiest(candidates, StoredBytes(manifest.tree), chosen);
+  ChooseOldestSmall(std::move(candidates), tuning, chosen);
+  return chosen;
+}
+
+void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree) {
+  if (blobs.empty()) return;
+  PROBE("blob.drain_started");
+  for (const ObjectId id : blobs) {
+    std::ranges::lower_bound(tree.blobs, id, {}, &BlobInfo::id)->draining = true;
+  }
+  const Timestamp oldest = std::ranges::find_if(tree.blobs, &BlobInfo::draining)->id.ticket;
+  const bool any_large = std::ranges::any_of(tree.blobs, [&](const BlobInfo& blob) {
+    return blob.draining && !IsSmallBlob(blob.size, tuning);
+  });
+  for (Run& run : tree.row_runs) {
+    for (TableInfo& table : run.tables) {
+      table.due |= table.blob_bytes > 0 && (any_large || table.newest_small_blob >= oldest);
+    }
+  }
+}
+
+}  // namespace varve

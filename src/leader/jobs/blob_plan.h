@@ -1,0 +1,23 @@
+// Which blobs to empty (B3). They are marked as draining, and the tables that may point to them as
+// due. Rewriting those tables then moves the values.
+#pragma once
+
+#include <vector>
+
+#include "layers/manifest.h"
+#include "table/storage.h"
+
+namespace varve {
+
+inline bool IsSmallBlob(uint64_t size, const StorageTuning& tuning) {
+  return size < tuning.blob_bytes / 4;
+}
+
+// The emptiest blobs, if dead values are a large share of the store, and the oldest small ones, if
+// those are too many. Only blobs whose ticket is closed are chosen (B2), and none twice.
+std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning);
+
+// Marks these blobs, and the tables that may point to any draining blob.
+void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree);
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+#include "leader/jobs.h"
+#include "leader/jobs/rewriter.h"
+#include "table/merging_cursor.h"
+
+namespace varve {
+namespace {
+
+Counter written_bytes("flush_written_bytes", "Bytes of tables that flushes wrote");
+
+using Generations = std::vector<std::shared_ptr<const Generation>>;
+
+Rewrite RowsOf(const Generations& sealed, Space space, const Tree& base, const Cut& cut) {
+  std::vector<std::unique_ptr<RowCursor>> cursors;
+  for (const auto& generation : sealed) cursors.push_back(generation->NewCursor(space));
+  return {space, NewMergingCursor(std::move(cursors)),
+          Retention(space, cut.state, !base.runs(space).empty())};
+}
+
+absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {
+  absl::flat_hash_set<uint64_t> hashes;
+  for (const Run& run : tree.row_runs) {
+    for (const TableInfo& table : run.tables) {
+      for (const RowSample& sample : table.samples) {
+        if (sample.dead_ts == Timestamp{}) hashes.insert(sample.key_hash);
+      }
+    }
+  }
+  return hashes;
+}
+
+}  // namespace
+
+Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
+  const Tree& base = job.base->manifest().tree;
+  const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(base);
+  // A draining blob's ticket closed before the base's cut, so no row here points to one.
+  Rewriter rewriter(job, {});
+  TreeEdit edit;
+
+  Rewrite rows = RowsOf(sealed, Space::kRows, base, cut);
+  rows.on_read = [&](const RowView& row) -> Status {
+    const uint64_t hash = SampleHash(row.key);
+    if (sampled.contains(hash)) edit.overwritten[hash] = row.ts;  // The oldest comes last.
+    if (row.kind == RowKind::kPointer) {
+      ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+      rewriter.ledger().Add(pointer);
+    }
+    return kOk;
+  };
+  CO_ASSIGN_OR_RETURN(edit.rows.added.tables, co_await rewriter.Write(std::move(rows)));
+  CO_ASSIGN_OR_RETURN(edit.tokens.added.tables,
+                      co_await rewriter.Write(RowsOf(sealed, Space::kTokens, base, cut)));
+  CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
+  co_return edit;
+}
+
+}  // namespace varve

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "base/hooks.h"
+#include "layers/cluster_state.h"
+#include "layers/space.h"
+#include "table/row.h"
+
+namespace varve {
+
+// Chooses the rows that outlive a merge (C1). It must be shown every row, in order.
+class Retention {
+ public:
+  // Keeps everything.
+  Retention() = default;
+  // `older_beneath` says whether the tree may have older rows of these keys outside the merge.
+  Retention(Space space, const ClusterState& state, bool older_beneath)
+      : horizon_(space == Space::kRows ? state.horizon : state.token_horizon),
+        keeps_value_at_horizon_(space == Space::kRows && !PLANTED_BUG("horizon_version_dropped")),
+        keeps_delete_at_horizon_(older_beneath && !PLANTED_BUG("delete_dropped_early")) {}
+
+  bool Keeps(const RowView& row) {
+    if (row.ts > horizon_) return true;
+    if (!keeps_value_at_horizon_ || row.key == settled_key_) return false;
+    settled_key_ = row.key;
+    if (row.kind != RowKind::kDelete) return true;
+    if (!keeps_delete_at_horizon_) PROBE("compaction.delete_dropped");
+    return keeps_delete_at_horizon_;
+  }
+
+ private:
+  Timestamp horizon_;
+  bool keeps_value_at_horizon_ = true;
+  bool keeps_delete_at_horizon_ = true;
+  // The last key whose newest row at or below the horizon has been seen. No key is empty.
+  std::string settled_key_;
+};
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+#include "leader/jobs/row_sampler.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "base/envelope.h"
+
+namespace varve {
+namespace {
+
+// Enough to judge a store of one table to within about a tenth.
+constexpr size_t kSamples = 32;
+
+}  // namespace
+
+uint64_t SampleHash(std::string_view key) { return Checksum(key); }
+
+void RowSampler::Add(const RowView& row, uint64_t weight, Timestamp dead_ts) {
+  const double uniform = static_cast<double>((Checksum(row.key, row.ts.value) >> 11) + 1) * 0x1p-53;
+  const double priority = static_cast<double>(weight) / uniform;
+  if (highest_.size() > kSamples) {
+    if (priority <= highest_.front().priority) return;
+    std::ranges::pop_heap(highest_, std::greater(), &Candidate::priority);
+    highest_.pop_back();
+  }
+  highest_.push_back({priority, {SampleHash(row.key), row.ts, weight, dead_ts}});
+  std::ranges::push_heap(highest_, std::greater(), &Candidate::priority);
+}
+
+std::vector<RowSample> RowSampler::Take() {
+  // The best priority that lost is the weight that each light winner stands for.
+  const size_t losers = highest_.size() > kSamples ? 1 : 0;
+  const auto least_weight = static_cast<uint64_t>(losers > 0 ? highest_.front().priority : 0);
+  std::vector<RowSample> samples;
+  for (size_t i = losers; i < highest_.size(); ++i) {
+    RowSample& sample = samples.emplace_back(highest_[i].sample);
+    sample.weight = std::max(sample.weight, least_weight);
+  }
+  highest_.clear();
+  return samples;
+}
+
+uint64_t DeadBytes(const TableInfo& table, Timestamp horizon) {
+  double all = 0;
+  double dead = 0;
+  for (const RowSample& sample : table.samples) {
+    const auto weight = static_cast<double>(sample.weight);
+    all += weight;
+    if (sample.dead_ts != Timestamp{} && sample.dead_ts <= horizon) dead += weight;
+  }
+  if (dead == 0) return 0;
+  const auto stored = static_cast<double>(table.size + table.blob_bytes);
+  return static_cast<uint64_t>(std::ceil(stored * dead / all));
+}
+
+}  // namespace varve

@@ -1,0 +1,38 @@
+// How the leader knows how much of a tree is dead without reading it. Each table lists a few of its
+// rows, and a flush that overwrites one of those notes when.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "table/row.h"
+#include "table/table_info.h"
+
+namespace varve {
+
+uint64_t SampleHash(std::string_view key);
+
+// Draws one table's samples by priority sampling: a row's priority is its weight over a uniform
+// number, and the highest win. The number is a hash of the row's identity, so the same rows tend to
+// be drawn again when they are rewritten.
+class RowSampler {
+ public:
+  // `dead_ts` is as in RowSample.
+  void Add(const RowView& row, uint64_t weight, Timestamp dead_ts);
+  // The samples of the rows added since the last call.
+  std::vector<RowSample> Take();
+
+ private:
+  struct Candidate {
+    double priority = 0;
+    RowSample sample;
+  };
+
+  std::vector<Candidate> highest_;  // A heap, with the lowest of them first.
+};
+
+// An estimate of the stored bytes, in the table and in blobs, of the table's rows that no read at
+// or above `horizon` needs.
+uint64_t DeadBytes(const TableInfo& table, Timestamp horizon);
+
+}  // namespace varve

@@ -1,0 +1,32 @@
+// Which runs to merge. Runs of like size are merged, so a row is rewritten about once each time the
+// data grows fourfold. All are merged, in a purge, only when that would free much.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "layers/tree.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Neighbouring runs, to be merged into the last of them over one step or many.
+struct Merge {
+  size_t first = 0;
+  size_t target = 0;
+};
+
+// A new merge if one is called for, so that fresh runs do not pile up behind a long merge. Else the
+// newest that is under way. Else one run by itself, to rewrite its due tables.
+std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning& tuning);
+
+bool AnyTableIsDue(const std::vector<Run>& runs);
+
+// Whether enough is dead at this horizon to pay for merging every run. False during any merge.
+bool IsWorthPurging(const std::vector<Run>& runs, Timestamp horizon);
+void StartPurge(std::vector<Run>& runs, Timestamp horizon);
+
+// A merge whose target is empty goes on into the run above.
+void RemoveEmptyRuns(std::vector<Run>& runs);
+
+}  // namespace varve

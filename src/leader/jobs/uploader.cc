@@ -1,0 +1,31 @@
+#include "leader/jobs/uploader.h"
+
+#include "base/async.h"
+#include "store/create.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kUploadsInFlight = 3;
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilLeft(kUploadsInFlight - 1));
+  if (kind == ObjectKind::kTable) table_bytes_ += bytes.size();
+  in_flight_.push_back(Start(scope_, CreateExactly(*storage_.store, ObjectName(kind, id),
+                                                   std::move(bytes), Lane::kBulk, kPatience)));
+  co_return kOk;
+}
+
+Task<Status> Uploader::WaitUntilLeft(size_t uploads) {
+  while (in_flight_.size() > uploads) {
+    const Future<Status> oldest = std::move(in_flight_.front());
+    in_flight_.pop_front();
+    CO_RETURN_IF_ERROR(co_await oldest);
+  }
+  co_return kOk;
+}
+
+}  // namespace varve

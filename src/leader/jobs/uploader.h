@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "base/future.h"
+#include "base/task.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Stores a job's tables and blobs, a few at a time, while the job builds the next.
+class Uploader {
+ public:
+  Uploader(const Storage& storage, Timestamp ticket) : storage_(storage), ticket_(ticket) {}
+
+  const Storage& storage() const { return storage_; }
+  ObjectId NewId() const { return {ticket_, Executor::Current().Random()}; }
+
+  // Waits for room, and begins the upload. Fails if an earlier one failed.
+  Task<Status> Begin(ObjectKind kind, ObjectId id, Bytes bytes);
+  // Succeeds once everything is durable.
+  Task<Status> Finish() { return WaitUntilLeft(0); }
+
+  uint64_t table_bytes() const { return table_bytes_; }
+
+ private:
+  Task<Status> WaitUntilLeft(size_t uploads);
+
+  Storage storage_;
+  Timestamp ticket_;
+  uint64_t table_bytes_ = 0;
+  std::deque<Future<Status>> in_flight_;
+  TaskScope scope_;
+};
+
+}  // namespace varve

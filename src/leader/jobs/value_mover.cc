@@ -1,0 +1,116 @@
+#include "leader/jobs/value_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/async.h"
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "leader/jobs/fetch_values.h"
+
+namespace varve {
+namespace {
+
+Counter rewritten_bytes("blob_rewritten_bytes", "Bytes of blobs that compaction wrote");
+
+constexpr size_t kTurnRows = 1024;
+
+}  // namespace
+
+ValueMover::ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs)
+    : uploader_(uploader), ledger_(ledger), tuning_(uploader.storage().tuning) {
+  for (const BlobInfo& blob : blobs) {
+    if (blob.draining) draining_.insert(blob.id);
+  }
+}
+
+ValueMover::Move ValueMover::Choose(const BlobPointer& pointer) const {
+  if (pointer.value_size < tuning_.large_value_bytes) return Move::kIntoRow;
+  if (!draining_.contains(pointer.blob)) return Move::kNone;
+  return repacked_bytes_ < tuning_.step_bytes ? Move::kToNewBlob : Move::kInLaterStep;
+}
+
+Status ValueMover::Add(const RowView& row, RunWriter& writer) {
+  Move move = Move::kNone;
+  if (row.kind == RowKind::kPointer) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+    move = Choose(pointer);
+    if (move == Move::kIntoRow || move == Move::kToNewBlob) {
+      moving_.push_back(pointer);
+      moving_bytes_ += StoredValueSize(pointer.value_size);
+    }
+  }
+  if (moving_.empty()) {
+    writer.Add(row);
+    if (move == Move::kInLaterStep) writer.MarkDue();
+  } else {
+    held_.push_back({std::string(row.key), row.ts, row.kind, std::string(row.payload), move});
+    held_bytes_ += sizeof(HeldRow) + row.key.size() + row.payload.size();
+  }
+  return kOk;
+}
+
+bool ValueMover::full() const {
+  return moving_bytes_ >= tuning_.blob_bytes || held_bytes_ >= 2 * tuning_.blob_bytes;
+}
+
+Task<Status> ValueMover::Release(RunWriter& writer) {
+  co_await Fetch();
+  CO_RETURN_IF_ERROR(co_await Repack());
+  size_t written = 0;
+  for (const HeldRow& row : std::exchange(held_, {})) {
+    writer.Add({row.key, row.ts, row.kind, row.payload});
+    if (row.move == Move::kInLaterStep) writer.MarkDue();
+    if (++written % kTurnRows == 0) co_await Yield();
+  }
+  moving_.clear();
+  held_bytes_ = moving_bytes_ = 0;
+  co_return kOk;
+}
+
+Task<> ValueMover::Fetch() {
+  std::vector<Result<std::string>> values = co_await FetchValues(uploader_.storage(), moving_);
+  size_t next = 0;
+  bool warned = false;
+  for (HeldRow& row : held_) {
+    if (row.move != Move::kIntoRow && row.move != Move::kToNewBlob) continue;
+    if (Result<std::string>& value = values[next]; value.ok()) {
+      if (row.move == Move::kIntoRow) PROBE("blob.value_moved_into_row");
+      ledger_.Remove(moving_[next]);
+      row.kind = RowKind::kInline;
+      row.payload = *std::move(value);
+    } else {
+      PROBE("blob.unreadable_value_left");
+      if (!std::exchange(warned, true)) {
+        spdlog::warn("cannot move the value of {}: {}", Quoted(row.key), value.error().message);
+      }
+      row.move = Move::kNone;
+    }
+    ++next;
+  }
+}
+
+Task<Status> ValueMover::Repack() {
+  uint64_t size = kBlobHeaderBytes;
+  for (const HeldRow& row : held_) {
+    if (row.move == Move::kToNewBlob) size += StoredValueSize(row.payload.size());
+  }
+  if (size == kBlobHeaderBytes) co_return kOk;
+
+  PROBE("blob.repacked");
+  const ObjectId id = uploader_.NewId();
+  BlobBuilder builder(uploader_.storage().cluster, id, size);
+  for (HeldRow& row : held_) {
+    if (row.move != Move::kToNewBlob) continue;
+    const BlobPointer pointer = builder.Add(std::exchange(row.payload, {}));
+    ledger_.AddRepacked(pointer);
+    row.kind = RowKind::kPointer;
+    EncodeTo(row.payload, pointer);
+    co_await Yield();
+  }
+  repacked_bytes_ += size;
+  rewritten_bytes.Add(size);
+  co_return co_await uploader_.Begin(ObjectKind::kBlob, id, std::move(builder).Finish());
+}
+
+}  // namespace varve
