@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "store/backend.h"
 #include "store/directory/directory_backend.h"
+#include "store/s3/s3_backend.h"
 #include "store/workers.h"
 
 namespace varve {
@@ -75,6 +76,7 @@ class BackedStore : public Store {
 Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
   constexpr std::string_view kFileScheme = "file://";
   const std::string& url = options.url;
+  if (url.starts_with("s3://")) return OpenS3Backend(url);
   if (url.starts_with("file:///")) {
     return OpenDirectoryBackend(url.substr(kFileScheme.size()), options.create_directory);
   }

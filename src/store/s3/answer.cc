@@ -1,0 +1,88 @@
+#include "store/s3/answer.h"
+
+#include <algorithm>
+#include <initializer_list>
+
+#include <pugixml.hpp>
+
+namespace varve {
+namespace {
+
+// Our own code for a body that is not what S3 sends.
+constexpr const char* kNotS3 = "NotS3";
+
+bool IsOneOf(std::string_view code, std::initializer_list<std::string_view> codes) {
+  return std::ranges::find(codes, code) != codes.end();
+}
+
+std::string Advice(const S3Answer& answer, const S3Settings& settings) {
+  const std::string& code = answer.code;
+  const std::string endpoint = settings.scheme + "://" + settings.host;
+  if (answer.http.status == 0) {
+    return fmt::format("cannot reach the endpoint {} (AWS_ENDPOINT_URL)", endpoint);
+  }
+  if (code == "InvalidAccessKeyId") return "the access key is unknown (AWS_ACCESS_KEY_ID)";
+  if (code == "SignatureDoesNotMatch") return "the secret key is wrong (AWS_SECRET_ACCESS_KEY)";
+  if (IsOneOf(code, {"ExpiredToken", "InvalidToken", "InvalidTokenId"})) {
+    return "the session token is wrong or has expired (AWS_SESSION_TOKEN)";
+  }
+  if (IsOneOf(code, {"NoSuchBucket", "InvalidBucketName"})) {
+    return fmt::format("there is no bucket {} at {}", settings.bucket, endpoint);
+  }
+  if (IsOneOf(code, {"PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidRegion"})) {
+    return fmt::format("the bucket is not in the region {} (AWS_REGION)", settings.region);
+  }
+  if (code == "AccessDenied") {
+    return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket";
+  }
+  if (code == "SlowDown" || answer.http.status == 429) return "the store is throttling requests";
+  if (code == kNotS3 && answer.http.status < 500) {
+    return fmt::format("the endpoint {} does not speak S3 (AWS_ENDPOINT_URL)", endpoint);
+  }
+  return "the store failed";
+}
+
+}  // namespace
+
+S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response) {
+  if (!response.ok()) return {.message = response.error().message};
+  S3Answer answer{.http = *std::move(response)};
+  const Bytes& body = answer.http.body;
+  const bool is_get = request.method == "GET";
+  if (answer.ok() && (is_get ? !request.key.empty() : body.empty())) return answer;
+
+  // Even a 200 can hold an error, or broken XML, and a batched delete's holds one for each key.
+  pugi::xml_document document;
+  const bool parsed = document.load_buffer(body.data(), body.size());
+  const pugi::xml_node deleted = document.child("DeleteResult");
+  const pugi::xml_node error = (deleted.empty() ? document.root() : deleted).child("Error");
+  const pugi::xml_node result = is_get ? document.child("ListBucketResult") : deleted;
+  if (!error.child("Code").text().empty()) {
+    answer.code = error.child_value("Code");
+    answer.message = error.child_value("Message");
+  } else if (!answer.ok() || !parsed || result.empty()) {
+    answer.code = kNotS3;
+  }
+  return answer;
+}
+
+bool S3Answer::passing() const {
+  if (ok()) return false;
+  // A 409 is a race with another request for the same key.
+  return http.status == 0 || http.status == 200 || http.status == 408 || http.status == 409 ||
+         http.status == 429 || (http.status >= 500 && http.status != 501) ||
+         IsOneOf(code, {"RequestTimeout", "RequestTimeTooSkewed", "IncompleteBody"});
+}
+
+Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {
+  std::string detail = message;
+  if (code == kNotS3) {
+    detail = fmt::format("HTTP {} {}", http.status, Quoted(http.body.view()));
+  } else if (http.status != 0) {
+    detail = fmt::format("HTTP {} {} {}", http.status, Quoted(code), Quoted(message));
+  }
+  return MakeError(ErrorCode::kUnavailable, "{}: {} s3://{}/{}: {}", Advice(*this, settings),
+                   request.method, settings.bucket, request.key, detail);
+}
+
+}  // namespace varve

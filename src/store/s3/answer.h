@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "store/s3/signer.h"
+
+namespace varve {
+
+// What came of one attempt at an S3 request.
+struct S3Answer {
+  static S3Answer Read(const S3Request& request, Result<HttpResponse> response);
+
+  bool ok() const { return http.status / 100 == 2 && code.empty(); }
+  // Whether sending the same request again may go better.
+  bool passing() const;
+  // A failure as kUnavailable, with what the user should check.
+  Error Explain(const S3Settings& settings, const S3Request& request) const;
+
+  HttpResponse http;  // Its status is zero if no response came.
+  std::string code;   // S3's name for the error, such as "NoSuchKey".
+  std::string message;
+  bool resent = false;  // Another copy of the request may have taken effect.
+};
+
+}  // namespace varve

@@ -1,0 +1,89 @@
+#include "store/s3/channel.h"
+
+#include "base/async.h"
+#include "base/counter.h"
+
+namespace varve {
+namespace {
+
+Counter retries("store_retries", "S3 requests that were sent again after a failure.");
+Counter hedges("store_hedges", "Second copies of slow S3 requests.");
+
+constexpr size_t kMaxWaiting = 4096;
+constexpr Duration kLongestRetrying = 20s;
+// A larger transfer's time is bandwidth, which a second copy would only take from it.
+constexpr size_t kMaxHedgedBytes = 2 * kMiB;
+
+}  // namespace
+
+S3Channel::S3Channel(S3Settings settings, Options options)
+    : settings_(std::move(settings)),
+      options_(options),
+      loop_(2 * options.concurrency, settings_.ca_file) {}
+
+Task<S3Answer> S3Channel::Call(const S3Request& request) {
+  if (waiting_.size() >= kMaxWaiting) {
+    co_return S3Answer{.message = fmt::format("{} requests are already waiting", kMaxWaiting)};
+  }
+  if (active_ < options_.concurrency) {
+    ++active_;
+  } else {
+    co_await waiting_.emplace_back().future();
+  }
+  S3Answer answer = co_await Retry(request);
+  if (waiting_.empty()) {
+    --active_;
+  } else {
+    waiting_.front().Set({});
+    waiting_.pop_front();
+  }
+  co_return answer;
+}
+
+Task<S3Answer> S3Channel::Retry(const S3Request& request) {
+  const Instant deadline = Now() + kLongestRetrying;
+  Backoff backoff(25ms, 1s);
+  for (int attempt = 1;; ++attempt) {
+    S3Answer answer = co_await Attempt(request);
+    answer.resent = answer.resent || attempt > 1;
+    if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;
+    // A signature is good for 15 minutes, and a node's clock may be further out than that.
+    if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {
+      clock_error_ = answer.http.date - loop_.WallTime();
+    }
+    retries.Add();
+    co_await backoff.Wait();
+  }
+}
+
+Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
+  const Instant start = Now();
+  const bool hedged =
+      options_.hedged && !request.key.empty() && request.body.size() <= kMaxHedgedBytes;
+  Hedging& hedging = hedging_[request.method == "GET" ? 0 : 1];
+  Race race;
+  TaskScope copies;
+  copies.Spawn(SendCopy(request, race));
+  if (hedged) copies.Spawn(SendCopyIfSlow(request, race, hedging));
+  S3Answer answer = co_await race.winner.future();
+  if (hedged && !answer.passing()) hedging.Record(Elapsed(start, Now()));
+  answer.resent = race.sent > 1;
+  co_return answer;
+}
+
+Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
+  ++race.sent;
+  ++race.running;
+  S3Answer answer = S3Answer::Read(
+      request, co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
+  if (--race.running == 0 || !answer.passing()) race.winner.Set(std::move(answer));
+}
+
+Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging) {
+  co_await Sleep(hedging.patience());
+  if (!hedging.Spend()) co_return;
+  hedges.Add();
+  co_await SendCopy(request, race);
+}
+
+}  // namespace varve

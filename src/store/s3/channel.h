@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/future.h"
+#include "store/s3/answer.h"
+#include "store/s3/hedging.h"
+
+namespace varve {
+
+// A thread and connections of their own for one class of S3 requests.
+class S3Channel {
+ public:
+  struct Options {
+    size_t concurrency = 0;
+    int attempts = 0;
+    bool hedged = false;
+  };
+
+  S3Channel(S3Settings settings, Options options);
+  ~S3Channel() { loop_.Stop(); }
+
+  Executor& executor() { return loop_; }
+  const S3Settings& settings() const { return settings_; }
+
+  // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
+  // Call on executor(), and never cancel it.
+  Task<S3Answer> Call(const S3Request& request);
+
+ private:
+  // The copies of one attempt.
+  struct Race {
+    Promise<S3Answer> winner;
+    int running = 0;
+    int sent = 0;
+  };
+
+  Task<S3Answer> Retry(const S3Request& request);
+  Task<S3Answer> Attempt(const S3Request& request);
+  Task<> SendCopy(const S3Request& request, Race& race);
+  Task<> SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging);
+
+  const S3Settings settings_;
+  const Options options_;
+  size_t active_ = 0;
+  std::deque<Promise<Unit>> waiting_;
+  std::array<Hedging, 2> hedging_;  // For gets, and for creates.
+  Duration clock_error_{};          // How far the store's clock is ahead of ours.
+  HttpLoop loop_;
+};
+
+}  // namespace varve

@@ -1,0 +1,189 @@
+#include "store/s3/http_loop.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/future.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kMaxResponseBytes = 1 * kGiB;
+
+// NOLINTBEGIN(google-runtime-int): libcurl's options are of type long.
+
+// One request, which is under way while this lives.
+class Transfer {
+ public:
+  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file) : multi_(multi) {
+    for (const std::string& header : request.headers) AddHeader(header.c_str());
+    AddHeader("Expect:");  // Waiting for "100 Continue" would cost each create a round trip.
+    Set(CURLOPT_HTTPHEADER, headers_);
+    Set(CURLOPT_URL, request.url.c_str());
+    Set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    if (request.method != "GET") {
+      Set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+      Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+    }
+    if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
+    Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    Set(CURLOPT_PATH_AS_IS, 1L);
+    Set(CURLOPT_NOSIGNAL, 1L);
+    Set(CURLOPT_BUFFERSIZE, long{128 * kKiB});
+    Set(CURLOPT_CONNECTTIMEOUT, 3L);
+    Set(CURLOPT_LOW_SPEED_LIMIT, long{kKiB});
+    Set(CURLOPT_LOW_SPEED_TIME, 10L);
+    Set(CURLOPT_ERRORBUFFER, error_.data());
+    Set(CURLOPT_WRITEFUNCTION, &Transfer::Receive);
+    Set(CURLOPT_WRITEDATA, this);
+    Set(CURLOPT_PRIVATE, this);
+    curl_multi_add_handle(multi_, easy_);
+  }
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  ~Transfer() {
+    curl_multi_remove_handle(multi_, easy_);
+    curl_easy_cleanup(easy_);
+    curl_slist_free_all(headers_);
+  }
+
+  Future<Result<HttpResponse>> response() const { return response_.future(); }
+
+  void Finish(CURLcode outcome) {
+    if (outcome != CURLE_OK) {
+      return response_.Set(Error{ErrorCode::kUnavailable,
+                                 error_[0] != 0 ? error_.data() : curl_easy_strerror(outcome)});
+    }
+    long status = 0;
+    curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
+    HttpResponse response{static_cast<int>(status), Bytes(std::move(body_))};
+    curl_header* date = nullptr;
+    if (curl_easy_header(easy_, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
+      response.date = Timestamp{} +
+                      std::chrono::seconds(std::max<time_t>(curl_getdate(date->value, nullptr), 0));
+    }
+    response_.Set(std::move(response));
+  }
+
+ private:
+  static size_t Receive(char* data, size_t /*one*/, size_t size, Transfer* transfer) {
+    std::string& body = transfer->body_;
+    curl_off_t length = 0;
+    if (body.empty())
+      curl_easy_getinfo(transfer->easy_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
+    const size_t needed = std::max<size_t>(body.size() + size, std::max<curl_off_t>(length, 0));
+    if (needed > kMaxResponseBytes) return CURL_WRITEFUNC_ERROR;
+    body.reserve(needed);
+    body.append(data, size);
+    return size;
+  }
+
+  template <typename Value>
+  void Set(CURLoption option, Value value) {
+    curl_easy_setopt(easy_, option, value);
+  }
+  void AddHeader(const char* header) { headers_ = curl_slist_append(headers_, header); }
+
+  CURLM* multi_;
+  CURL* easy_ = curl_easy_init();
+  curl_slist* headers_ = nullptr;
+  std::array<char, CURL_ERROR_SIZE> error_{};
+  std::string body_;
+  Promise<Result<HttpResponse>> response_;
+};
+
+CURLM* NewMulti(size_t pooled_connections) {
+  static const CURLcode kStarted = curl_global_init(CURL_GLOBAL_DEFAULT);
+  INVARIANT(kStarted == CURLE_OK, "libcurl starts");
+  CURLM* multi = curl_multi_init();
+  curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(pooled_connections));
+  return multi;
+}
+
+// NOLINTEND(google-runtime-int)
+
+}  // namespace
+
+HttpLoop::HttpLoop(size_t pooled_connections, std::string ca_file)
+    : ca_file_(std::move(ca_file)),
+      multi_(NewMulti(pooled_connections)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+HttpLoop::~HttpLoop() {
+  Stop();
+  curl_multi_cleanup(multi_);
+}
+
+void HttpLoop::Stop() {
+  if (!thread_.joinable()) return;
+  thread_.request_stop();
+  curl_multi_wakeup(multi_);
+  thread_.join();
+}
+
+Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
+  Transfer transfer(multi_, request, ca_file_);  // NOLINT(misc-const-correctness): curl writes it.
+  co_return co_await transfer.response();
+}
+
+void HttpLoop::Post(Callback callback) {
+  std::unique_lock lock(mutex_);
+  posted_.push_back(std::move(callback));
+  const bool wake = std::exchange(sleeping_, false);
+  lock.unlock();
+  if (wake) curl_multi_wakeup(multi_);
+}
+
+void HttpLoop::PostAt(Instant when, Callback callback) {
+  timers_.emplace(when, std::move(callback));
+}
+
+Timestamp HttpLoop::WallTime() const {
+  return Timestamp{} +
+         std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
+void HttpLoop::Run(const std::stop_token& stop) {
+  const Enter enter(*this);
+  while (!stop.stop_requested()) {
+    RunCallbacks();
+    int running = 0;
+    curl_multi_perform(multi_, &running);
+    FinishTransfers();
+    if (const int sleep = MillisecondsToSleep())
+      curl_multi_poll(multi_, nullptr, 0, sleep, nullptr);
+  }
+  tasks().Cancel();
+}
+
+void HttpLoop::RunCallbacks() {
+  std::vector<Callback> posted;
+  {
+    const std::lock_guard lock(mutex_);
+    sleeping_ = false;
+    posted.swap(posted_);
+  }
+  for (Callback& callback : posted) callback();
+  while (!timers_.empty() && timers_.begin()->first <= Now()) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void HttpLoop::FinishTransfers() {
+  int left = 0;
+  while (const CURLMsg* done = curl_multi_info_read(multi_, &left)) {
+    void* transfer = nullptr;
+    curl_easy_getinfo(done->easy_handle, CURLINFO_PRIVATE, &transfer);
+    static_cast<Transfer*>(transfer)->Finish(done->data.result);
+  }
+}
+
+int HttpLoop::MillisecondsToSleep() {
+  const std::lock_guard lock(mutex_);
+  sleeping_ = posted_.empty();
+  if (!sleeping_) return 0;
+  const auto idle = timers_.empty() ? 1s : timers_.begin()->first - Now();
+  return std::max(static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(idle).count()), 0);
+}
+
+}  // namespace varve

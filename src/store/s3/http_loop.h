@@ -1,0 +1,65 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <map>
+#include <mutex>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/executor.h"
+#include "base/result.h"
+
+namespace varve {
+
+struct HttpRequest {
+  std::string method;
+  std::string url;
+  std::vector<std::string> headers;  // Each "name: value".
+  Bytes body;
+};
+
+struct HttpResponse {
+  int status = 0;
+  Bytes body;
+  Timestamp date;  // The server's, or zero.
+};
+
+// A thread that runs coroutines and their HTTP requests, over its own pool of connections.
+class HttpLoop final : public Executor {
+ public:
+  HttpLoop(size_t pooled_connections, std::string ca_file);
+  ~HttpLoop() override;
+
+  // Call on this executor. Fails with kUnavailable if no whole response comes. Cancelling it closes
+  // its connection.
+  Task<Result<HttpResponse>> Send(HttpRequest request);
+  // Ends the thread and cancels its tasks.
+  void Stop();
+
+  void Post(Callback callback) override;
+  void PostAt(Instant when, Callback callback) override;
+  Instant Now() const override { return std::chrono::steady_clock::now(); }
+  Timestamp WallTime() const override;
+  uint64_t Random() override { return random_(); }
+
+ private:
+  void Run(const std::stop_token& stop);
+  void RunCallbacks();
+  void FinishTransfers();
+  int MillisecondsToSleep();
+
+  const std::string ca_file_;
+  CURLM* multi_;
+  std::mt19937_64 random_{std::random_device()()};
+  std::multimap<Instant, Callback> timers_;
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+  bool sleeping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace varve

@@ -1,0 +1,188 @@
+#include "store/s3/s3_backend.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <sstream>
+
+#include <pugixml.hpp>
+
+#include "store/s3/channel.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kMaxKeysPerDelete = 1000;
+
+// Never empty, since HTTP cannot ask for that.
+std::string RangeHeader(const GetOptions& options) {
+  constexpr uint64_t kPastAnyObject = 1ULL << 62;
+  const uint64_t first = std::min(options.offset, kPastAnyObject);
+  if (options.size >= kPastAnyObject) return fmt::format("bytes={}-", first);
+  return fmt::format("bytes={}-{}", first, first + std::max<uint64_t>(options.size, 1) - 1);
+}
+
+Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions options) {
+  S3Request request{.method = "GET", .key = channel.settings().prefix + name};
+  const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
+  if (ranged) request.headers["range"] = RangeHeader(options);
+  const S3Answer answer = co_await channel.Call(request);
+  // The log's rules rest on "missing", so a missing bucket's 404, or a proxy's, must not count.
+  if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
+  if (answer.http.status == 416) co_return Bytes();
+  if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+
+  const Bytes& body = answer.http.body;
+  if (!ranged || answer.http.status == 206) co_return body.Slice(0, options.size);
+  // HTTP lets a server ignore the range.
+  co_return Bytes::Copy(body.view().substr(std::min(options.offset, body.size()), options.size));
+}
+
+Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes) {
+  const S3Request request{
+      .method = "PUT",
+      .key = channel.settings().prefix + name,
+      .headers = {{"if-none-match", "*"}, {"content-type", "application/octet-stream"}},
+      .body = bytes};
+  const S3Answer answer = co_await channel.Call(request);
+  if (answer.ok()) co_return kOk;
+  // Older MinIO says 304 when the bytes are the same.
+  if (answer.http.status != 412 && answer.http.status != 304) {
+    co_return answer.Explain(channel.settings(), request);
+  }
+  if (answer.resent) {
+    const Result<Bytes> found = co_await GetObject(channel, name, {});
+    if (found.Is(ErrorCode::kUnavailable)) co_return found.error();
+    if (found.ok() && *found == bytes) co_return kOk;
+  }
+  co_return MakeError(ErrorCode::kExists, "{} already exists", name);
+}
+
+// Returns the token of the next page, which is empty after the last.
+Result<std::string> ReadPage(const Bytes& page, const std::string& store_prefix,
+                             std::vector<ObjectInfo>& objects) {
+  pugi::xml_document document;
+  document.load_buffer(page.data(), page.size());
+  const pugi::xml_node result = document.child("ListBucketResult");
+  for (const pugi::xml_node object : result.children("Contents")) {
+    const std::string_view key = object.child_value("Key");
+    // Consoles make an empty object to stand for each folder.
+    if (key.ends_with('/') || !key.starts_with(store_prefix)) continue;
+    objects.push_back(
+        {std::string(key.substr(store_prefix.size())), object.child("Size").text().as_ullong()});
+  }
+  if (!result.child("IsTruncated").text().as_bool()) return "";
+  const std::string token = result.child_value("NextContinuationToken");
+  if (token.empty()) return Error{ErrorCode::kUnavailable, "the store cut a listing short"};
+  return token;
+}
+
+Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::string prefix,
+                                                  std::string after) {
+  const S3Settings& settings = channel.settings();
+  S3Request request{.method = "GET",
+                    .query = {{"list-type", "2"}, {"prefix", settings.prefix + prefix}}};
+  // A start outside the prefix leaves all names or none, and is applied below.
+  if (after.starts_with(prefix) && after != prefix) {
+    request.query["start-after"] = settings.prefix + after;
+  }
+  std::vector<ObjectInfo> objects;
+  while (true) {
+    const S3Answer answer = co_await channel.Call(request);
+    if (!answer.ok()) co_return answer.Explain(settings, request);
+    CO_ASSIGN_OR_RETURN(const std::string token,
+                        ReadPage(answer.http.body, settings.prefix, objects));
+    if (token.empty()) break;
+    if (std::exchange(request.query["continuation-token"], token) == token) {
+      co_return Error{ErrorCode::kUnavailable, "the store repeats a page of a listing"};
+    }
+  }
+  std::erase_if(objects, [&after](const ObjectInfo& object) { return object.name <= after; });
+  std::ranges::sort(objects, {}, &ObjectInfo::name);
+  co_return objects;
+}
+
+Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
+  for (size_t next = 0; next < names.size();) {
+    pugi::xml_document document;
+    pugi::xml_node batch = document.append_child("Delete");
+    batch.append_child("Quiet").text() = true;
+    for (const size_t end = std::min(next + kMaxKeysPerDelete, names.size()); next < end; ++next) {
+      batch.append_child("Object").append_child("Key").text() =
+          (channel.settings().prefix + names[next]).c_str();
+    }
+    std::ostringstream xml;
+    document.save(xml, "", pugi::format_raw);
+    const S3Request request{
+        .method = "POST",
+        .query = {{"delete", ""}},
+        .headers = {{"content-md5", ContentMd5(xml.view())}, {"content-type", "application/xml"}},
+        .body = Bytes(xml.str())};
+    const S3Answer answer = co_await channel.Call(request);
+    if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+  }
+  co_return kOk;
+}
+
+template <typename T>
+Task<> ReplyWith(Task<Result<T>> task, Reply<T> reply) {
+  reply(co_await task);
+}
+
+class S3Backend : public Backend {
+ public:
+  explicit S3Backend(const S3Settings& settings)
+      : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true}),
+        client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
+        uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
+        bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
+
+  void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
+    // Hashing a blob takes long enough to hold up the gets on the same thread.
+    Run(lane == Lane::kClient ? uploads_ : ChannelOf(lane), std::move(reply), PutObject,
+        std::move(name), std::move(bytes));
+  }
+
+  void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
+    Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options);
+  }
+
+  void List(std::string prefix, std::string after, Lane lane,
+            Reply<std::vector<ObjectInfo>> reply) override {
+    Run(ChannelOf(lane), std::move(reply), ListObjects, std::move(prefix), std::move(after));
+  }
+
+  void Delete(std::vector<std::string> names, Reply<Unit> reply) override {
+    Run(bulk_, std::move(reply), DeleteObjects, std::move(names));
+  }
+
+ private:
+  S3Channel& ChannelOf(Lane lane) {
+    if (lane == Lane::kLog) return log_;
+    return lane == Lane::kClient ? client_ : bulk_;
+  }
+
+  template <typename T, typename Operation, typename... Args>
+  static void Run(S3Channel& channel, Reply<T> reply, Operation operation, Args... args) {
+    Task<> task = ReplyWith(operation(channel, std::move(args)...), std::move(reply));
+    channel.executor().Post(
+        [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
+  }
+
+  S3Channel log_;
+  S3Channel client_;
+  S3Channel uploads_;
+  S3Channel bulk_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> OpenS3Backend(const std::string& url) {
+  const auto environment = [](const char* name) -> std::string {
+    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets any.
+    return value == nullptr ? "" : value;
+  };
+  ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, environment));
+  return std::make_unique<S3Backend>(settings);
+}
+
+}  // namespace varve

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace varve {
+
+// Where an s3:// store is, and how to get in.
+struct S3Settings {
+  // The value of an environment variable, or "" if it is not set.
+  using Environment = std::function<std::string(const char* name)>;
+
+  // Sends no request. Credentials come only from the environment.
+  static Result<S3Settings> Parse(std::string_view url, const Environment& environment);
+
+  std::string bucket;
+  std::string prefix;  // Of every key: empty, or ending in "/".
+
+  std::string scheme;       // "http" or "https".
+  std::string host;         // With the port, and with the bucket under virtual addressing.
+  std::string bucket_path;  // "/bucket" under path addressing, and otherwise empty.
+  std::string ca_file;      // Empty for the system's.
+
+  std::string region;
+  std::string access_key;
+  std::string secret_key;
+  std::string session_token;
+};
+
+}  // namespace varve

@@ -1,0 +1,25 @@
+// Turns S3 requests into HTTP ones, with AWS Signature Version 4.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "store/s3/http_loop.h"
+#include "store/s3/settings.h"
+
+namespace varve {
+
+struct S3Request {
+  std::string method;
+  std::string key;  // Empty for the bucket itself.
+  std::map<std::string, std::string> query;
+  std::map<std::string, std::string> headers;  // Names in lower case.
+  Bytes body;
+};
+
+HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);
+
+// The value of a Content-MD5 header.
+std::string ContentMd5(std::string_view body);
+
+}  // namespace varve

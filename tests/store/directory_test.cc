@@ -1,0 +1,145 @@
+#include <sys/resource.h>
+#include <sys/sysmacros.h>
+
+#include <csignal>
+
+#include "store/directory/mount.h"
+#include "tests/store/harness.h"
+
+namespace varve {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class DirectoryStore : public testing::Test {
+ protected:
+  size_t OpenObjects() const {
+    return std::ranges::count_if(fs::directory_iterator("/proc/self/fd"), [&](const auto& fd) {
+      std::error_code closed;
+      return fs::read_symlink(fd, closed).string().starts_with(directory_ / "tables/");
+    });
+  }
+
+  TemporaryDirectory directory_;
+  BlockingStore store_{{.url = directory_.path()}};
+};
+
+// Lowers one of the process's limits while it lives.
+class Limit {
+ public:
+  Limit(int resource, rlim_t value) : resource_(resource) {
+    getrlimit(resource_, &previous_);
+    const rlimit lower{value, previous_.rlim_max};
+    setrlimit(resource_, &lower);
+  }
+  ~Limit() { setrlimit(resource_, &previous_); }
+
+ private:
+  int resource_;
+  rlimit previous_{};
+};
+
+TEST_F(DirectoryStore, MissingDirectoryIsMadeOnlyOnRequest) {
+  const std::string url = directory_ / "a/b/";
+  EXPECT_THAT(Message(OpenStore({.url = url})), HasSubstr("a/b/: No such file or directory"));
+  EXPECT_TRUE(OpenStore({.url = url, .create_directory = true}).ok());
+  EXPECT_TRUE(fs::is_directory(url));
+}
+
+TEST_F(DirectoryStore, BadUrlsAreRefused) {
+  std::ofstream(directory_ / "file") << "bytes";
+  EXPECT_THAT(Message(OpenStore({.url = directory_ / "file"})), HasSubstr("Not a directory"));
+  for (const char* url : {"", "gs://bucket", "file://relative"}) {
+    EXPECT_THAT(Message(OpenStore({.url = url})), HasSubstr("is not a store"));
+  }
+}
+
+TEST_F(DirectoryStore, OthersHaveNoAccess) {
+  ASSERT_TRUE(store_.Create("log/1/2", "bytes").ok());
+  for (const auto& entry : fs::recursive_directory_iterator(directory_.path())) {
+    EXPECT_EQ(entry.status().permissions() & fs::perms::others_all, fs::perms::none) << entry;
+  }
+}
+
+TEST_F(DirectoryStore, AbandonedTemporaryFilesAreNeverListedAndAreRemoved) {
+  ASSERT_TRUE(store_.Create("cluster", "bytes").ok());
+  const std::string abandoned = directory_ / ".tmp/000000000000000a";
+  const std::string in_use = directory_ / ".tmp/000000000000000b";
+  std::ofstream(in_use) << "half";
+  std::ofstream(abandoned) << "half";
+  fs::last_write_time(in_use, fs::file_time_type::clock::now() + 1h);
+  fs::last_write_time(abandoned, fs::file_time_type::clock::now() - 1h);
+  EXPECT_THAT(store_.Names(""), ElementsAre("cluster"));
+  EXPECT_TRUE(Eventually([&] { return !fs::exists(abandoned); }));
+  EXPECT_TRUE(fs::exists(in_use));
+}
+
+TEST_F(DirectoryStore, FailedWriteNamesItsCauseLeavesNothingAndPasses) {
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  {
+    const Limit small_disk(RLIMIT_FSIZE, kMiB);
+    const Status created = store_.Create("tables/a", RandomText(2 * kMiB));
+    EXPECT_TRUE(created.Is(ErrorCode::kUnavailable));
+    EXPECT_THAT(Message(created), HasSubstr("File too large"));
+  }
+  EXPECT_THAT(store_.Names(""), IsEmpty());
+  EXPECT_TRUE(fs::is_empty(directory_ / ".tmp"));
+  EXPECT_TRUE(store_.Create("tables/a", RandomText(2 * kMiB)).ok());
+}
+
+TEST_F(DirectoryStore, TableThatAnotherNodeDeletesIsClosed) {
+  ASSERT_TRUE(store_.Create("tables/a", "bytes").ok());
+  ASSERT_EQ(store_.Text("tables/a", {.size = 2}), "by");
+  ASSERT_EQ(OpenObjects(), 1);
+  fs::remove(directory_ / "tables/a");
+  EXPECT_TRUE(Eventually([&] { return OpenObjects() == 0; }));
+  EXPECT_TRUE(store_.Get("tables/a", {.size = 2}).Is(ErrorCode::kNotFound));
+}
+
+TEST_F(DirectoryStore, RecordThatAnotherNodeDeletesIsMissingAtOnce) {
+  ASSERT_TRUE(store_.Create("log/1/1", "bytes").ok());
+  ASSERT_EQ(store_.Text("log/1/1", {.size = 2}), "by");
+  fs::remove(directory_ / "log/1/1");
+  EXPECT_TRUE(store_.Get("log/1/1", {.size = 2}).Is(ErrorCode::kNotFound));
+}
+
+TEST_F(DirectoryStore, OpenTablesStayWithinAQuarterOfTheDescriptors) {
+  const Limit few(RLIMIT_NOFILE, 256);
+  BlockingStore store({.url = directory_.path()});
+  fs::create_directory(directory_ / "tables");
+  for (int i = 0; i < 300; ++i) {
+    const std::string name = fmt::format("tables/{}", i);
+    std::ofstream(directory_ / name) << name;
+    ASSERT_EQ(store.Text(name), name);
+  }
+  EXPECT_TRUE(Eventually([&] { return OpenObjects() <= 64; }));
+}
+
+TEST_F(DirectoryStore, RequestsAreDelayedAndCounted) {
+  BlockingStore distant({.url = directory_.path(), .delay = 50ms});
+  const uint64_t read = CounterTotal("store_read_bytes");
+  const uint64_t creates = CounterTotal("store_creates");
+  const auto start = std::chrono::steady_clock::now();
+  ASSERT_TRUE(distant.Create("a", "bytes").ok());
+  EXPECT_EQ(distant.Text("a"), "bytes");
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 100ms);
+  EXPECT_EQ(CounterTotal("store_read_bytes"), read + 5);
+  EXPECT_EQ(CounterTotal("store_creates"), creates + 1);
+}
+
+TEST(Mount, NfsMustLookUpMissingFiles) {
+  const std::string mounts =
+      "61 25 0:51 / /a rw,relatime - nfs4 host:/a rw,vers=4.2,hard,local_lock=none\n"
+      "62 25 0:52 / /b rw,relatime shared:7 - nfs4 host:/b rw,vers=4.2,lookupcache=pos,hard\n"
+      "63 25 0:53 / /c rw,relatime - nfs host:/c rw,vers=3,lookupcache=none\n";
+  EXPECT_FALSE(LooksUpMissingFiles(mounts, makedev(0, 51)));
+  EXPECT_TRUE(LooksUpMissingFiles(mounts, makedev(0, 52)));
+  EXPECT_TRUE(LooksUpMissingFiles(mounts, makedev(0, 53)));
+  EXPECT_FALSE(LooksUpMissingFiles(mounts, makedev(0, 5)));
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,210 @@
+#include "store/s3/hedging.h"
+#include "store/s3/signer.h"
+#include "tests/store/s3_servers.h"
+
+namespace varve {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+using Response = MockS3::Response;
+using Script = std::vector<Response>;
+
+BlockingStore Connect() { return BlockingStore({.url = "s3://bucket/p"}); }
+
+Result<S3Settings> Parse(std::string_view url, std::map<std::string, std::string> variables = {}) {
+  variables.insert({{"AWS_ACCESS_KEY_ID", "key"}, {"AWS_SECRET_ACCESS_KEY", "secret"}});
+  return S3Settings::Parse(url, [&](const char* name) { return variables[name]; });
+}
+
+std::string UrlOf(const Result<S3Settings>& settings) {
+  return Sign(*settings, {.method = "GET", .key = settings->prefix + "cluster"}, {}).url;
+}
+
+TEST(S3Settings, AddressingFollowsTheEndpointAndTheBucketsName) {
+  EXPECT_EQ(UrlOf(Parse("s3://b/x/y/", {{"AWS_REGION", "eu-west-1"}})),
+            "https://b.s3.eu-west-1.amazonaws.com/x/y/cluster");
+  EXPECT_EQ(UrlOf(Parse("s3://b.c")), "https://s3.us-east-1.amazonaws.com/b.c/cluster");
+  EXPECT_EQ(UrlOf(Parse("s3://b/a b", {{"AWS_ENDPOINT_URL", "http://127.0.0.1:9000/"}})),
+            "http://127.0.0.1:9000/b/a%20b/cluster");
+  EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_ENDPOINT_URL", "https://localhost"},
+                                   {"VARVE_S3_ADDRESSING", "virtual"}})),
+            "https://b.localhost/cluster");
+}
+
+TEST(S3Settings, BadSettingsAreNamed) {
+  EXPECT_THAT(Message(Parse("s3://")), HasSubstr("names no bucket"));
+  EXPECT_THAT(Message(Parse("s3://b--usw2-az1--x-s3")), HasSubstr("directory bucket"));
+  const std::map<std::string, std::string> bad = {{"AWS_SECRET_ACCESS_KEY", ""},
+                                                  {"AWS_SESSION_TOKEN", "a\r\nb"},
+                                                  {"AWS_REGION", "a/b"},
+                                                  {"AWS_ENDPOINT_URL", "localhost:9000"},
+                                                  {"VARVE_S3_ADDRESSING", "both"}};
+  for (const auto& [name, value] : bad) {
+    EXPECT_THAT(Message(Parse("s3://b", {{name, value}})), HasSubstr(name));
+  }
+}
+
+TEST(S3Signer, MatchesAmazonsWorkedExamples) {
+  const S3Settings settings{.host = "examplebucket.s3.amazonaws.com",
+                            .region = "us-east-1",
+                            .access_key = "AKIAIOSFODNN7EXAMPLE",
+                            .secret_key = "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"};
+  const Timestamp then = Timestamp{} + 1'369'353'600s;
+  const S3Request get{.method = "GET", .key = "test.txt", .headers = {{"range", "bytes=0-9"}}};
+  EXPECT_THAT(
+      Sign(settings, get, then).headers,
+      Contains(EndsWith("f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41")));
+  const S3Request list{.method = "GET", .query = {{"max-keys", "2"}, {"prefix", "J"}}};
+  EXPECT_THAT(
+      Sign(settings, list, then).headers,
+      Contains(EndsWith("34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7")));
+}
+
+TEST(S3, MinioSaysWhichSettingIsWrong) {
+  Minio::Require();
+  if (IsSkipped() || HasFailure()) return;
+  const Minio minio(true);
+  const auto with = [](const char* name, const char* value) {
+    const Variable wrong(name, value);
+    return Connect().Text("cluster");
+  };
+  EXPECT_THAT(with("AWS_ACCESS_KEY_ID", "nobody"), StartsWith("the access key is unknown"));
+  EXPECT_THAT(with("AWS_SECRET_ACCESS_KEY", "wrong"), StartsWith("the secret key is wrong"));
+  EXPECT_THAT(with("AWS_SESSION_TOKEN", "wrong"), StartsWith("the session token is wrong"));
+  EXPECT_THAT(with("AWS_CA_BUNDLE", ""), HasSubstr("certificate"));
+  EXPECT_THAT(BlockingStore({.url = "s3://other"}).Text("cluster"),
+              StartsWith("there is no bucket other"));
+}
+
+TEST(S3, EndpointThatHangsUpIsNamed) {
+  const MockS3 server(Script{{Response::kHangUp}});
+  EXPECT_THAT(
+      Connect().Text("a"),
+      StartsWith(fmt::format("cannot reach the endpoint http://127.0.0.1:{}", server.port())));
+}
+
+TEST(S3, OnlyNoSuchKeyMeansMissing) {
+  for (const auto& [response, advice] : std::vector<std::pair<Response, std::string>>{
+           {{404, "<html>Not found</html>"}, "does not speak S3"},
+           {Response::Failure(404, "NoSuchBucket"), "no bucket"},
+           {Response::Failure(403, "AccessDenied"), "s3:ListBucket"},
+           {Response::Failure(301, "PermanentRedirect"), "AWS_REGION"},
+           {Response::Failure(503, "SlowDown"), "throttling"}}) {
+    const MockS3 server(Script{response});
+    const Result<Bytes> got = Connect().Get("roots/2");
+    EXPECT_TRUE(got.Is(ErrorCode::kUnavailable));
+    EXPECT_THAT(Message(got), HasSubstr(advice));
+  }
+}
+
+TEST(S3, CreateSendsTheSameBytesThroughPassingFailures) {
+  const MockS3 server(Script{Response::Failure(409, "ConditionalRequestConflict"),
+                             Response::Failure(503, "SlowDown"),
+                             Response::Failure(200, "InternalError"),
+                             Response::Failure(400, "RequestTimeout"),
+                             {Response::kHangUp},
+                             {200}});
+  EXPECT_EQ(Message(Connect().Create("a", "bytes", Lane::kBulk)), "OK");
+  ASSERT_EQ(server.requests().size(), 6);
+  for (const MockS3::Request& request : server.requests()) {
+    EXPECT_EQ(request.body, "bytes");
+    EXPECT_EQ(request.headers.at("if-none-match"), "*");
+  }
+}
+
+TEST(S3, CreateWhoseReplyWasLostSucceedsOnlyIfTheBytesAreItsOwn) {
+  for (const std::string found : {"ours", "theirs"}) {
+    const MockS3 server(
+        Script{{Response::kHangUp}, Response::Failure(412, "PreconditionFailed"), {200, found}});
+    EXPECT_EQ(Message(Connect().Create("a", "ours", Lane::kBulk)),
+              found == "ours" ? "OK" : "a already exists");
+  }
+}
+
+TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
+  const MockS3 server(Script{{Response::kStall}, {200, "bytes"}});
+  const uint64_t retries = CounterTotal("store_retries");
+  EXPECT_EQ(Connect().Text("a"), "bytes");
+  EXPECT_EQ(CounterTotal("store_retries"), retries);
+}
+
+TEST(S3, SecondCopiesAreFewWhenEveryRequestIsSlow) {
+  Hedging hedging;
+  int copies = 0;
+  for (int request = 0; request < 2000; ++request) {
+    copies += hedging.Spend() ? 1 : 0;
+    hedging.Record(500ms);
+  }
+  EXPECT_LE(copies, 110);
+  EXPECT_GE(hedging.patience(), 499ms);
+}
+
+TEST(S3, ConnectionsAreReused) {
+  const MockS3 server(Script{{200, "bytes"}});
+  BlockingStore store = Connect();
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(store.Text("a", {.lane = Lane::kBulk}), "bytes");
+  EXPECT_EQ(server.connections(), 1);
+}
+
+TEST(S3, LogIsServedWhileBulkRequestsStall) {
+  const MockS3 server([](const MockS3::Request& request) {
+    return Response{request.target.ends_with("table") ? Response::kStall : 200};
+  });
+  BlockingStore store = Connect();
+  const auto first = store.async().Create("table", {}, Lane::kBulk);
+  for (int i = 0; i < 100; ++i) std::ignore = store.async().Create("table", {}, Lane::kBulk);
+  EXPECT_TRUE(store.Create("record", "bytes").ok());
+  EXPECT_FALSE(first.ready());
+}
+
+TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {
+  const MockS3 server([](const MockS3::Request& request) {
+    if (request.headers.at("x-amz-date").starts_with("20130524")) return Response{200, "bytes"};
+    Response skewed = Response::Failure(403, "RequestTimeTooSkewed");
+    skewed.date = "Fri, 24 May 2013 12:00:00 GMT";
+    return skewed;
+  });
+  EXPECT_EQ(Connect().Text("a"), "bytes");
+}
+
+TEST(S3, RangeIsCutFromAServerThatIgnoresIt) {
+  const MockS3 server(Script{{200, "0123456789"}});
+  EXPECT_EQ(Connect().Text("a", {.offset = 2, .size = 3}), "234");
+}
+
+TEST(S3, BrokenListingIsNeverTakenForAShortOne) {
+  const std::string start = "<ListBucketResult><Contents><Key>p/a</Key></Contents>";
+  const std::string truncated = start + "<IsTruncated>true</IsTruncated>";
+  for (const std::string& body :
+       {std::string(), start, truncated + "</ListBucketResult>",
+        truncated + "<NextContinuationToken>t</NextContinuationToken></ListBucketResult>"}) {
+    const MockS3 server(Script{{200, body}});
+    EXPECT_TRUE(Connect().List("").Is(ErrorCode::kUnavailable)) << body;
+  }
+  const MockS3 server(Script{{200, start}, {200, start + "</ListBucketResult>"}});
+  EXPECT_THAT(Connect().Names(""), ElementsAre("a"));
+}
+
+TEST(S3, DeleteFailsIfOneKeyFailsInsideA200) {
+  const MockS3 server(Script{
+      {200, "<DeleteResult>" + Response::Failure(0, "AccessDenied").body + "</DeleteResult>"}});
+  EXPECT_THAT(Message(Connect().Delete({"a", "b"})), HasSubstr("s3:DeleteObject"));
+}
+
+TEST(S3, ProbeRefusesAServerThatIgnoresTheCondition) {
+  std::map<std::string, std::string> objects;
+  const MockS3 server([&objects](const MockS3::Request& request) {
+    if (request.method == "GET") return Response{200, objects[request.target]};
+    if (request.method == "PUT") objects[request.target] = request.body;
+    return Response{};
+  });
+  EXPECT_THAT(Message(Connect().Probe()), HasSubstr("ignores create-if-absent"));
+  EXPECT_EQ(server.requests().back().target, "/bucket?delete=");
+}
+
+}  // namespace
+}  // namespace varve
