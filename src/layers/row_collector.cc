@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/async.h"
-#include "base/codec.h"
 #include "table/blob.h"
+#include "table/blob_format.h"
 
 namespace varve {
 namespace {
@@ -20,7 +20,7 @@ Status RowCollector::Add(const RowView& row) {
   bytes_ += row.key.size();
   if (keys_only_) return kOk;
   if (row.kind == RowKind::kPointer) {
-    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodePointer(row.key, row.payload));
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
     large_values_.push_back({rows_.size() - 1, pointer});
     bytes_ += pointer.value_size;
   } else {
@@ -59,12 +59,6 @@ Bytes RowCollector::Copy(std::string_view bytes) {
   std::ranges::copy(bytes, copy);
   buffer_used_ += bytes.size();
   return {buffer_, {copy, bytes.size()}};
-}
-
-Result<BlobPointer> DecodePointer(std::string_view key, std::string_view payload) {
-  Result<BlobPointer> pointer = Decode<BlobPointer>(Bytes(nullptr, payload));
-  if (pointer.ok() && pointer->value_size <= kMaxValueBytes) return pointer;
-  return MakeError(ErrorCode::kCorrupt, "the pointer to the value of {} is malformed", Quoted(key));
 }
 
 }  // namespace varve

@@ -46,7 +46,4 @@ class RowCollector {
   size_t buffer_used_ = 0;
 };
 
-// The payload of a row of kind kPointer. Fails with kCorrupt.
-Result<BlobPointer> DecodePointer(std::string_view key, std::string_view payload);
-
 }  // namespace varve

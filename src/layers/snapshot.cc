@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/hooks.h"
-#include "layers/row_collector.h"
 #include "table/blob.h"
+#include "table/blob_format.h"
 #include "table/block.h"
 #include "table/lookup.h"
 
@@ -59,7 +59,7 @@ Task<Result<Entry>> Snapshot::Get(std::string_view key, ValueRange part) const {
     co_return Entry{row->ts, row->payload.Slice(std::min(part.offset, size), part.size), size};
   }
 
-  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodePointer(key, row->payload.view()));
+  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row->payload.view()));
   Entry entry{.version = row->ts, .value_size = pointer.value_size};
   if (part.size > 0 && part.offset < pointer.value_size) {
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,

@@ -1,0 +1,108 @@
+#include "layers/checkpoint.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/envelope.h"
+#include "tests/layers/test_layers.h"
+
+namespace varve {
+namespace {
+
+class ManifestTest : public testing::Test {
+ protected:
+  Result<Manifest> Load() { return test.box().Run(LoadManifest(test.storage(), manifest.ref)); }
+  Status Save() { return test.box().Run(SaveManifest(test.storage(), manifest)); }
+
+  TestStorage test;
+  Manifest manifest = {
+      .ref = {CheckpointId{3}, 4},
+      .cut = {Slot{5}, {Timestamp{300}}, {{6, 7}, "n0", "h:1"}, {.horizon = Timestamp{100}}},
+      .closed_job_ticket = Timestamp{200},
+      .tree = {.row_runs = {{{{{Timestamp{8}, 9}, 90, 20, "a", "m", {10}, {11}, 12, 1},
+                              {{Timestamp{8}, 10}, 90, 20, "n", "z", {10}, {11}, 12, 1}}}},
+               .blobs = {{{Timestamp{13}, 14}, 15, 16}}}};
+  std::string name = ManifestName(manifest.ref);
+};
+
+TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
+  EXPECT_TRUE(Load().Is(ErrorCode::kNotFound));
+  ASSERT_TRUE(Save().ok());
+
+  EXPECT_EQ(Encode(*Load()), Encode(manifest));
+  const std::string_view expected =
+      "564152564501d6448b516efbd7c8"        // The envelope.
+      "0304"                                // Id and nonce.
+      "05ac02000607026e3003683a31"          // The cut's slot, time and leadership,
+      "808c8d9e028087a70ec0843d6400000000"  // and state.
+      "c801"                                // The closed ticket.
+      "0102"                                // One run of two tables.
+      "08095a140161016d0a0b0c0100000000"
+      "080a5a14016e017a0a0b0c0100000000"
+      "0000"             // It is not merging, and no run holds tokens.
+      "010d0e0f100000";  // One blob.
+  EXPECT_EQ(test.Hex(name), expected);
+}
+
+TEST_F(ManifestTest, DamageToAnyByteIsCorrupt) {
+  ASSERT_TRUE(Save().ok());
+  const Bytes stored = *test.objects().Read(name);
+  for (size_t offset = 0; offset < stored.size(); ++offset) {
+    test.objects().Write(name, stored);
+    test.objects().FlipBit(name, offset);
+    EXPECT_TRUE(Load().Is(ErrorCode::kCorrupt)) << offset;
+    test.objects().Write(name, stored.Slice(0, offset));
+    EXPECT_TRUE(Load().Is(ErrorCode::kCorrupt)) << offset;
+  }
+}
+
+TEST_F(ManifestTest, ImpossibleTreeIsNeitherSavedNorLoaded) {
+  using Edit = void (*)(Tree&);
+  const Tree sound = manifest.tree;
+  for (const Edit edit :
+       std::initializer_list<Edit>{[](Tree& tree) { tree.row_runs[0].tables[1].first_key = "m"; },
+                                   [](Tree& tree) { tree.row_runs[0].tables[0].first_key = "x"; },
+                                   [](Tree& tree) { tree.row_runs[0].tables[0].root_size = 91; },
+                                   [](Tree& tree) { tree.blobs.push_back(tree.blobs[0]); }}) {
+    edit(manifest.tree = sound);
+    test.objects().Remove(name);
+    EXPECT_TRUE(Save().Is(ErrorCode::kCorrupt));
+    test.objects().Write(name, Seal(test.storage().cluster, name, manifest));
+    EXPECT_THAT(Load().error().message, testing::HasSubstr(name));
+  }
+}
+
+TEST(Warm, LeavesOnlyDataBlocksToFetch) {
+  TestLayers test({.table_bytes = 256 * kKiB});
+  const ViewPtr empty = test.MakeView({});
+  const ViewPtr view = test.MakeView({NumberedRows(100'000, Timestamp{1})});
+  ASSERT_EQ(test.gets(), 0) << "opening a checkpoint reads no table";
+
+  test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
+  const uint64_t gets = test.gets();
+  EXPECT_FALSE(test.Get(view, Timestamp{1}, "shipment/0070000x")->present());
+  EXPECT_TRUE(test.Get(view, Timestamp{1}, "shipment/0070000")->present());
+  EXPECT_EQ(test.gets(), gets + 1);
+}
+
+TEST(Warm, LeavesAloneTheTablesThatItHadBefore) {
+  TestLayers test;
+  const ViewPtr view = test.MakeView({NumberedRows(10, Timestamp{1})});
+
+  test.box().Run(view->checkpoint->Warm(*view->checkpoint));
+  EXPECT_EQ(test.gets(), 0);
+}
+
+TEST(Warm, GivesUpOnAStalledStore) {
+  TestLayers test;
+  const ViewPtr empty = test.MakeView({});
+  const ViewPtr view = test.MakeView({NumberedRows(10, Timestamp{1})});
+  test.objects().SetStalled(true);
+
+  const Instant start = Now();
+  test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
+  EXPECT_LT(Now() - start, 2s);
+}
+
+}  // namespace
+}  // namespace varve
