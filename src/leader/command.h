@@ -32,6 +32,8 @@ struct Op {
   int64_t delta = 0;
   // Set by the receiving node when it has replaced `value` with an encoded BlobPointer.
   bool separated = false;
+  // Like the commit's `read_at`, for this key alone.
+  std::optional<Timestamp> read_at;
 };
 
 // All its ops apply at one timestamp, or none does.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -25,6 +26,11 @@ class Descriptor {
 
   bool valid() const { return number_ >= 0; }
   int number() const { return number_; }
+  // Whether a read or an accept would not have to wait.
+  bool Readable() const {
+    pollfd query{.fd = number_, .events = POLLIN};
+    return poll(&query, 1, 0) > 0;
+  }
 
  private:
   int number_ = -1;

@@ -92,6 +92,13 @@ void Stream::Write(Bytes bytes) {
   DeferToTurnEnd();
 }
 
+void Stream::Write(WriteQueue& bytes) {
+  if (state_ == State::kClosed) return bytes.Consume(bytes.size());
+  output().Splice(bytes);
+  written_ = true;
+  DeferToTurnEnd();
+}
+
 void Stream::Flush() {
   if (state_ != State::kOpen) return;
   if (const Status sent = Send(); !sent.ok()) Fail(sent.error());

@@ -47,6 +47,8 @@ class Stream final : private Pollable {
   // Both queue without limit: watch queued_bytes(). The second shares large bytes, with no copy.
   void Write(std::string_view bytes);
   void Write(Bytes bytes);
+  // Takes all that `bytes` holds.
+  void Write(WriteQueue& bytes);
   // Sends now, not at the end of the turn. For a caller that is about to compute for long.
   void Flush();
   // Stops reading, sends what is queued, and then closes and calls OnClose.
@@ -58,6 +60,8 @@ class Stream final : private Pollable {
 
   // Bytes written that the network has not yet taken.
   size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  // Whether bytes are waiting in the socket. It costs a system call.
+  bool HasUnreadInput() const { return descriptor().Readable(); }
   // HOST:PORT of the other end, or empty if there is no connection.
   std::string RemoteAddress() const;
   // See TlsSession. Empty without TLS.

@@ -31,6 +31,13 @@ void WriteQueue::Append(Bytes bytes) {
   sealed_.push_back(std::move(bytes));
 }
 
+void WriteQueue::Splice(WriteQueue& other) {
+  if (empty()) return std::swap(*this, other);
+  for (size_t i = other.first_; i < other.sealed_.size(); ++i) Append(std::move(other.sealed_[i]));
+  Append(other.tail_);
+  other.Consume(other.size_);
+}
+
 void WriteQueue::SealTail() {
   if (!tail_.empty()) sealed_.emplace_back(std::exchange(tail_, {}));
 }

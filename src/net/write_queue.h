@@ -17,6 +17,8 @@ class WriteQueue {
  public:
   void Append(std::string_view bytes);
   void Append(Bytes bytes);
+  // Moves all of `other` to the end of this queue.
+  void Splice(WriteQueue& other);
 
   // Points `parts` at the front of the queue, and returns those that it filled.
   std::span<iovec> Peek(std::span<iovec> parts) const;

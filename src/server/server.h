@@ -6,13 +6,15 @@
 #include "base/task.h"
 #include "cache/cache.h"
 #include "cluster/node.h"
-#include "server/info.h"
-#include "server/options.h"
+#include "net/listener.h"
+#include "server/service.h"
 
 namespace varve {
 
-class EventLoop;
-class Listener;
+namespace resp {
+class Acceptor;
+class Worker;
+}  // namespace resp
 
 // Serves Redis's protocol for one node. Each connection lives on one of the serving loops.
 class Server {
@@ -31,7 +33,17 @@ class Server {
   Task<> Stop();
 
   // What INFO reports. Any executor may call this.
-  std::vector<InfoField> Info() const;
+  std::vector<InfoField> Info() const { return service_.Info(); }
+
+ private:
+  void Assign(Descriptor socket, Instant since);
+
+  resp::Service service_;
+  const std::vector<EventLoop*> loops_;
+  // Each is touched only on its own loop. The acceptor's is the first.
+  std::vector<std::unique_ptr<resp::Worker>> workers_;
+  std::unique_ptr<resp::Acceptor> acceptor_;
+  size_t assigned_ = 0;
 };
 
 }  // namespace varve

@@ -1,0 +1,59 @@
+// Reading a command's arguments. Every failure here is kInvalid.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/session.h"
+#include "server/resp/request.h"
+
+namespace varve::resp {
+
+template <typename... Args>
+Error Invalid(fmt::format_string<Args...> format, Args&&... args) {
+  return MakeError(ErrorCode::kInvalid, format, std::forward<Args>(args)...);
+}
+
+// In Redis's words.
+Error SyntaxError();
+Error WrongArity(std::string_view command);
+Result<int64_t> ParseNumber(std::string_view text);
+
+Result<When> ParseWhen(std::string_view text);
+// The arguments from `first` up to `end`, or to the last.
+std::vector<std::string> Strings(const Request& request, size_t first, size_t end = SIZE_MAX);
+
+// Walks over a request's arguments.
+class Arguments {
+ public:
+  Arguments(const Request& request, size_t first) : request_(request), next_(first) {}
+
+  bool done() const { return next_ == request_.size(); }
+  size_t left() const { return request_.size() - next_; }
+
+  // Steps over the next argument if it is that keyword.
+  bool Take(std::string_view keyword);
+
+  // Each steps over the next argument, and fails if there is none.
+  Result<std::string_view> Text();
+  Result<Bytes> Value();
+  Result<int64_t> Number();
+  // A timestamp or a version.
+  Result<Timestamp> Stamp();
+  // A number of rows, from 1 to kMaxPageRows.
+  Result<size_t> Limit();
+
+  // Says that the next argument does not belong there.
+  Error Unexpected() const;
+
+ private:
+  const Request& request_;
+  size_t next_;
+};
+
+// RANGE's options from the third word on. Without `paged`, only its bounds.
+Result<RangeQuery> ParseRange(const Request& request, bool paged);
+
+}  // namespace varve::resp

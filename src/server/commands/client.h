@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/session.h"
+#include "server/resp/reply.h"
+#include "server/resp/request.h"
+#include "server/service.h"
+
+namespace varve::resp {
+
+struct CommandSpec;
+
+// One command of a transaction.
+struct Step {
+  const CommandSpec* spec = nullptr;
+  Request request;
+};
+
+// What a connection has sent since MULTI.
+struct Multi {
+  std::vector<Step> steps;
+  size_t bytes = 0;
+  bool failed = false;  // A command was refused, so EXEC will be too.
+};
+
+// The keys that a connection watches, and since when.
+struct Watches {
+  std::map<std::string, Timestamp, std::less<>> since;
+  size_t bytes = 0;
+};
+
+// The state of one connection that its commands can see.
+struct Client {
+  Client(Service& node_service, Gateway& gateway)
+      : service(node_service), session(gateway), id(++service.last_client_id) {}
+
+  // Where plain Redis commands read.
+  When plain_when() const { return read_only ? When::Recent() : When::Latest(); }
+  bool needs_login() const { return !logged_in && !service.options.password.empty(); }
+
+  Service& service;
+  Session session;
+  Reply reply;
+  int64_t id;
+  std::string name;
+  bool logged_in = false;
+  bool read_only = false;
+  bool quitting = false;
+  std::optional<Multi> multi;
+  Watches watches;
+};
+
+}  // namespace varve::resp

@@ -1,0 +1,94 @@
+// How a command is declared and called. Each group of commands has a file, which ends in its table.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "server/commands/client.h"
+
+namespace varve::resp {
+
+class Transaction;
+
+// One run of a command. A handler that fails must have added nothing to `reply`.
+struct Call {
+  // Reads for a plain Redis command: in its transaction if it has one, and otherwise at `when`.
+  Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part = {}) const;
+
+  Client& client;
+  const Request& request;
+  Reply& reply;
+  When when;
+  Transaction* transaction = nullptr;
+};
+
+// How a write's verdict is told.
+enum class Answer : uint8_t {
+  kTimestamp,  // The commit's timestamp, or CONFLICT.
+  kOkOrNil,
+  kOneOrZero,
+  kNumber,  // Receipt::number.
+};
+
+// A write that needs no read first, so that it can overlap with those around it.
+struct Write {
+  Commit commit;
+  Answer answer = Answer::kTimestamp;
+};
+
+void Tell(Answer answer, const Result<Receipt>& verdict, Reply& reply);
+
+using Immediate = Status (*)(Call call);
+using Waiting = Task<Status> (*)(Call call);
+using Planner = Result<Write> (*)(const Request& request);
+
+enum CommandFlag : uint8_t {
+  kChanges = 1 << 0,      // It may change the cluster. Planners always do, and need not say so.
+  kTransacts = 1 << 1,    // It reads and then writes, so it always runs in a transaction.
+  kQueues = 1 << 2,       // It may come between MULTI and EXEC.
+  kSkipsQueue = 1 << 3,   // It runs at once, even after MULTI.
+  kBeforeLogin = 1 << 4,  // It needs no password.
+};
+
+// Which arguments are keys, as Redis's COMMAND tells it. A `last` of -1 is the last argument.
+struct KeyPlaces {
+  int first = 0;
+  int last = 0;
+  int step = 0;
+};
+
+inline constexpr KeyPlaces kOneKey{1, 1, 1};
+inline constexpr KeyPlaces kAllKeys{1, -1, 1};
+
+struct CommandSpec {
+  bool Has(CommandFlag flag) const { return (flags & flag) != 0; }
+  bool changes() const { return Has(kChanges) || std::holds_alternative<Planner>(handler); }
+
+  std::string_view name;
+  int arity = 0;  // The number of words, the name included. -n means n or more.
+  std::variant<Immediate, Waiting, Planner> handler;
+  int flags = 0;
+  KeyPlaces keys;
+  // For a command whose options change its nature: the spec to use instead, or null.
+  const CommandSpec* (*refine)(const Request& request) = nullptr;
+};
+
+std::span<const CommandSpec> ReadCommands();
+std::span<const CommandSpec> WriteCommands();
+std::span<const CommandSpec> AdminCommands();
+std::span<const CommandSpec> PlainReadCommands();
+std::span<const CommandSpec> PlainWriteCommands();
+std::span<const CommandSpec> MultiCommands();
+std::span<const CommandSpec> ConnectionCommands();
+
+// In order of name.
+const std::vector<const CommandSpec*>& AllCommands();
+// Null if there is none of that name.
+const CommandSpec* FindCommand(std::string_view name);
+// The request's command, once its arity and its keys have been checked.
+Result<const CommandSpec*> Recognize(const Request& request);
+
+}  // namespace varve::resp

@@ -1,0 +1,24 @@
+// One time limit for a command that makes several calls to its session.
+#pragma once
+
+#include "cluster/session.h"
+
+namespace varve::resp {
+
+// A little over the session's own limit, so that its more exact error comes first.
+inline constexpr Duration kAnswerTimeout = kRequestTimeout + 250ms;
+
+// Submits the command, unless the deadline has passed, as it has after a long pause (W6). Stops
+// waiting for the verdict `grace` after the deadline.
+inline Future<Result<Receipt>> SubmitBy(Instant deadline, Session& session, Command command,
+                                        Duration grace = {}) {
+  if (Now() >= deadline) {
+    return Future<Result<Receipt>>::Ready(
+        Error{ErrorCode::kOverloaded, "the command ran out of time; nothing was applied"});
+  }
+  return session.Submit(std::move(command))
+      .OrAt(deadline + grace,
+            Error{ErrorCode::kUnknown, "no verdict came in time; the write may or may not commit"});
+}
+
+}  // namespace varve::resp

@@ -1,0 +1,225 @@
+// The commands with which Redis clients set up and test a connection.
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/counter.h"
+#include "server/commands/arguments.h"
+#include "server/commands/command.h"
+
+namespace varve::resp {
+namespace {
+
+constexpr size_t kMaxNameBytes = 256;
+
+Counter failed_logins("failed_logins", "Attempts to log in with a wrong user or password");
+
+// Compares digests, so the time taken tells nothing of the password, not even its length.
+bool SameSecret(std::string_view a, std::string_view b) {
+  const auto digest = [](std::string_view text) {
+    std::array<uint8_t, SHA256_DIGEST_LENGTH> bytes{};
+    SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), bytes.data());
+    return bytes;
+  };
+  return CRYPTO_memcmp(digest(a).data(), digest(b).data(), SHA256_DIGEST_LENGTH) == 0;
+}
+
+// Replies only if it fails.
+bool LogIn(const Call& call, std::string_view user, std::string_view password) {
+  const std::string& secret = call.client.service.options.password;
+  if ((secret.empty() || SameSecret(password, secret)) && user == "default") {
+    call.client.logged_in = true;
+    return true;
+  }
+  failed_logins.Add();
+  call.reply.Fail("WRONGPASS invalid username-password pair or user is disabled.");
+  return false;
+}
+
+Status RunAuth(Call call) {
+  const Request& request = call.request;
+  if (request.size() > 3) return SyntaxError();
+  if (request.size() == 2 && call.client.service.options.password.empty()) {
+    return Invalid(
+        "AUTH <password> called without any password configured for the default user. Are you "
+        "sure your configuration is correct?");
+  }
+  const std::string_view user = request.size() == 3 ? request[1] : "default";
+  if (LogIn(call, user, request[request.size() - 1])) call.reply.Ok();
+  return kOk;
+}
+
+Status CheckName(std::string_view name) {
+  if (name.size() > kMaxNameBytes) return Invalid("a name may have {} bytes", kMaxNameBytes);
+  if (std::ranges::all_of(name, [](char byte) { return byte > ' ' && byte <= '~'; })) return kOk;
+  return Invalid("Client names cannot contain spaces, newlines or special characters.");
+}
+
+struct HelloOptions {
+  std::optional<std::string_view> user;
+  std::string_view password;
+  std::optional<std::string_view> name;
+};
+
+Result<HelloOptions> ParseHelloOptions(const Request& request) {
+  HelloOptions options;
+  for (Arguments arguments(request, std::min<size_t>(2, request.size())); !arguments.done();) {
+    if (arguments.left() >= 3 && arguments.Take("auth")) {
+      options.user = *arguments.Text();
+      options.password = *arguments.Text();
+    } else if (arguments.left() >= 2 && arguments.Take("setname")) {
+      options.name = *arguments.Text();
+      RETURN_IF_ERROR(CheckName(*options.name));
+    } else {
+      return Invalid("Syntax error in HELLO option");  // The option may be a misplaced password.
+    }
+  }
+  return options;
+}
+
+void DescribeServer(const Client& client, Reply& reply) {
+  const auto text = [&](std::string_view name, std::string_view value) {
+    reply.Bulk(name);
+    reply.Bulk(value);
+  };
+  reply.Map(7);
+  text("server", "varve");
+  text("version", kRedisVersion);
+  reply.Bulk("proto");
+  reply.Integer(static_cast<int>(reply.protocol()));
+  reply.Bulk("id");
+  reply.Integer(client.id);
+  text("mode", "standalone");
+  text("role", "master");
+  reply.Bulk("modules");
+  reply.Array(0);
+}
+
+Status RunHello(Call call) {
+  std::optional<int64_t> version = static_cast<int>(call.reply.protocol());
+  if (call.request.size() > 1) version = ParseInteger(call.request[1]);
+  if (!version) return Invalid("Protocol version is not an integer or out of range");
+  if (*version != 2 && *version != 3) {
+    call.reply.Fail("NOPROTO unsupported protocol version");
+    return kOk;
+  }
+  ASSIGN_OR_RETURN(const HelloOptions options, ParseHelloOptions(call.request));
+  if (options.user && !LogIn(call, *options.user, options.password)) return kOk;
+  if (call.client.needs_login()) {
+    call.reply.Fail("NOAUTH log in first, or send HELLO <proto> AUTH default <password>");
+    return kOk;
+  }
+  if (options.name) call.client.name = *options.name;
+  call.reply.set_protocol(static_cast<Protocol>(*version));
+  DescribeServer(call.client, call.reply);
+  return kOk;
+}
+
+Status RunEcho(Call call) {
+  call.reply.Bulk(call.request.Value(1));
+  return kOk;
+}
+
+Status RunPing(Call call) {
+  if (call.request.size() > 2) return WrongArity("ping");
+  if (call.request.size() == 2) return RunEcho(call);
+  call.reply.Simple("PONG");
+  return kOk;
+}
+
+Status RunSelect(Call call) {
+  ASSIGN_OR_RETURN(const int64_t database, ParseNumber(call.request[1]));
+  if (database != 0) return Invalid("DB index is out of range");
+  call.reply.Ok();
+  return kOk;
+}
+
+template <bool Client::* kField, bool kValue>
+Status SetFlag(Call call) {
+  call.client.*kField = kValue;
+  call.reply.Ok();
+  return kOk;
+}
+
+Status RunReset(Call call) {
+  Client& client = call.client;
+  client.multi.reset();
+  client.watches = {};
+  client.name.clear();
+  client.read_only = false;
+  client.logged_in = false;
+  call.reply.set_protocol(Protocol::kResp2);
+  call.reply.Simple("RESET");
+  return kOk;
+}
+
+Status RunClient(Call call) {
+  Arguments arguments(call.request, 1);
+  std::string& name = call.client.name;
+  if (arguments.left() == 1 && arguments.Take("id")) {
+    call.reply.Integer(call.client.id);
+  } else if (arguments.left() == 1 && arguments.Take("getname")) {
+    name.empty() ? call.reply.Nil() : call.reply.Bulk(name);
+  } else if (arguments.left() == 2 && arguments.Take("setname")) {
+    RETURN_IF_ERROR(CheckName(call.request[2]));
+    name = call.request[2];
+    call.reply.Ok();
+  } else if (arguments.left() == 3 && arguments.Take("setinfo")) {
+    call.reply.Ok();
+  } else {
+    return Invalid(
+        "unknown subcommand {} or wrong number of arguments: CLIENT has ID, GETNAME, SETNAME and "
+        "SETINFO",
+        Quoted(call.request[1]));
+  }
+  return kOk;
+}
+
+void DescribeCommand(const CommandSpec* spec, Reply& reply) {
+  if (spec == nullptr) return reply.Nil();
+  reply.Array(6);
+  reply.Bulk(spec->name);
+  reply.Integer(spec->arity);
+  reply.Array(1);
+  reply.Simple(spec->changes() ? "write" : "readonly");
+  for (const int place : {spec->keys.first, spec->keys.last, spec->keys.step}) reply.Integer(place);
+}
+
+Status RunCommand(Call call) {
+  Arguments arguments(call.request, 1);
+  if (arguments.left() == 1 && arguments.Take("count")) {
+    call.reply.Integer(std::ssize(AllCommands()));
+    return kOk;
+  }
+  if (!arguments.done() && !arguments.Take("info")) {
+    return Invalid("unknown subcommand {}: COMMAND has COUNT and INFO", Quoted(call.request[1]));
+  }
+  std::vector<const CommandSpec*> specs;
+  if (arguments.done()) specs = AllCommands();
+  while (!arguments.done()) specs.push_back(FindCommand(*arguments.Text()));
+  call.reply.Array(specs.size());
+  for (const CommandSpec* spec : specs) DescribeCommand(spec, call.reply);
+  return kOk;
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"auth", -2, RunAuth, kBeforeLogin},
+    {"hello", -1, RunHello, kBeforeLogin},
+    {"quit", -1, SetFlag<&Client::quitting, true>, kBeforeLogin | kSkipsQueue},
+    {"reset", 1, RunReset, kBeforeLogin | kSkipsQueue},
+    {"ping", -1, RunPing, kQueues},
+    {"echo", 2, RunEcho, kQueues},
+    {"select", 2, RunSelect, kQueues},
+    {"readonly", 1, SetFlag<&Client::read_only, true>},
+    {"readwrite", 1, SetFlag<&Client::read_only, false>},
+    {"client", -2, RunClient, kQueues},
+    {"command", -1, RunCommand, kQueues},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> ConnectionCommands() { return kCommands; }
+
+}  // namespace varve::resp

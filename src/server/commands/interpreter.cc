@@ -1,0 +1,158 @@
+#include "server/commands/interpreter.h"
+
+#include "base/counter.h"
+#include "server/commands/arguments.h"
+#include "server/commands/transact.h"
+
+namespace varve::resp {
+namespace {
+
+constexpr size_t kMaxWritesInFlight = 4'096;
+constexpr size_t kMaxWriteBytesInFlight = 16 * kMiB;
+constexpr size_t kWriteOverheadBytes = 512;
+constexpr size_t kMaxQueuedCommands = 100'000;
+constexpr size_t kMaxQueuedBytes = 2 * kMaxValueBytes;
+
+Counter commands("commands", "Requests taken from clients");
+Counter stale_writes("stale_writes", "Writes refused because they waited through a long pause");
+
+Error StaleWrite() {
+  stale_writes.Add();
+  return MakeError(ErrorCode::kLagging,
+                   "this node was paused for over {} s, and the write may have waited that long; "
+                   "nothing was applied, so send it again",
+                   kLongPause / 1s);
+}
+
+}  // namespace
+
+bool Interpreter::ready() const {
+  if (running_ || client_.quitting) return false;
+  return writes_.empty() ||
+         (writes_.size() < kMaxWritesInFlight && write_bytes_ < kMaxWriteBytesInFlight &&
+          !client_.service.memory.tight());
+}
+
+size_t Interpreter::bytes() const {
+  return write_bytes_ + client_.watches.bytes + (client_.multi ? client_.multi->bytes : 0);
+}
+
+bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
+  const Result<const CommandSpec*> admitted = Admit(request, is_stale);
+  const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
+  const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
+  if (!overlaps && !writes_.empty()) return false;
+
+  commands.Add();
+  if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
+    client_.reply.Fail("NOAUTH Authentication required.");
+  } else if (spec == nullptr) {
+    Refuse(request, admitted.error());
+  } else if (Queues(*spec)) {
+    Enqueue(*spec, request);
+  } else if (overlaps) {
+    Submit(std::get<Planner>(spec->handler), request);
+  } else if (const auto* run = std::get_if<Immediate>(&spec->handler)) {
+    const Status status = (*run)(MakeCall(request));
+    if (!status.ok()) client_.reply.Fail(status.error());
+  } else {
+    tasks_.Spawn(Run(*spec, request));
+    return true;
+  }
+  request.Clear();
+  return true;
+}
+
+Result<const CommandSpec*> Interpreter::Admit(const Request& request,
+                                              absl::FunctionRef<bool()> is_stale) const {
+  if (request.size() == 0) return client_.service.memory.Refusal();
+  ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
+  if (Queues(*spec)) {
+    RETURN_IF_ERROR(CheckQueueable(*spec, request));
+  } else if (spec->changes() && is_stale()) {
+    return StaleWrite();
+  }
+  return spec;
+}
+
+Status Interpreter::CheckQueueable(const CommandSpec& spec, const Request& request) const {
+  if (!spec.Has(kQueues)) {
+    return Invalid(
+        "'{}' is not allowed inside MULTI, which takes plain Redis commands: pipeline it without "
+        "a transaction, or use COMMIT",
+        spec.name);
+  }
+  const Multi& multi = client_.multi.value();
+  if (multi.steps.size() >= kMaxQueuedCommands || multi.bytes + request.bytes() > kMaxQueuedBytes) {
+    return Invalid("a transaction may queue at most {} commands and {} bytes", kMaxQueuedCommands,
+                   kMaxQueuedBytes);
+  }
+  return kOk;
+}
+
+Call Interpreter::MakeCall(const Request& request) {
+  return {client_, request, client_.reply, client_.plain_when()};
+}
+
+// As in Redis, a refusal dooms an open transaction, and a refused EXEC ends it.
+void Interpreter::Refuse(const Request& request, const Error& error) {
+  client_.reply.Fail(error);
+  if (!client_.multi) return;
+  client_.multi = Multi{.failed = true};
+  if (request.size() > 0 && IsWord(request[0], "exec")) {
+    client_.multi.reset();
+    client_.watches = {};
+  }
+}
+
+void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
+  Multi& multi = client_.multi.value();
+  if (!multi.failed) {
+    multi.bytes += sizeof(Step) + request.bytes();
+    multi.steps.push_back({&spec, std::exchange(request, {})});
+  }
+  client_.reply.Simple("QUEUED");
+}
+
+void Interpreter::Submit(Planner plan, const Request& request) {
+  Result<Write> write = plan(request);
+  const size_t bytes = request.bytes() + kWriteOverheadBytes;
+  writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
+                                : Future<Result<Receipt>>::Ready(write.error()),
+                     write.ok() ? write->answer : Answer::kTimestamp, bytes});
+  write_bytes_ += bytes;
+  if (!collecting_) tasks_.Spawn(CollectVerdicts());
+}
+
+Task<> Interpreter::CollectVerdicts() {
+  collecting_ = true;
+  while (!writes_.empty()) {
+    const WriteInFlight& write = writes_.front();
+    Tell(write.answer, co_await write.verdict, client_.reply);
+    write_bytes_ -= write.bytes;
+    writes_.pop_front();
+    if (writes_.empty() || !writes_.front().verdict.ready()) on_progress_();
+  }
+  collecting_ = false;
+}
+
+Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
+  running_ = true;
+  const Status status =
+      co_await (spec.Has(kTransacts) ? RunInTransaction(spec, request)
+                                     : std::get<Waiting>(spec.handler)(MakeCall(request)));
+  if (!status.ok()) client_.reply.Fail(status.error());
+  request.Clear();
+  running_ = false;
+  on_progress_();
+}
+
+Task<Status> Interpreter::RunInTransaction(const CommandSpec& spec, const Request& request) {
+  const Step step{&spec, request};
+  const Watches none;
+  CO_ASSIGN_OR_RETURN(auto reply, co_await Transact(client_, {&step, 1}, none));
+  client_.reply.bytes().Splice(reply.value().bytes());
+  co_return kOk;
+}
+
+}  // namespace varve::resp

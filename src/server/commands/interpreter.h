@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+
+#include <absl/functional/function_ref.h>
+
+#include "server/commands/command.h"
+
+namespace varve::resp {
+
+// Runs one connection's requests, and adds their replies to client().reply in order. Writes that
+// need no read overlap. Any other request runs alone. It does no I/O.
+class Interpreter {
+ public:
+  // `on_progress` is called when work that had to wait has added replies.
+  Interpreter(Service& service, Gateway& gateway, Callback on_progress)
+      : client_(service, gateway), on_progress_(std::move(on_progress)) {}
+
+  Client& client() { return client_; }
+  const Client& client() const { return client_; }
+
+  // Whether TryRun may be called.
+  bool ready() const;
+  bool idle() const { return !running_ && writes_.empty(); }
+  // The memory held by writes in flight, queued commands and watches.
+  size_t bytes() const;
+
+  // False if the request must wait for the writes before it. Otherwise it is cleared when it is
+  // done with, which is before the next ready(). An empty request stands for one that was skipped
+  // for lack of memory. A stale one may not change the cluster (W6).
+  bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
+
+ private:
+  struct WriteInFlight {
+    Future<Result<Receipt>> verdict;
+    Answer answer;
+    size_t bytes;
+  };
+
+  Result<const CommandSpec*> Admit(const Request& request,
+                                   absl::FunctionRef<bool()> is_stale) const;
+  Status CheckQueueable(const CommandSpec& spec, const Request& request) const;
+  bool Queues(const CommandSpec& spec) const { return client_.multi && !spec.Has(kSkipsQueue); }
+  Call MakeCall(const Request& request);
+
+  void Refuse(const Request& request, const Error& error);
+  void Enqueue(const CommandSpec& spec, Request& request);
+  void Submit(Planner plan, const Request& request);
+  Task<> CollectVerdicts();
+  Task<> Run(const CommandSpec& spec, Request& request);
+  Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
+
+  Client client_;
+  Callback on_progress_;
+  bool running_ = false;
+  bool collecting_ = false;
+  std::list<WriteInFlight> writes_;
+  size_t write_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace varve::resp

@@ -1,0 +1,101 @@
+// Varve's own reads.
+#include <array>
+
+#include "server/commands/arguments.h"
+#include "server/commands/command.h"
+#include "server/commands/values.h"
+
+namespace varve::resp {
+namespace {
+
+Task<Status> RunNow(Call call) {
+  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await call.client.session.Resolve(When::Latest()));
+  call.reply.Integer(ts);
+  co_return kOk;
+}
+
+Task<Status> RunGetAt(Call call) {
+  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await call.client.session.Get(when, Strings(call.request, 2)));
+  CO_RETURN_IF_ERROR(AdmitValues(call, found));
+  Reply& reply = call.reply;
+  reply.Array(2);
+  reply.Integer(found.ts);
+  reply.Array(found.entries.size());
+  for (const Entry& entry : found.entries) {
+    reply.Array(2);
+    AddValue(entry, reply);
+    reply.Integer(entry.version);
+  }
+  co_return kOk;
+}
+
+Task<Status> RunRange(Call call) {
+  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
+  CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true));
+  const bool keys_only = query.keys_only;
+  CO_ASSIGN_OR_RETURN(const Page page, co_await call.client.session.Range(when, std::move(query)));
+  size_t bytes = 0;
+  for (const PageRow& row : page.rows) bytes += row.key.size() + row.value.size();
+  CO_RETURN_IF_ERROR(call.client.service.memory.Admit(bytes));
+  Reply& reply = call.reply;
+  reply.Array(3);
+  reply.Integer(page.ts);
+  reply.BulkOrNil(page.next);
+  reply.Array(page.rows.size());
+  for (const PageRow& row : page.rows) {
+    reply.Array(3);
+    reply.Bulk(row.key.view());
+    keys_only ? reply.Nil() : reply.Bulk(row.value);
+    reply.Integer(row.version);
+  }
+  co_return kOk;
+}
+
+Task<Status> RunHistory(Call call) {
+  Arguments arguments(call.request, 2);
+  size_t limit = kMaxPageRows;
+  if (arguments.Take("limit")) {
+    CO_ASSIGN_OR_RETURN(limit, arguments.Limit());
+  }
+  if (!arguments.done()) co_return arguments.Unexpected();
+  CO_ASSIGN_OR_RETURN(const auto history,
+                      co_await call.client.session.History(std::string(call.request[1]), limit));
+  size_t bytes = 0;
+  for (const HistoryEntry& entry : history) bytes += entry.value ? entry.value->size() : 0;
+  CO_RETURN_IF_ERROR(call.client.service.memory.Admit(bytes));
+  call.reply.Array(history.size());
+  for (const HistoryEntry& entry : history) {
+    call.reply.Array(2);
+    call.reply.Integer(entry.version);
+    call.reply.BulkOrNil(entry.value);
+  }
+  co_return kOk;
+}
+
+Task<Status> RunDigest(Call call) {
+  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
+  CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/false));
+  CO_ASSIGN_OR_RETURN(const Digest digest,
+                      co_await call.client.session.Hash(when, std::move(query.range)));
+  call.reply.Array(3);
+  call.reply.Integer(digest.ts);
+  call.reply.Integer(static_cast<int64_t>(digest.rows));
+  call.reply.Bulk(digest.hex);
+  co_return kOk;
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"now", 1, RunNow},
+    {"getat", -3, RunGetAt, 0, {2, -1, 1}},
+    {"range", -2, RunRange},
+    {"history", -2, RunHistory, 0, kOneKey},
+    {"digest", -2, RunDigest},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> ReadCommands() { return kCommands; }
+
+}  // namespace varve::resp

@@ -1,0 +1,202 @@
+#include "server/connection.h"
+
+#include <array>
+
+#include "base/async.h"
+#include "base/counter.h"
+#include "server/worker.h"
+
+namespace varve::resp {
+namespace {
+
+using Outcome = RequestParser::Outcome;
+
+// One connection gives way to the others after this much. A request counts as its size and more.
+constexpr size_t kWorkPerTurn = 512 * kKiB;
+constexpr size_t kWorkPerRequest = 512;
+
+// No request starts while this much is unsent. Many clients send a whole pipeline before they read,
+// so input is then read ahead.
+constexpr size_t kMaxUnsentBytes = 256 * kKiB;
+constexpr size_t kMaxUnsentBeforeLogin = 4 * kKiB;
+constexpr size_t kMaxReadAheadBytes = 64 * kMiB;
+
+constexpr int kLoginSeconds = 10;
+constexpr int kStallSeconds = 10;
+constexpr Duration kLingerQuiet = 100ms;
+constexpr Duration kLingerLimit = 5s;
+
+Counter protocol_errors("protocol_errors", "Connections closed for a malformed frame or for HTTP");
+
+std::string_view Front(const WriteQueue& queue) {
+  std::array<iovec, 1> part{};
+  queue.Peek(part);
+  return {static_cast<const char*>(part[0].iov_base), part[0].iov_len};
+}
+
+}  // namespace
+
+Connection::Connection(Worker& worker, Descriptor socket)
+    : worker_(worker),
+      share_(worker.service().memory),
+      stream_(*this, std::move(socket), worker.service().options.tls),
+      interpreter_(worker.service(), worker.gateway(), [this] { Pump(); }) {}
+
+void Connection::DistrustInput() {
+  stale_before_ = kOpenEnded;
+  NoteIfSocketDrained();
+}
+
+void Connection::Drain() {
+  draining_ = true;
+  NoteIfSocketDrained();
+  Pump();
+}
+
+void Connection::NoteIfSocketDrained() {
+  const bool awaited = stale_before_ == kOpenEnded || (draining_ && serve_before_ == kOpenEnded);
+  if (!awaited || stream_.HasUnreadInput()) return;
+  stale_before_ = std::min(stale_before_, received_);
+  if (draining_) serve_before_ = std::min(serve_before_, received_);
+}
+
+bool Connection::IsStale() {
+  worker_.pauses().Check();
+  return request_start_ < stale_before_;
+}
+
+std::string_view Connection::Inspect() {
+  seconds_logged_out_ = interpreter_.client().needs_login() ? seconds_logged_out_ + 1 : 0;
+  if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
+
+  const uint64_t activity = received_ + consumed_ - stream_.queued_bytes();
+  const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();
+  seconds_still_ = still ? seconds_still_ + 1 : 0;
+  if (seconds_still_ <= kStallSeconds) return {};
+  if (input_.size() >= kMaxReadAheadBytes) return "it sends requests and does not read the replies";
+  if (held_bytes() > MemoryBudget::kSmallBytes && worker_.service().memory.tight()) {
+    return "it holds memory that others need, and has stalled";
+  }
+  return {};
+}
+
+void Connection::OnData(std::string_view bytes) {
+  received_ += bytes.size();
+  if (finished_) return;
+  NoteIfSocketDrained();
+  interpreter_.client().session.MarkArrival();
+  Pump(bytes);
+}
+
+void Connection::OnDrained() {
+  if (std::exchange(awaiting_reader_, false)) {
+    tasks_.Spawn(PumpNextTurn());
+  } else if (held_bytes() > 0) {
+    Settle();
+  }
+}
+
+bool Connection::OnEndOfInput() {
+  input_ended_ = true;
+  Pump();
+  return true;
+}
+
+void Connection::OnClose(const Error& /*reason*/) { worker_.Destroy(*this); }
+
+void Connection::Pump(std::string_view fresh) {
+  if (pumping_ || finished_) return;
+  pumping_ = true;
+  if (!yielding_) RunRequests(fresh);
+  if (!fresh.empty()) input_.Append(fresh);
+  awaiting_reader_ = replies_backed_up();
+
+  Client& client = interpreter_.client();
+  const bool broken = parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp;
+  const bool over = client.quitting || broken || past_last_request();
+  finished_ = over && interpreter_.idle();
+  if (finished_ && broken) protocol_errors.Add();
+  if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
+  if (client.reply.size() > 0) stream_.Write(client.reply.bytes());
+  if (finished_) tasks_.Spawn(Finish());
+  Settle();
+  pumping_ = false;
+}
+
+void Connection::RunRequests(std::string_view& fresh) {
+  for (size_t work = 0; interpreter_.ready() && !replies_backed_up();) {
+    if (work >= kWorkPerTurn) return tasks_.Spawn(PumpNextTurn());
+    if (parsed_ == Outcome::kIncomplete) {
+      if ((input_.empty() && fresh.empty()) || past_last_request()) return;
+      work += ParseSome(fresh);
+      continue;
+    }
+    if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return;
+    if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) return;
+    parsed_ = Outcome::kIncomplete;
+    work += kWorkPerRequest;
+  }
+}
+
+size_t Connection::ParseSome(std::string_view& fresh) {
+  FrameLimits limits = interpreter_.client().needs_login() ? kLimitsBeforeLogin : FrameLimits{};
+  limits.room_bytes = worker_.service().memory.room() + std::min(parser_.bytes(), held_bytes());
+  if (parser_.between_requests()) request_start_ = consumed_;
+
+  const bool buffered = !input_.empty();
+  std::string_view rest = buffered ? Front(input_) : fresh;
+  const size_t offered = rest.size();
+  parsed_ = parser_.Parse(rest, limits);
+  const size_t used = offered - rest.size();
+  buffered ? input_.Consume(used) : fresh.remove_prefix(used);
+  consumed_ += used;
+  return used;
+}
+
+bool Connection::replies_backed_up() const {
+  const Client& client = interpreter_.client();
+  return stream_.queued_bytes() + client.reply.size() >=
+         (client.needs_login() ? kMaxUnsentBeforeLogin : kMaxUnsentBytes);
+}
+
+// A drain lets a request or a transaction that has begun come to its end.
+bool Connection::past_last_request() const {
+  if (parsed_ != Outcome::kIncomplete) return false;
+  if (input_ended_ && consumed_ == received_) return true;
+  return consumed_ >= serve_before_ && parser_.between_requests() && !interpreter_.client().multi;
+}
+
+// Decides whether to read on, and accounts for what is held.
+void Connection::Settle() {
+  const MemoryBudget& memory = worker_.service().memory;
+  const bool reads_ahead = awaiting_reader_ && input_.size() < kMaxReadAheadBytes &&
+                           !interpreter_.client().needs_login() && !memory.tight();
+  input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
+
+  const size_t before = held_bytes();
+  share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.queued_bytes());
+  if (held_bytes() > before && memory.exceeded()) worker_.ShedSoon();
+}
+
+Task<> Connection::PumpNextTurn() {
+  if (std::exchange(yielding_, true)) co_return;
+  co_await Yield();
+  yielding_ = false;
+  Pump();
+}
+
+// Closing a socket that has unread input resets it, and the client may lose the last replies. So
+// input is first thrown away until it stops.
+Task<> Connection::Finish() {
+  input_ = {};
+  const Instant deadline = Now() + kLingerLimit;
+  bool talking = consumed_ < received_ || !parser_.between_requests() || stream_.HasUnreadInput();
+  while (talking && !input_ended_ && Now() < deadline) {
+    const uint64_t before = received_;
+    co_await Sleep(kLingerQuiet);
+    talking = received_ > before;
+  }
+  stream_.Close();
+}
+
+}  // namespace varve::resp

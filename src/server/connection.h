@@ -1,0 +1,80 @@
+#pragma once
+
+#include <string_view>
+
+#include "net/stream.h"
+#include "server/commands/interpreter.h"
+#include "server/resp/request_parser.h"
+
+namespace varve::resp {
+
+class Worker;
+
+// One client's socket. It feeds the interpreter as fast as that and the client allow, and accounts
+// for the memory in between. It asks its worker to destroy it when the stream closes.
+class Connection final : private Stream::Handler {
+ public:
+  Connection(Worker& worker, Descriptor socket);
+
+  // Until the socket has been drained once, what arrives may not change the cluster (W6).
+  void DistrustInput();
+  // Answers what the client has already sent, and closes.
+  void Drain();
+
+  std::string address() const { return stream_.RemoteAddress(); }
+  size_t held_bytes() const { return share_.bytes(); }
+  // Call once a second. Says why the connection should be closed, or is empty.
+  std::string_view Inspect();
+
+ private:
+  static constexpr uint64_t kOpenEnded = UINT64_MAX;
+
+  void OnData(std::string_view bytes) override;
+  void OnDrained() override;
+  bool OnEndOfInput() override;
+  void OnClose(const Error& reason) override;
+
+  // Runs requests from `input_`, and then from `fresh`, whose remainder it keeps.
+  void Pump(std::string_view fresh = {});
+  void RunRequests(std::string_view& fresh);
+  size_t ParseSome(std::string_view& fresh);
+  void Settle();
+  void NoteIfSocketDrained();
+  Task<> PumpNextTurn();
+  Task<> Finish();
+
+  bool replies_backed_up() const;
+  bool past_last_request() const;
+  bool IsStale();
+
+  Worker& worker_;
+  MemoryBudget::Share share_;
+  Stream stream_;
+  WriteQueue input_;  // Received, and not yet parsed.
+  RequestParser parser_;
+  RequestParser::Outcome parsed_ = RequestParser::Outcome::kIncomplete;  // And not yet run.
+  Interpreter interpreter_;
+
+  // Offsets in the client's stream of bytes.
+  uint64_t received_ = 0;
+  uint64_t consumed_ = 0;
+  uint64_t request_start_ = 0;
+  uint64_t stale_before_ = 0;
+  uint64_t serve_before_ = kOpenEnded;
+
+  bool pumping_ = false;
+  bool yielding_ = false;
+  bool awaiting_reader_ = false;
+  bool draining_ = false;
+  bool input_ended_ = false;
+  bool finished_ = false;
+
+  // For Inspect.
+  uint64_t last_activity_ = 0;
+  int seconds_still_ = 0;
+  int seconds_logged_out_ = 0;
+
+  TaskScope tasks_;
+};
+
+}  // namespace varve::resp

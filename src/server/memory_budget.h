@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace varve::resp {
+
+// What all of a node's connections hold together. As it fills, they first stop working ahead, then
+// large requests and replies are refused, and at last the largest holders are closed. Any thread
+// may use it.
+class MemoryBudget {
+ public:
+  // One connection's part. It moves in coarse steps, so small requests never touch the total.
+  class Share {
+   public:
+    explicit Share(MemoryBudget& budget) : budget_(budget) {}
+    Share(const Share&) = delete;
+    Share& operator=(const Share&) = delete;
+    ~Share() { Set(0); }
+
+    size_t bytes() const { return bytes_; }
+    void Set(size_t bytes) {
+      bytes -= bytes % kStepBytes;
+      if (bytes == bytes_) return;
+      budget_.used_.fetch_add(bytes - bytes_, std::memory_order_relaxed);
+      bytes_ = bytes;
+    }
+
+   private:
+    static constexpr size_t kStepBytes = 4 * kKiB;
+
+    MemoryBudget& budget_;
+    size_t bytes_ = 0;
+  };
+
+  // There is always room for a request or a reply of this size.
+  static constexpr size_t kSmallBytes = 64 * kKiB;
+
+  explicit MemoryBudget(size_t limit) : limit_(limit) {}
+
+  size_t limit() const { return limit_; }
+  size_t used() const { return used_.load(std::memory_order_relaxed); }
+  bool tight() const { return used() > limit_ / 2; }
+  bool exceeded() const { return used() > limit_; }
+
+  // The largest request or reply to take on now.
+  size_t room() const {
+    const size_t most = limit_ / 4 * 3;
+    return std::max(kSmallBytes, most - std::min(most, used()));
+  }
+
+  Error Refusal() const {
+    return MakeError(ErrorCode::kOverloaded,
+                     "the request or its reply is too large for now: this node's connections hold "
+                     "{} of their {} bytes; nothing was applied",
+                     used(), limit_);
+  }
+
+  Status Admit(size_t bytes) const {
+    if (bytes > kSmallBytes && bytes > room()) return Refusal();
+    return kOk;
+  }
+
+ private:
+  size_t limit_;
+  alignas(64) std::atomic<size_t> used_ = 0;
+};
+
+}  // namespace varve::resp

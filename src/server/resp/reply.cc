@@ -1,0 +1,34 @@
+#include "server/resp/reply.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace varve::resp {
+
+void Reply::Fail(const Error& error) { Fail(fmt::format("{}", error)); }
+
+void Reply::Text(std::string_view text) {
+  if (!resp3()) {
+    Bulk(text);
+    return;
+  }
+  constexpr std::string_view kFormat = "txt:";
+  bytes_.Append(fmt::format("={}\r\n{}{}\r\n", kFormat.size() + text.size(), kFormat, text));
+}
+
+void Reply::Header(char type, int64_t number) {
+  std::array<char, 24> line{type};
+  char* end = std::to_chars(line.data() + 1, line.data() + line.size(), number).ptr;
+  *end++ = '\r';
+  *end++ = '\n';
+  bytes_.Append(std::string_view(line.data(), end));
+}
+
+void Reply::Line(char type, std::string_view text) {
+  std::string line = type + std::string(text);
+  std::ranges::replace_if(line, [](char byte) { return byte == '\r' || byte == '\n'; }, ' ');
+  bytes_.Append(line.append("\r\n"));
+}
+
+}  // namespace varve::resp

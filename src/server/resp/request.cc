@@ -1,0 +1,45 @@
+#include "server/resp/request.h"
+
+namespace varve::resp {
+namespace {
+
+constexpr size_t kAllocationOverhead = 80;
+constexpr size_t kKeptSpans = 64;
+
+}  // namespace
+
+std::string_view Request::operator[](size_t index) const {
+  const Span& span = spans_[index];
+  if (span.own) return *own_[span.place];
+  return {shared_.data() + span.place, span.size};
+}
+
+Bytes Request::Value(size_t index) const {
+  const Span& span = spans_[index];
+  return span.own ? Bytes(own_[span.place], (*this)[index]) : Bytes::Copy((*this)[index]);
+}
+
+void Request::Begin(size_t size) {
+  const bool own = shared_.size() + size > kSharedBytes;
+  spans_.push_back({static_cast<uint32_t>(own ? own_.size() : shared_.size()),
+                    static_cast<uint32_t>(size), own});
+  if (own) own_.emplace_back(std::make_shared<std::string>())->reserve(size);
+  bytes_ += size + sizeof(Span) + (own ? kAllocationOverhead : 0);
+}
+
+void Request::Append(std::string_view part) {
+  (spans_.back().own ? *own_.back() : shared_).append(part);
+}
+
+void Request::Clear() {
+  if (spans_.size() > kKeptSpans) {
+    *this = {};
+    return;
+  }
+  spans_.clear();
+  shared_.clear();
+  own_.clear();
+  bytes_ = 0;
+}
+
+}  // namespace varve::resp

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <strings.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/types.h"
+
+namespace varve::resp {
+
+// A command's name and arguments. Small ones share one buffer, which the next request reuses. Each
+// of the others has its own, which is never copied or moved.
+class Request {
+ public:
+  size_t size() const { return spans_.size(); }
+  std::string_view operator[](size_t index) const;
+  // The argument in a form that may outlive the request.
+  Bytes Value(size_t index) const;
+  // The memory held, counting arguments that have only begun to arrive.
+  size_t bytes() const { return bytes_; }
+
+  // Starts an argument, which calls to Append then fill.
+  void Begin(size_t size);
+  void Append(std::string_view part);
+  void Clear();
+
+ private:
+  static constexpr size_t kSharedBytes = 4 * kKiB;
+
+  struct Span {
+    uint32_t place = 0;  // An index into `own_`, or an offset into `shared_`.
+    uint32_t size = 0;
+    bool own = false;
+  };
+
+  std::vector<Span> spans_;
+  std::string shared_;
+  std::vector<std::shared_ptr<std::string>> own_;
+  size_t bytes_ = 0;
+};
+
+// Whether an argument is that keyword, in either case.
+inline bool IsWord(std::string_view argument, std::string_view word) {
+  return argument.size() == word.size() &&
+         strncasecmp(argument.data(), word.data(), word.size()) == 0;
+}
+
+}  // namespace varve::resp

@@ -1,0 +1,159 @@
+#include "server/resp/request_parser.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/result.h"
+#include "server/resp/inline_command.h"
+
+namespace varve::resp {
+namespace {
+
+using Outcome = RequestParser::Outcome;
+
+constexpr std::string_view kTerminator = "\r\n";
+constexpr size_t kMaxHeaderBytes = 24;
+
+std::optional<int64_t> HeaderNumber(std::string_view line) {
+  int64_t number = 0;
+  const char* end = line.data() + line.size();
+  const auto [rest, error] = std::from_chars(line.data(), end, number);
+  if (error != std::errc() || std::string_view(rest, end) != "\r") return std::nullopt;
+  return number;
+}
+
+// "PUT /key HTTP/1.1" would otherwise be a valid write.
+bool IsHttp(const std::vector<std::string>& words) {
+  return (words.size() == 3 && words[2].starts_with("HTTP/")) || IsWord(words[0], "POST") ||
+         IsWord(words[0], "Host:");
+}
+
+}  // namespace
+
+Outcome RequestParser::Parse(std::string_view& input, const FrameLimits& limits) {
+  while (!input.empty()) {
+    if (const Outcome outcome = Step(input, limits); outcome != Outcome::kIncomplete)
+      return outcome;
+  }
+  return Outcome::kIncomplete;
+}
+
+Outcome RequestParser::Step(std::string_view& input, const FrameLimits& limits) {
+  switch (state_) {
+    case State::kStart:
+      state_ = input.front() == '*' ? State::kCount : State::kInline;
+      if (state_ == State::kCount) input.remove_prefix(1);
+      break;
+    case State::kMarker:
+      if (input.front() != '$') return Fail("expected '$', got " + Quoted(input.substr(0, 1)));
+      input.remove_prefix(1);
+      state_ = State::kLength;
+      break;
+    case State::kBody:
+      return ReadBody(input);
+    case State::kTerminator:
+      return ReadTerminator(input);
+    default:
+      break;
+  }
+  return ReadLine(input, limits);
+}
+
+Outcome RequestParser::ReadLine(std::string_view& input, const FrameLimits& limits) {
+  const size_t longest = state_ == State::kInline ? limits.inline_bytes : kMaxHeaderBytes;
+  const size_t end = input.substr(0, longest + 1).find('\n');
+  std::string_view line = input.substr(0, end);
+  if (line_.size() + line.size() > longest) {
+    return Fail(state_ == State::kInline ? "too big inline request" : "too big header");
+  }
+  if (end == std::string_view::npos) {
+    line_.append(std::exchange(input, {}));
+    return Outcome::kIncomplete;
+  }
+  input.remove_prefix(end + 1);
+
+  std::string joined;
+  if (!line_.empty()) {
+    joined.swap(line_);
+    line = joined.append(line);
+  }
+  if (state_ == State::kInline) return OnInline(line);
+  if (state_ == State::kCount) return OnCount(HeaderNumber(line), limits);
+  return OnLength(HeaderNumber(line), limits);
+}
+
+Outcome RequestParser::ReadBody(std::string_view& input) {
+  const std::string_view part = input.substr(0, bytes_left_);
+  if (!skipping_) request_.Append(part);
+  input.remove_prefix(part.size());
+  bytes_left_ -= part.size();
+  if (bytes_left_ > 0) return Outcome::kIncomplete;
+  state_ = State::kTerminator;
+  bytes_left_ = kTerminator.size();
+  return ReadTerminator(input);
+}
+
+Outcome RequestParser::ReadTerminator(std::string_view& input) {
+  for (; bytes_left_ > 0; --bytes_left_, input.remove_prefix(1)) {
+    if (input.empty()) return Outcome::kIncomplete;
+    if (input.front() != kTerminator[kTerminator.size() - bytes_left_]) {
+      return Fail("a bulk string does not end where its length says");
+    }
+  }
+  state_ = --arguments_left_ > 0 ? State::kMarker : State::kStart;
+  if (state_ == State::kMarker) return Outcome::kIncomplete;
+  return std::exchange(skipping_, false) ? Outcome::kSkipped : Outcome::kRequest;
+}
+
+Outcome RequestParser::OnInline(std::string_view line) {
+  const auto words = SplitInlineCommand(line);
+  if (!words) return Fail("unbalanced quotes in request");
+  state_ = State::kStart;
+  if (words->empty()) return Outcome::kIncomplete;
+  if (IsHttp(*words)) return Outcome::kHttp;
+  for (const std::string& word : *words) {
+    request_.Begin(word.size());
+    request_.Append(word);
+  }
+  return Outcome::kRequest;
+}
+
+Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& limits) {
+  if (!count) return Fail("invalid multibulk length");
+  if (std::cmp_greater(*count, limits.arguments)) {
+    return Fail(fmt::format("invalid multibulk length: {} arguments, and the limit is {}", *count,
+                            limits.arguments));
+  }
+  state_ = *count > 0 ? State::kMarker : State::kStart;
+  arguments_left_ = static_cast<size_t>(std::max<int64_t>(*count, 0));
+  declared_bytes_ = 0;
+  return Outcome::kIncomplete;
+}
+
+Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits& limits) {
+  if (!length || *length < 0) return Fail("invalid bulk length");
+  bytes_left_ = static_cast<size_t>(*length);
+  if (bytes_left_ > limits.argument_bytes) {
+    return Fail(fmt::format("invalid bulk length: {} bytes, and the limit is {}", bytes_left_,
+                            limits.argument_bytes));
+  }
+  declared_bytes_ += bytes_left_;
+  if (declared_bytes_ > limits.request_bytes) {
+    return Fail(fmt::format("the request is over the limit of {} bytes", limits.request_bytes));
+  }
+  if (request_.bytes() + bytes_left_ > limits.room_bytes) {
+    skipping_ = true;
+    request_.Clear();
+  }
+  if (!skipping_) request_.Begin(bytes_left_);
+  state_ = State::kBody;
+  return Outcome::kIncomplete;
+}
+
+Outcome RequestParser::Fail(std::string_view reason) {
+  error_ = fmt::format("Protocol error: {}", reason);
+  request_.Clear();
+  return Outcome::kMalformed;
+}
+
+}  // namespace varve::resp

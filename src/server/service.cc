@@ -1,0 +1,124 @@
+#include "server/service.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/counter.h"
+#include "base/limits.h"
+
+namespace varve::resp {
+namespace {
+
+// Adds fields to one section.
+class Section {
+ public:
+  Section(std::vector<InfoField>& fields, std::string_view name) : fields_(fields), name_(name) {}
+
+  template <typename T>
+  void Add(std::string name, const T& value, std::string_view help, bool cumulative = false) {
+    InfoField& field = fields_.emplace_back(name_, std::move(name), "", help, cumulative);
+    if constexpr (std::is_integral_v<T>) {
+      field.value = static_cast<int64_t>(value);
+    } else if constexpr (std::is_floating_point_v<T>) {
+      field.value = value;
+    } else {
+      field.value = std::string(value);
+    }
+  }
+
+ private:
+  std::vector<InfoField>& fields_;
+  std::string_view name_;
+};
+
+int64_t ResidentBytes() {
+  int64_t total_pages = 0;
+  int64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+double Seconds(timeval time) {
+  return std::chrono::duration<double>(time.tv_sec * 1s + time.tv_usec * 1us).count();
+}
+
+void AddProcess(const Service& service, std::vector<InfoField>& fields) {
+  Section server(fields, "Server");
+  server.Add("redis_version", kRedisVersion, "The Redis release that plain commands follow");
+  server.Add("redis_mode", "standalone", "Every node takes every key");
+  server.Add("role", "master", "Every node takes writes");
+  server.Add("loading", 0, "A node listens only once it can serve");
+  server.Add("process_id", getpid(), "The process's id");
+  server.Add("tcp_port", service.port, "The port for clients");
+  server.Add("uptime_in_seconds", (std::chrono::steady_clock::now() - service.started) / 1s,
+             "Seconds since the node began to serve");
+
+  Section clients(fields, "Clients");
+  clients.Add("connected_clients", service.connections.load(), "Open client connections");
+  clients.Add("maxclients", service.options.max_connections, "The limit on client connections");
+
+  Section memory(fields, "Memory");
+  memory.Add("used_memory_rss", ResidentBytes(), "Resident memory, in bytes");
+  memory.Add("varve_buffer_bytes", service.memory.used(), "Memory held by client connections");
+  memory.Add("varve_cache_memory_bytes", service.cache.memory_bytes(), "Bytes in the memory cache");
+  memory.Add("varve_cache_disk_bytes", service.cache.disk_bytes(), "Bytes in the disk cache");
+
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  Section cpu(fields, "CPU");
+  cpu.Add("used_cpu_sys", Seconds(usage.ru_stime), "CPU seconds in the kernel", true);
+  cpu.Add("used_cpu_user", Seconds(usage.ru_utime), "CPU seconds outside the kernel", true);
+}
+
+void AddPins(const View& view, Section& varve) {
+  const Timestamp now = view.EstimateTime(Now()).steady();
+  size_t live = 0;
+  Timestamp oldest;
+  for (const Pin& pin : view.state->pins) {
+    if (pin.steady_expiry > now) oldest = live++ == 0 ? pin.ts : std::min(oldest, pin.ts);
+  }
+  varve.Add("varve_pins", live, "Live pins");
+  varve.Add("varve_oldest_pin_ts", oldest.value, "The oldest pinned timestamp, or 0");
+}
+
+void AddNode(const Service& service, std::vector<InfoField>& fields) {
+  const Node& node = service.node;
+  const ViewPtr view = node.view();
+  // A node that has never been fresh has lagged for as long as it has run, and past the limit.
+  const auto uptime = std::chrono::steady_clock::now() - service.started;
+  const int64_t lag_ms =
+      std::clamp<int64_t>(view->Lag(Now()) / 1ms, 0, (uptime + 2 * kMaxLag) / 1ms);
+
+  Section varve(fields, "Varve");
+  varve.Add("varve_version", VARVE_VERSION, "Varve's release");
+  varve.Add("varve_name", node.self().name, "This node's name");
+  varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
+  varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
+  varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
+  varve.Add("varve_applied_ts", view->applied_ts().value, "The newest timestamp applied here");
+  varve.Add("varve_lag_ms", lag_ms, "Milliseconds since this node last knew that it was current");
+  varve.Add("varve_horizon_ts", view->horizon().value, "The oldest readable timestamp");
+  varve.Add("varve_checkpoint_id", view->checkpoint->id().value, "The adopted checkpoint");
+  varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
+  varve.Add("varve_checkpoints_adopted", node.checkpoints_adopted(), "Pickups", true);
+  varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
+  AddPins(*view, varve);
+}
+
+}  // namespace
+
+std::vector<InfoField> Service::Info() const {
+  std::vector<InfoField> fields;
+  AddProcess(*this, fields);
+  AddNode(*this, fields);
+  Section counters(fields, "Counters");
+  for (const Counter* counter : Counter::All()) {
+    counters.Add(fmt::format("varve_{}", counter->name()), counter->total(), counter->help(), true);
+  }
+  return fields;
+}
+
+}  // namespace varve::resp

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <vector>
+
+#include "cache/cache.h"
+#include "cluster/node.h"
+#include "server/info.h"
+#include "server/memory_budget.h"
+#include "server/options.h"
+#include "server/scan_table.h"
+
+namespace varve::resp {
+
+// The Redis release whose behaviour the plain commands follow. Clients choose features by it.
+inline constexpr std::string_view kRedisVersion = "7.0.0";
+inline constexpr size_t kMaxScanCursors = 8'192;
+
+// What all of a node's connections share.
+struct Service {
+  // Any executor may call this.
+  std::vector<InfoField> Info() const;
+
+  Node& node;
+  const Cache& cache;
+  const ServerOptions options;
+  const uint16_t port;
+  const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
+  std::atomic<size_t> connections = 0;
+  std::atomic<int64_t> last_client_id = 0;
+  ScanTable scans{kMaxScanCursors};
+  MemoryBudget memory{options.buffer_bytes};
+};
+
+}  // namespace varve::resp

@@ -1,0 +1,94 @@
+#include "server/worker.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "server/connection.h"
+
+namespace varve::resp {
+namespace {
+
+constexpr Duration kInspectionInterval = 1s;
+constexpr Duration kWarningInterval = 10s;
+
+Counter evicted_connections("evicted_connections",
+                            "Connections closed for holding memory, stalling or not logging in");
+
+}  // namespace
+
+Worker::Worker(Service& service)
+    : service_(service), gateway_(service.node), pauses_([this] { OnPause(); }) {
+  tasks_.Spawn(Patrol());
+}
+
+Worker::~Worker() { service_.connections -= connections_.size(); }
+
+void Worker::Adopt(Descriptor socket, Instant since) {
+  pauses_.Check();
+  auto owned = std::make_unique<Connection>(*this, std::move(socket));
+  Connection* connection = owned.get();
+  connections_[connection] = std::move(owned);
+  if (Now() - since > kLongPause) connection->DistrustInput();
+}
+
+void Worker::Drain(Promise<Unit> done) {
+  if (connections_.empty()) done.Set({});
+  drained_ = std::move(done);
+  for (const auto& [connection, owner] : connections_) connection->Drain();
+}
+
+void Worker::Destroy(Connection& connection) {
+  connections_.erase(&connection);
+  --service_.connections;
+  if (drained_ && connections_.empty()) drained_->Set({});
+}
+
+void Worker::OnPause() {
+  for (const auto& [connection, owner] : connections_) connection->DistrustInput();
+}
+
+Task<> Worker::Patrol() {
+  for (Instant due = Now() + kInspectionInterval;;) {
+    co_await alarm_.WaitUntil(due);
+    if (service_.memory.exceeded()) Shed();
+    if (Now() < due) continue;
+    InspectAll();
+    due = Now() + kInspectionInterval;
+  }
+}
+
+void Worker::InspectAll() {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    Connection& connection = *(next++)->first;
+    if (const std::string_view reason = connection.Inspect(); !reason.empty()) {
+      Evict(connection, reason);
+    }
+  }
+}
+
+// Some connection holds more than an even share, though it may be another worker's.
+void Worker::Shed() {
+  const size_t even_share = service_.memory.limit() / std::max<size_t>(service_.connections, 1);
+  std::vector<Connection*> holders;
+  for (const auto& [connection, owner] : connections_) {
+    if (connection->held_bytes() > even_share) holders.push_back(connection);
+  }
+  std::ranges::sort(holders, std::greater(), &Connection::held_bytes);
+  for (Connection* holder : holders) {
+    if (!service_.memory.exceeded()) break;
+    Evict(*holder, "connections are over their memory limit, and it is among the largest");
+  }
+}
+
+void Worker::Evict(Connection& connection, std::string_view reason) {
+  evicted_connections.Add();
+  if (Now() - last_warning_ > kWarningInterval) {
+    last_warning_ = Now();
+    spdlog::warn("closed the connection from {}: {}", connection.address(), reason);
+  }
+  Destroy(connection);
+}
+
+}  // namespace varve::resp

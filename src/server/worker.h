@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/gateway.h"
+#include "net/descriptor.h"
+#include "server/pause_watch.h"
+#include "server/service.h"
+
+namespace varve::resp {
+
+class Connection;
+
+// One serving thread's connections. Create, use and destroy it on that thread.
+class Worker {
+ public:
+  explicit Worker(Service& service);
+  ~Worker();
+
+  // Takes a socket that the service has counted. Its first bytes came no earlier than `since`.
+  void Adopt(Descriptor socket, Instant since);
+  // Drains every connection, and sets `done` when none is left.
+  void Drain(Promise<Unit> done);
+
+  // For its connections.
+  Service& service() const { return service_; }
+  Gateway& gateway() { return gateway_; }
+  PauseWatch& pauses() { return pauses_; }
+  void Destroy(Connection& connection);
+  // The memory budget is exceeded.
+  void ShedSoon() { alarm_.Notify(); }
+
+ private:
+  void OnPause();
+  Task<> Patrol();
+  void InspectAll();
+  void Shed();
+  void Evict(Connection& connection, std::string_view reason);
+
+  Service& service_;
+  Gateway gateway_;
+  PauseWatch pauses_;
+  absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
+  std::optional<Promise<Unit>> drained_;
+  Signal alarm_;
+  Instant last_warning_ = kLongAgo;
+  TaskScope tasks_;
+};
+
+}  // namespace varve::resp
