@@ -1,0 +1,216 @@
+/* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, L1, W4).
+ *
+ * It builds on log.pml: the log is one sequence, to which only the newest epoch can add. Time
+ * passes in ticks, at any moment, and all clocks run at one rate. With WRITES there is a forwarded
+ * write and no lease, so elections come at any moment. Otherwise there is a LATEST read. Each
+ * WITHOUT_ macro removes one rule.
+ *
+ * Followers are as quick as the rules allow, which is the worst case: a candidate reads each slot
+ * as it lands, and some client is told of each slot as soon as it is confirmed.
+ */
+
+#define NODES 3
+#define IN_FLIGHT 2
+#ifdef WRITES
+#define SLOTS 6
+#define LONGEST_LEASE 0
+#else
+#define SLOTS 5
+#define LONGEST_LEASE 2
+#endif
+#define COPIES 2
+
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define COUNT_DOWN(timer) timer = MAX(timer, 1) - 1
+
+typedef Slot {
+  byte epoch;
+  byte stated;    /* The longest lease that its writer may still hold. */
+  byte grants;    /* What is left of the lease that began with the first attempt at it. */
+  bool has_write
+}
+Slot log[SLOTS + 2];
+byte tail;      /* The last slot that has landed. */
+byte sent;      /* The last slot that the newest epoch has tried to create. */
+byte confirmed; /* The last slot that a leader or a fence has confirmed. */
+byte wait;      /* Until a candidate may fence the slot after the tail. */
+
+typedef Node {
+  byte leads; /* The epoch that it thinks it leads, or 0. */
+  byte applied;
+  byte lease
+}
+Node node[NODES];
+
+/* A forwarded write on its way. The slot number stands for cluster time. */
+typedef Copy { bool on_its_way; byte epoch; byte deadline }
+Copy copy[COPIES];
+
+byte i; /* Scratch, and 0 between steps. */
+
+#define me node[id]
+#define MAY_SEND (me.leads == log[tail].epoch && sent < SLOTS && sent < me.applied + IN_FLIGHT)
+
+/* The setting may differ for every record. A lease of 0 with nothing left over is a handover. */
+inline send_record(lease_setting) {
+  sent++;
+  log[sent].epoch = me.leads;
+  log[sent].grants = lease_setting;
+  log[sent].stated = lease_setting;
+#ifndef WITHOUT_F2_LONGEST_LEASE
+  log[sent].stated = MAX(lease_setting, MAX(me.lease, log[sent - 1].grants))
+#endif
+}
+
+inline confirm() {
+  me.applied++;
+  confirmed = MAX(confirmed, me.applied);
+  me.lease = MAX(me.lease, log[me.applied].grants);
+  log[me.applied].grants = 0
+}
+
+/* The fence states no lease, since its writer holds one only from its first confirmed record. */
+inline fence() {
+  for (i : tail + 1 .. SLOTS) {
+    log[i].epoch = 0;
+    log[i].stated = 0;
+    log[i].grants = 0;
+    log[i].has_write = false
+  }
+  tail++;
+  log[tail].epoch = log[tail - 1].epoch + 1;
+  sent = tail;
+  confirmed = tail;
+  me.leads = log[tail].epoch;
+  me.applied = tail;
+  wait = 0;
+  i = 0
+}
+
+#ifdef WITHOUT_W4_EPOCH
+#define IN_EPOCH(c) true
+#else
+#define IN_EPOCH(c) (copy[c].epoch == me.leads)
+#endif
+#ifdef WITHOUT_W4_DEADLINE
+#define IN_TIME(c) true
+#else
+#define IN_TIME(c) (sent < copy[c].deadline)
+#endif
+
+inline sequence(c) {
+  MAY_SEND && copy[c].on_its_way && IN_EPOCH(c) && IN_TIME(c) ->
+  copy[c].on_its_way = false;
+  send_record(0);
+  log[sent].has_write = true
+}
+
+#ifdef WITHOUT_F2_WAIT
+#define WAITED true
+#else
+#define WAITED (wait == 0)
+#endif
+#ifdef WITHOUT_L1
+#define APPLICABLE tail
+#else
+#define APPLICABLE confirmed
+#endif
+
+proctype Member(byte id) {
+  do
+  :: d_step { MAY_SEND -> send_record(0) }
+#ifdef WRITES
+  :: d_step { sequence(0) }
+  :: d_step { sequence(1) }
+#else
+  :: d_step { MAY_SEND -> send_record(1) }
+  :: d_step { MAY_SEND -> send_record(LONGEST_LEASE) }
+#endif
+  :: d_step { me.leads && me.applied < tail && log[me.applied + 1].epoch == me.leads -> confirm() }
+  :: d_step { me.leads -> me.leads = 0; me.applied = 0; me.lease = 0 }
+  :: d_step { !me.leads && tail < SLOTS && WAITED -> fence() }
+  od
+}
+
+proctype Environment() {
+  do
+  :: d_step { tail < sent -> tail++; wait = log[tail].stated; log[tail].stated = 0 }
+  :: d_step {
+       COUNT_DOWN(wait);
+       for (i : 0 .. NODES - 1) { COUNT_DOWN(node[i].lease) }
+#ifndef WITHOUT_F1
+       for (i : 1 .. SLOTS) { COUNT_DOWN(log[i].grants) }
+#endif
+       i = 0
+     }
+  od
+}
+
+inline probe(answer) {
+  if
+  :: node[0].lease > 0 -> answer = node[0].applied
+  :: node[1].lease > 0 -> answer = node[1].applied
+  :: node[2].lease > 0 -> answer = node[2].applied
+  fi
+}
+
+/* The read may use any View at or after the answer, so the answer itself must be new enough. */
+proctype LatestRead() {
+  byte told, answer;
+#ifdef WITHOUT_F3
+  atomic { probe(answer) }
+  told = APPLICABLE;
+#else
+  told = APPLICABLE;
+  atomic { probe(answer) }
+#endif
+  assert(answer >= told)
+}
+
+#define THROUGH(s, last) ((s) <= (last) && log[s].has_write)
+#define COMMITS(last) \
+  (THROUGH(1, last) + THROUGH(2, last) + THROUGH(3, last) + THROUGH(4, last) + THROUGH(5, last) + \
+   THROUGH(6, last))
+#ifdef WITHOUT_W4_VERDICT
+#define ENDED(c) true
+#else
+#define ENDED(c) (log[learned].epoch > copy[c].epoch || learned >= copy[c].deadline)
+#endif
+
+/* A node sends a client's write, and again each time that it knows that the last copy is dead. */
+proctype ForwardedWrite() {
+  byte c, learned; /* The copy, and the last slot that this node has applied. */
+  do
+  :: c < COPIES ->
+     d_step {
+       copy[c].on_its_way = true;
+       copy[c].epoch = log[learned].epoch;
+       copy[c].deadline = learned + 3
+     }
+     do
+     :: d_step { learned < confirmed -> learned++ }
+     :: COMMITS(learned) > 0 -> goto answered
+     :: COMMITS(learned) == 0 && ENDED(c) -> break
+     od;
+     c++
+  :: else -> break
+  od;
+answered:
+  /* At any later time: an acknowledged write is there once, and a refused one is not there. */
+  assert(COMMITS(tail) == (c < COPIES -> 1 : 0))
+}
+
+init {
+  byte k;
+  atomic {
+    log[0].epoch = 1;
+    node[0].leads = 1;
+    for (k : 0 .. NODES - 1) { run Member(k) }
+    run Environment();
+#ifdef WRITES
+    run ForwardedWrite()
+#else
+    run LatestRead()
+#endif
+  }
+}

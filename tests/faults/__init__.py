@@ -1,0 +1,1 @@
+"""Drives a real cluster through faults, and checks what its clients saw against the promises."""

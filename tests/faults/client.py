@@ -1,0 +1,147 @@
+"""A RESP2 client that records every request and never resends one."""
+
+import asyncio
+import itertools
+import random
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from .history import (
+    ABANDONED,
+    DOCUMENTS,
+    LOST,
+    SECOND,
+    TIMEOUT,
+    Call,
+    Exchange,
+    Recorder,
+    Stall,
+    now,
+)
+
+PORT = 7400
+PASSWORD = "only-in-this-network-namespace"
+# Longer than any pause, so that requests that sat in a paused node's sockets are checked too.
+PATIENCE_SECONDS = 15
+
+Word = str | bytes | int
+_connection_ids = itertools.count()
+
+
+class Request(NamedTuple):
+    words: list[Word]
+    # Makes the event to record. The reply is None after an error.
+    event: Callable[[Call, Any], Exchange]
+
+
+class ErrorReply(NamedTuple):
+    word: str
+    message: str
+
+
+def _encode(words: list[Word]) -> bytes:
+    parts = [b"*%d\r\n" % len(words)]
+    for word in words:
+        data = word if isinstance(word, bytes) else str(word).encode("latin-1")
+        parts += (b"$%d\r\n" % len(data), data, b"\r\n")
+    return b"".join(parts)
+
+
+async def _read_reply(stream: asyncio.StreamReader) -> Any:
+    line = await stream.readuntil(b"\r\n")
+    kind, rest = line[:1], line[1:-2]
+    if kind == b":":
+        return int(rest)
+    if kind == b"$":
+        return None if rest == b"-1" else (await stream.readexactly(int(rest) + 2))[:-2]
+    if kind == b"*":
+        return [await _read_reply(stream) for _ in range(int(rest))]
+    if kind == b"-":
+        word, _, message = rest.decode("latin-1").partition(" ")
+        return ErrorReply(word, message)
+    if kind == b"+":
+        return rest
+    raise ValueError(f"not RESP2: {line!r}")
+
+
+class Client:
+    """One connection at a time, to any of `nodes`, which are named by their addresses."""
+
+    def __init__(self, recorder: Recorder, nodes: list[str]) -> None:
+        self._recorder = recorder
+        self._nodes = nodes
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._node = ""
+        self._id = self._opened = 0
+        self._login_pending = False
+
+    def hang_up(self) -> None:
+        if self._streams:
+            self._streams[1].transport.abort()
+        self._streams = None
+
+    async def ask(self, request: Request) -> Any:
+        return (await self.pipeline([request]))[0]
+
+    async def pipeline(self, requests: list[Request]) -> list[Any]:
+        """Waits for a node that takes the connection. Returns the recorded events."""
+        reader, writer = self._streams or await self._connect()
+        sent = turn = now()
+        writer.write(b"".join(_encode(request.words) for request in requests))
+        events: list[Exchange] = []
+
+        def record(reply: Any) -> None:
+            nonlocal turn
+            request = requests[len(events)]
+            large = any(isinstance(w, str) and w.startswith(DOCUMENTS) for w in request.words)
+            error = reply if isinstance(reply, ErrorReply) else ErrorReply("", "")
+            call = Call(self._node, self._id, self._opened, sent, turn, now(), large, *error)
+            turn = call.done
+            events.append(request.event(call, None if call.error else reply))
+            self._recorder.add(events[-1])
+
+        failure = ABANDONED
+        try:
+            for _ in requests:
+                async with asyncio.timeout(PATIENCE_SECONDS):
+                    record(await self._next_reply(reader))
+        except TimeoutError:
+            failure = TIMEOUT
+        except (OSError, asyncio.IncompleteReadError):
+            failure = LOST
+        finally:
+            while len(events) < len(requests):
+                self.hang_up()
+                record(ErrorReply(failure, ""))
+        return events
+
+    async def _next_reply(self, reader: asyncio.StreamReader) -> Any:
+        if self._login_pending:
+            self._login_pending = False
+            if (reply := await _read_reply(reader)) != b"OK":
+                return reply
+        return await _read_reply(reader)
+
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        while True:
+            self._node = random.choice(self._nodes)
+            self._opened = now()
+            try:
+                self._streams = await asyncio.open_connection(self._node, PORT)
+            except OSError:
+                await asyncio.sleep(random.uniform(0.05, 0.3))
+                continue
+            self._id = next(_connection_ids)
+            # Not awaited, so that a paused node wakes to find fresh requests in its sockets.
+            self._streams[1].write(_encode(["AUTH", PASSWORD]))
+            self._login_pending = True
+            return self._streams
+
+
+async def record_stalls(recorder: Recorder) -> None:
+    beat = SECOND // 50
+    while True:
+        due = now() + beat
+        await asyncio.sleep(beat / SECOND)
+        if now() - due > 2 * beat:
+            recorder.add(Stall(due, now()))

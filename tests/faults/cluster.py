@@ -1,0 +1,131 @@
+"""The nodes' processes, and what the harness knows of their roles."""
+
+import asyncio
+import contextlib
+import itertools
+import signal
+from asyncio.subprocess import Process
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+from . import commands, network
+from .client import PASSWORD, PORT, Client, Request
+from .history import Info, Mishap, Outage, Recorder, now
+from .system import spawn
+
+RECOVERY_SECONDS = 30
+
+
+class StuckError(Exception):
+    """The cluster does not serve, so the run cannot go on."""
+
+
+class Cluster:
+    def __init__(
+        self, recorder: Recorder, varve: Path, store: str, directory: Path, nodes: list[str]
+    ) -> None:
+        self.nodes = nodes
+        self.recorder = recorder
+        self._varve = varve
+        self._store = store
+        self._directory = directory
+        self._password_file = directory / "password"
+        self._password_file.write_text(PASSWORD)
+        self._running: dict[str, Process] = {}
+        self._infos: dict[str, Info] = {}
+        self._tokens = (f"probe-{number:06}" for number in itertools.count())
+
+    def cache(self, node: str) -> Path:
+        return self._directory / "caches" / node
+
+    def leader(self) -> str:
+        """The node that last said that it leads the newest epoch."""
+        return max(self._infos.values(), key=lambda info: (info.leads, info.epoch)).call.node
+
+    async def watch(self, node: str) -> None:
+        """Records the node's INFO for ever."""
+        client = Client(self.recorder, [node])
+        while True:
+            self._infos[node] = await client.ask(commands.info())
+            await asyncio.sleep(0.1)
+
+    async def start(self, node: str) -> None:
+        self._running[node] = await spawn(
+            self._directory / f"{node}.log",
+            *(*network.inside(node), self._varve, "serve", "--store", self._store, "--name", node),
+            *("--listen", f"{node}:{PORT}", "--password-file", self._password_file),
+            *("--cache-dir", self.cache(node), "--threads", 2),
+            *("--cache-memory", "16MiB", "--cache-disk", "64MiB"),
+        )
+        await self.insist(node, commands.info())
+
+    async def stop(self, nodes: list[str], how: signal.Signals) -> None:
+        self._note_deaths()
+        processes = {node: self._running.pop(node) for node in nodes if node in self._running}
+        for process in processes.values():
+            process.send_signal(how)
+        for node, process in processes.items():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), RECOVERY_SECONDS)
+            if process.returncode != (0 if how == signal.SIGTERM else -how):
+                what = f"{node} got {how.name}, and its exit code is {process.returncode}"
+                self.recorder.add(Mishap("alive", now(), what))
+                raise StuckError
+
+    @contextlib.asynccontextmanager
+    async def outage(self, nodes: list[str], *, restarted: bool) -> AsyncIterator[None]:
+        start = now()
+        try:
+            yield
+        finally:
+            for node in nodes:
+                self.recorder.add(Outage(node, start, now(), restarted))
+
+    @contextlib.asynccontextmanager
+    async def stopped(self, nodes: list[str], how: signal.Signals) -> AsyncIterator[None]:
+        async with self.outage(nodes, restarted=True):
+            await self.stop(nodes, how)
+            yield
+            await asyncio.gather(*map(self.start, nodes))
+
+    def send_signal(self, nodes: list[str], how: signal.Signals) -> None:
+        self._note_deaths()
+        if any(node not in self._running for node in nodes):
+            raise StuckError
+        for node in nodes:
+            self._running[node].send_signal(how)
+
+    async def recover(self) -> None:
+        """Waits until every node has committed a write and served a LATEST read."""
+
+        async def serves(node: str) -> None:
+            await self.insist(node, commands.commit(next(self._tokens), []))
+            await self.insist(node, commands.get("LATEST", ["row/0000"]))
+            self._infos[node] = await self.insist(node, commands.info())
+
+        await asyncio.gather(*map(serves, self.nodes))
+
+    async def insist(self, node: str, request: Request) -> Any:
+        """Repeats a request until it succeeds."""
+        client = Client(self.recorder, [node])
+        last = "no connection"
+        try:
+            async with asyncio.timeout(RECOVERY_SECONDS):
+                while (reply := await client.ask(request)).call.error:
+                    last = f"{reply.call.error} {reply.call.message}"
+                    await asyncio.sleep(0.1)
+        except TimeoutError:
+            self._note_deaths()
+            what = f"{node} failed {request.words[0]!r} for {RECOVERY_SECONDS} s: {last}"
+            self.recorder.add(Mishap("recovery", now(), what))
+            raise StuckError from None
+        finally:
+            client.hang_up()
+        return reply
+
+    def _note_deaths(self) -> None:
+        for node, process in list(self._running.items()):
+            if process.returncode is not None:
+                del self._running[node]
+                self.recorder.add(Mishap("alive", now(), f"{node} exited: {process.returncode}"))

@@ -1,0 +1,150 @@
+"""Drives a real cluster under load through faults, and then checks the recorded history."""
+
+import argparse
+import asyncio
+import os
+import random
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from . import commands, judge, load, network
+from .client import Client, record_stalls
+from .cluster import RECOVERY_SECONDS, Cluster, StuckError
+from .history import DOCUMENTS, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, now
+from .nemesis import Nemesis
+from .stores import Disk, Minio
+from .system import call, spawn
+
+_READERS_PER_PROCESS = 700
+
+
+def _parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "tests/faults/run",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    binary = os.environ.get("VARVE_BINARY", Path(__file__).resolve().parents[2] / "build/varve")
+    add("--varve", type=Path, default=binary, help="the program")
+    add("--store", choices=("directory", "minio"), default="directory", help="the kind of store")
+    add("--nodes", type=int, choices=range(3, 17), default=3, metavar="N", help="3 to 16")
+    add("--readers", type=int, default=200, help="reading connections")
+    add("--rate", type=int, default=1500, help="their reads a second, all together")
+    add("--lease", default="500ms", help="the cluster's lease")
+    add("--seconds", type=int, default=0, help="run for at least this long")
+    add("--faults", type=int, default=0, help="at least this many, and one of each kind")
+    add("--only", nargs="+", metavar="KIND", help="only these kinds of fault")
+    add("--seed", type=int, default=random.randrange(10**6), help="fixes the order of the faults")
+    add("--out", type=Path, help="a new directory for the history and the nodes' logs")
+    return parser.parse_args()
+
+
+async def _audit(cluster: Cluster) -> None:
+    """Scans every key at one timestamp, and has every node hash them."""
+    pin = await cluster.insist(cluster.nodes[0], commands.pin("LATEST", 3600))
+    client = Client(cluster.recorder, cluster.nodes)
+    deadline = now() + 10 * RECOVERY_SECONDS * SECOND
+
+    async def in_time() -> bool:
+        return now() < deadline
+
+    for prefix in (RECEIPTS, load.ROWS, DOCUMENTS):
+        if not await load.scan(client, pin.ts, load.bounds(prefix), 2000, between_pages=in_time):
+            cluster.recorder.add(Mishap("durability", now(), f"cannot scan {prefix} at {pin.ts}"))
+            return
+    client.hang_up()
+    cluster.recorder.add(Audit(pin.ts))
+    await asyncio.gather(*(cluster.insist(node, commands.digest(pin.ts)) for node in cluster.nodes))
+
+
+async def _strike_under_load(
+    options: argparse.Namespace, nodes: list[str], nemesis: Nemesis
+) -> None:
+    processes = -(-options.readers // _READERS_PER_PROCESS)
+    shares = {f"readers{n}": len(range(n, options.readers, processes)) for n in range(processes)}
+    # A reader sends 1.5 reads at a time, and a quarter of them are slow.
+    gap = 1.17 * options.readers / options.rate
+    workers = [
+        await spawn(
+            options.out / "clients.log",
+            *(sys.executable, "-m", load.__name__, options.out, name, readers, gap, *nodes),
+        )
+        for name, readers in {"writers": 0, **shares}.items()
+    ]
+    end = now() + options.seconds * SECOND
+    try:
+        await asyncio.sleep(3)
+        for dealt, kind in enumerate(nemesis.deal()):
+            if dealt >= len(nemesis.kinds) and nemesis.count >= options.faults and now() >= end:
+                break
+            await nemesis.strike(kind)
+    finally:
+        await asyncio.gather(*(worker.communicate(b"\n") for worker in workers))
+    if any(worker.returncode for worker in workers):
+        raise RuntimeError(f"a client process failed: see {options.out}/clients.log")
+
+
+async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
+    nodes = await network.create(options.nodes)
+    recorder.add(Setup(nodes, load.RETENTION))
+    data = options.out / "store"
+    data.mkdir()
+    (options.out / "caches").mkdir()
+    # The root of a user namespace cannot mount ext4.
+    disk = Disk(data) if os.environ["VARVE_FAULTS_UID"] == "0" else None
+    if disk:
+        await disk.mount()
+    minio = await Minio.start(data, options.out / "minio.log") if options.store == "minio" else None
+    url = minio.URL if minio else str(data / "varve")
+    await call(
+        *(options.varve, "init", "--store", url, "--retention", f"{load.RETENTION // SECOND}s"),
+        *("--checkpoint-interval", "500ms", "--lease", options.lease),
+    )
+    cluster = Cluster(recorder, options.varve, url, options.out, nodes)
+    nemesis = Nemesis(cluster, disk, minio, options.seed)
+    nemesis.kinds = [kind for kind in nemesis.kinds if kind.name in (options.only or [kind.name])]
+    if not nemesis.kinds:
+        sys.exit(f"no such kind of fault: {options.only}")
+    watchers = [
+        asyncio.create_task(w) for w in (record_stalls(recorder), *map(cluster.watch, nodes))
+    ]
+    try:
+        await asyncio.gather(*map(cluster.start, nodes))
+        await cluster.recover()
+        await _strike_under_load(options, nodes, nemesis)
+        await _audit(cluster)
+    except StuckError:
+        print("The cluster is stuck, so the run ends here.")
+    finally:
+        for watcher in watchers:
+            watcher.cancel()
+        async with cluster.outage(nodes, restarted=True):
+            await cluster.stop(nodes, signal.SIGKILL)
+        if minio:
+            await minio.stop()
+
+
+def main() -> int:
+    options = _parse_options()
+    if options.out:
+        options.out.mkdir(parents=True)
+    options.out = Path(options.out or tempfile.mkdtemp(prefix="varve-faults-")).resolve()
+    print(f"Seed {options.seed}. The history and the logs are in {options.out}", flush=True)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    recorder = Recorder(options.out, "harness")
+    try:
+        asyncio.run(_drive(options, recorder))
+    finally:
+        recorder.close()
+        shutil.rmtree(options.out / "caches", ignore_errors=True)
+    return judge.main(options.out)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

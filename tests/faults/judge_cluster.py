@@ -1,0 +1,60 @@
+"""Checks what the nodes said of themselves, and what the harness saw of them."""
+
+import itertools
+
+from .findings import Findings
+from .history import SECOND, Audit, Digest, Event, Fault, Mishap, Stall
+from .oracle import Staircase
+from .timeline import Timeline
+
+
+def stalled(stalls: list[Stall], start: int, end: int) -> int:
+    """For how much of this span the recording process was not running."""
+    return sum(max(0, min(end, stall.end) - max(start, stall.start)) for stall in stalls)
+
+
+def judge_cluster(harness: list[Event], timeline: Timeline, findings: Findings) -> None:
+    for mishap in harness:
+        if isinstance(mishap, Mishap):
+            findings.violation(mishap.promise, mishap.what, mishap)
+    digests = [e for e in harness if isinstance(e, Digest) and not e.call.error]
+    if len({(digest.rows, digest.hex) for digest in digests}) > 1:
+        findings.violation("durability", "the nodes' digests differ", *digests)
+    findings.counts["audits"] += any(isinstance(event, Audit) for event in harness)
+    _judge_horizon(timeline, findings)
+    stalls = [event for event in harness if isinstance(event, Stall)]
+    for fault in timeline.faults:
+        findings.counts["faults"] += 1
+        findings.counts["fault: " + fault.kind] += 1
+        if fault.kind == "cut-off-leader":
+            _judge_failover(timeline, findings, fault, stalls)
+    findings.counts["epochs"] = len({info.epoch for info in timeline.infos})
+    for node in timeline.setup.nodes:
+        pickups = [info.pickups for info in timeline.infos if info.call.node == node]
+        findings.counts["pickups"] += sum(max(0, b - a) for a, b in itertools.pairwise(pickups))
+
+
+def _judge_horizon(timeline: Timeline, findings: Findings) -> None:
+    earlier = Staircase(((info.applied_ts, info.horizon_ts) for info in timeline.infos), max)
+    for info in timeline.infos:
+        horizon = info.horizon_ts
+        if horizon > max(0, info.applied_ts - timeline.setup.retention):
+            findings.violation("horizon", "it is within the retention", info)
+        if horizon < earlier.at(info.applied_ts):
+            findings.violation("horizon", f"it had been {earlier.at(info.applied_ts)}", info)
+        if pin := timeline.pin_on(horizon - 1, info.call.sent, info.call.done):
+            findings.violation("pins", "the horizon passed a live pin", info, pin)
+
+
+def _judge_failover(
+    timeline: Timeline, findings: Findings, fault: Fault, stalls: list[Stall]
+) -> None:
+    successors = (
+        info.call.done
+        for info in timeline.infos_during(fault)
+        if info.leads and info.call.node not in fault.nodes
+    )
+    replaced = min(successors, default=fault.end)
+    # INFO is sampled every 100 ms.
+    if replaced - fault.effective - stalled(stalls, fault.effective, replaced) > 10.1 * SECOND:
+        findings.violation("failover", f"no other node led until {replaced} or later", fault)

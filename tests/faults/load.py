@@ -1,0 +1,239 @@
+"""One process of clients. It runs until its standard input closes."""
+
+import argparse
+import asyncio
+import collections
+import itertools
+import random
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from . import commands
+from .client import Client, Request, record_stalls
+from .commands import Change
+from .history import DOCUMENTS, RECEIPTS, SECOND, Page, Read, Recorder, When, now
+
+RETENTION = 2 * SECOND
+ROWS = "row/"
+PIN_SECONDS = 15
+WRITERS = 48
+# A copy sent this long after the first is still well inside the token's 60 s.
+LAST_COPY = 40 * SECOND
+
+
+def bounds(prefix: str) -> tuple[str, str]:
+    """Exclusive bounds around the keys with this prefix."""
+    return prefix, prefix + "\xff"
+
+
+async def scan(
+    client: Client,
+    when: When,
+    span: tuple[str, str],
+    limit: int,
+    *,
+    reverse: bool = False,
+    keys_only: bool = False,
+    between_pages: Callable[[], Awaitable[bool]],
+) -> bool:
+    """Goes on at another node after an error. Says whether it got to the end."""
+    after, before = span
+    while await between_pages():
+        page: Page = await client.ask(commands.page(when, after, before, reverse, keys_only, limit))
+        if page.call.error == "TOOOLD":
+            break
+        if page.call.error or random.random() < 0.1:
+            client.hang_up()
+        if page.call.error:
+            continue
+        if page.next is None:
+            return True
+        when = page.ts
+        after, before = (after, page.next) if reverse else (page.next, before)
+    return False
+
+
+def _row_key() -> str:
+    """Most requests go to a few keys. The rest are often in a checkpoint only."""
+    return f"{ROWS}{random.randrange(random.choice((8, 64, 3000))):04}"
+
+
+def _document_key() -> str:
+    return f"{DOCUMENTS}{random.randrange(24):02}"
+
+
+def _value(key: str) -> bytes:
+    if key.startswith(DOCUMENTS):
+        return random.randbytes(int(2 ** random.uniform(12, 20.5)))
+    return b"" if random.random() < 0.02 else random.randbytes(random.randrange(8, 300))
+
+
+class Load:
+    def __init__(self, recorder: Recorder, nodes: list[str], name: str) -> None:
+        self.tasks = asyncio.TaskGroup()
+        self._recorder = recorder
+        self._nodes = nodes
+        self._tokens = (f"{name}-{number:08}" for number in itertools.count())
+        self._newest_ts = 0
+        self._versions: collections.deque[int] = collections.deque(maxlen=200)
+
+    def repeat(self, act: Callable[[Client], Awaitable[None]], gap_seconds: float) -> None:
+        """Starts a client that acts again and again, and now and then moves to another node."""
+
+        async def loop(client: Client) -> None:
+            while True:
+                await asyncio.sleep(random.expovariate(1 / gap_seconds))
+                await act(client)
+                if random.random() < 0.02:
+                    client.hang_up()
+
+        self.tasks.create_task(loop(Client(self._recorder, self._nodes)))
+
+    def _when(self) -> When:
+        """Past timestamps lie on both sides of the horizon, and on and just before commits."""
+        kind = random.random()
+        if kind < 0.4 or not self._versions:
+            return "LATEST"
+        if kind < 0.65:
+            return "RECENT"
+        if kind < 0.8:
+            return random.choice(self._versions) - random.randrange(2)
+        return self._newest_ts - random.randrange(2 * RETENTION)
+
+    def _note(self, read: Read) -> None:
+        self._newest_ts = max(self._newest_ts, read.ts)
+        self._versions.extend(version for _, _, version in read.rows[:1] if version)
+
+    async def read(self, client: Client) -> None:
+        key = _document_key if random.random() < 0.005 else _row_key
+        requests = [
+            commands.get(self._when(), [key() for _ in range(random.choice((1, 1, 1, 3)))])
+            for _ in range(random.choice((1, 1, 1, 3)))
+        ]
+        for read in await client.pipeline(requests):
+            self._note(read)
+
+    async def write(self, client: Client) -> None:
+        """Reads some keys, perhaps long ago, and pipelines writes that rest on what it saw."""
+        keys = list({_row_key() for _ in range(3)})
+        keys += [_document_key()] * (random.random() < 0.04)
+        seen: Read = await client.ask(commands.get(self._when(), keys))
+        self._note(seen)
+        versions = {key: version for key, _, version in seen.rows}
+        writes = []
+        for _ in range(random.choice((1, 1, 3))):
+            chosen = random.sample(keys, random.randint(1, min(2, len(keys))))
+            changes = [c for key in chosen for c in _changes(key, versions.get(key, 0))]
+            read_at = seen.ts if random.random() < 0.3 else 0
+            writes.append(commands.commit(next(self._tokens), changes, read_at))
+        first_sent = now()
+        if random.random() < 0.05:
+            delay = random.choice((0, 0.001, 0.5, random.uniform(0, LAST_COPY / SECOND)))
+            self.tasks.create_task(self._copy(writes[0], first_sent, delay))
+        replies = await client.pipeline([*writes, commands.get("RECENT", keys[:1])])
+        for write, reply in zip(writes, replies, strict=False):
+            # The others stay in doubt, to show what becomes of a write that is sent only once.
+            if reply.call.error not in ("", "CONFLICT", "TOOOLD") and random.random() < 0.5:
+                self.tasks.create_task(self._copy(write, first_sent, random.uniform(0, 3)))
+
+    async def _copy(self, write: Request, first_sent: int, delay_seconds: float) -> None:
+        await asyncio.sleep(delay_seconds)
+        if now() < first_sent + LAST_COPY:
+            client = Client(self._recorder, self._nodes)
+            await client.ask(write)
+            client.hang_up()
+
+    async def pipeline(self, client: Client) -> None:
+        key = "own/" + next(self._tokens)
+        steps = []
+        for verb in random.choices(("PUT", "INSERT", "UPDATE", "DELETE", "LATEST", "RECENT"), k=8):
+            if verb in ("LATEST", "RECENT"):
+                steps.append(commands.read_step(verb, key))
+            else:
+                # A large value takes a slower path, which must not change the order.
+                value = _value(DOCUMENTS)[:70_000] if random.random() < 0.03 else _value(key)
+                steps.append(commands.write_step(verb, key, None if verb == "DELETE" else value))
+        await client.pipeline(
+            [*steps, commands.read_step("LATEST", key), commands.write_step("DELETE", key, None)]
+        )
+
+    async def scan(self, client: Client, when: When | None = None) -> None:
+        """A slow scan, which crosses pickups and, with no pin, runs into the horizon."""
+        receipts = RECEIPTS + next(self._tokens)[:-3]
+        prefix, limit = random.choice(
+            ((ROWS, 100), (ROWS, 400), (ROWS + "00", 1), (receipts, 20), (DOCUMENTS, 2))
+        )
+        give_up = now() + PIN_SECONDS * SECOND // 2
+
+        async def dawdle() -> bool:
+            await asyncio.sleep(random.uniform(0, 0.2))
+            return now() < give_up
+
+        await scan(
+            client,
+            when or self._when(),
+            bounds(prefix),
+            limit,
+            reverse=random.random() < 0.5,
+            keys_only=random.random() < 0.2,
+            between_pages=dawdle,
+        )
+
+    async def pinned_scan(self, client: Client) -> None:
+        """Holds one pin at a time, so that the horizon moves in between."""
+        pin = await client.ask(commands.pin(self._when(), PIN_SECONDS))
+        if pin.call.error:
+            client.hang_up()
+            return
+        while now() < pin.call.sent + 2 * RETENTION:
+            await self.scan(client, pin.ts)
+        if random.random() < 0.9:
+            await client.ask(commands.unpin(pin.id))
+
+
+def _changes(key: str, version: int) -> list[Change]:
+    fitting = ("UPDATE", "UPDATE", "DELETE") if version else ("INSERT",) * 3
+    verb = random.choice((*fitting, *fitting, "PUT", "DEL", "INSERT", "UPDATE", "CHECK"))
+    check: Change = ("CHECK", key, version)
+    if verb == "CHECK":
+        return [check]
+    change: Change = (verb, key, None if verb in ("DELETE", "DEL") else _value(key))
+    return [check, change] if random.random() < 0.25 else [change]
+
+
+class _StoppedError(Exception):
+    pass
+
+
+async def _main(options: argparse.Namespace) -> None:
+    recorder = Recorder(options.directory, options.name)
+    load = Load(recorder, options.nodes, options.name)
+    try:
+        async with load.tasks:
+            load.tasks.create_task(record_stalls(recorder))
+            for _ in range(options.readers):
+                # A few slow readers send their next request well into each fault.
+                load.repeat(load.read, options.gap * random.choice((1, 1, 1, 8)))
+            if not options.readers:
+                for _ in range(WRITERS):
+                    load.repeat(load.write, 0.12)
+                for _ in range(6):
+                    load.repeat(load.pipeline, 0.3)
+                for _ in range(3):
+                    load.repeat(load.scan, 0.2)
+                load.repeat(load.pinned_scan, 3)
+            await asyncio.to_thread(sys.stdin.read)
+            raise _StoppedError
+    except* _StoppedError:
+        recorder.close()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("name")
+    parser.add_argument("readers", type=int, help="0 for writers and scanners instead")
+    parser.add_argument("gap", type=float, help="mean seconds between a reader's requests")
+    parser.add_argument("nodes", nargs="+")
+    asyncio.run(_main(parser.parse_args()))

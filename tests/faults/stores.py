@@ -1,0 +1,138 @@
+"""The shared store: a directory or a MinIO, on a filesystem that the run can freeze and fill."""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import os
+import signal
+import struct
+from asyncio.subprocess import PIPE, Process
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from .network import HUB, STORE_PORT
+from .system import call, spawn
+
+_DISK_BYTES = 3 << 30
+_EXT4_IOC_SHUTDOWN = 0x8004587D
+_EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+class Disk:
+    """An ext4 filesystem in an unlinked sparse file, which the kernel frees when the run ends."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._device = ""
+
+    async def mount(self) -> None:
+        image = self._path.with_suffix(".img")
+        with image.open("wb") as file:
+            file.truncate(_DISK_BYTES)
+        await call("mkfs.ext4", "-q", "-m0", "-i8192", "-Elazy_journal_init", image)
+        await call("mount", "-o", "loop,noatime,noinit_itable", image, self._path)
+        image.unlink()
+        self._device = await call("findmnt", "-no", "SOURCE", self._path)
+        # Never closed: it keeps the loop device attached between the mounts of a power cut.
+        os.open(self._device, os.O_RDONLY)
+
+    @contextlib.asynccontextmanager
+    async def frozen(self) -> AsyncIterator[None]:
+        """Blocks every change. The freezer outlives a killed run, in order to thaw."""
+        script = 'trap "" PIPE; fsfreeze -f "$0" || exit; echo; read -r _; fsfreeze -u "$0"'
+        freezer = await asyncio.create_subprocess_exec(
+            "sh", "-c", script, self._path, stdin=PIPE, stdout=PIPE, start_new_session=True
+        )
+        assert freezer.stdout
+        await freezer.stdout.readexactly(1)
+        try:
+            yield
+        finally:
+            await freezer.communicate(b"\n")
+
+    @contextlib.asynccontextmanager
+    async def full(self) -> AsyncIterator[None]:
+        """Takes all free space, and again whatever collection frees."""
+        ballast = self._path / "ballast"
+        descriptor = os.open(ballast, os.O_CREAT | os.O_WRONLY)
+
+        def fill() -> None:
+            try:
+                os.posix_fallocate(descriptor, 0, _DISK_BYTES)
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+        async def keep_full() -> None:
+            while True:
+                await asyncio.sleep(0.2)
+                fill()
+
+        fill()
+        filler = asyncio.create_task(keep_full())
+        yield
+        filler.cancel()
+        os.close(descriptor)
+        ballast.unlink()
+
+    def cut_power(self) -> None:
+        """Fails every later request, and forgets whatever the journal has not committed."""
+        descriptor = os.open(self._path, os.O_RDONLY)
+        fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, struct.pack("I", _EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+
+    async def restore_power(self) -> None:
+        await call("umount", self._path)
+        await call("mount", "-o", "noatime,noinit_itable", self._device, self._path)
+
+
+class Minio:
+    URL = "s3://varve/faults"
+
+    def __init__(self, process: Process) -> None:
+        self._process = process
+
+    @classmethod
+    async def start(cls, data: Path, log: Path) -> "Minio":
+        """Also points this process's environment, and so every node's, at the server."""
+        user, secret, endpoint = "varve", "only-for-tests", f"{HUB}:{STORE_PORT}"
+        os.environ.pop("AWS_SESSION_TOKEN", None)
+        os.environ.update(
+            AWS_ENDPOINT_URL=f"http://{endpoint}",
+            AWS_REGION="us-east-1",
+            AWS_ACCESS_KEY_ID=user,
+            AWS_SECRET_ACCESS_KEY=secret,
+            MINIO_ROOT_USER=user,
+            MINIO_ROOT_PASSWORD=secret,
+            MINIO_UPDATE="off",
+            MINIO_BROWSER="off",
+            MINIO_CALLHOME_ENABLE="off",
+            no_proxy=HUB,
+        )
+        process = await spawn(
+            log,
+            "minio",
+            "server",
+            "--certs-dir",
+            data / "certs",
+            "--address",
+            endpoint,
+            data / "s3",
+        )
+        await call(
+            *("curl", "-fsS", "--retry", 60, "--retry-delay", 1, "--retry-all-errors", "-XPUT"),
+            *("--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{user}:{secret}"),
+            *("-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", f"http://{endpoint}/varve"),
+        )
+        return cls(process)
+
+    @contextlib.asynccontextmanager
+    async def frozen(self) -> AsyncIterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        yield
+        self._process.send_signal(signal.SIGCONT)
+
+    async def stop(self) -> None:
+        self._process.kill()
+        await self._process.wait()

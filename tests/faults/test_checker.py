@@ -1,0 +1,227 @@
+"""Each check can fail: a small true history passes, and each lie added to it is caught."""
+
+import pytest
+
+from .findings import PROMISES
+from .history import (
+    LOST,
+    RECEIPTS,
+    SECOND,
+    TIMEOUT,
+    Audit,
+    Call,
+    Digest,
+    Fault,
+    Info,
+    Mishap,
+    Outage,
+    Page,
+    Pin,
+    Read,
+    Recorder,
+    Setup,
+    Stall,
+    Step,
+    Unpin,
+    Write,
+)
+from .judge import judge, main
+
+EPOCH = 1_800_000_000 * SECOND
+OLD, NEW = 111, 222
+
+
+def ts(seconds):
+    return EPOCH + int(seconds * SECOND)
+
+
+def call(sent, error="", *, takes=0.01, node="a", connection=None, message="", large=False):
+    start = int(sent * SECOND)
+    done = start + int(takes * SECOND)
+    return Call(node, connection or start, start, start, start, done, large, error, message)
+
+
+def too_old(sent, asked, oldest):
+    return call(sent, "TOOOLD", message=f"{ts(asked)} is below {ts(oldest)}")
+
+
+def write(request, token, ops, at=None, read_at=0):
+    ops = [*ops, ("PUT", RECEIPTS + token, 0)]
+    return Write(request, token, read_at, ops, 0 if at is None else ts(at))
+
+
+def get(request, when, at, value=None, version=None):
+    rows = [("k", value, 0 if version is None else ts(version))]
+    return Read(request, when, ts(at), rows)
+
+
+def page(rows, next_key=None, *, reverse=False, limit=10):
+    return Page(call(25), ts(25), ts(25), "a", "n", reverse, False, limit, next_key, rows)
+
+
+def info(sent, horizon, *, node="a", leads=False):
+    return Info(call(sent, node=node), leads, 1, ts(sent), ts(horizon), 0)
+
+
+def fault(kind, start, end):
+    return Fault(kind, ["a"], start * SECOND, start * SECOND, end * SECOND)
+
+
+def step(verb, value, at, version=None, error=""):
+    request = call(60, error, connection=7)
+    return Step(request, verb, "own", value, ts(at), 0 if version is None else ts(version))
+
+
+# k is OLD from 10 s, NEW from 20 s, and deleted at 30 s. j and m are written with it.
+TRUTH = [
+    write(call(10), "first", [("INSERT", k, OLD) for k in "jkm"], 10),
+    write(call(20), "second", [("UPDATE", "k", NEW), ("CHECK", "k", ts(10))], 20),
+    write(call(30), "third", [("DELETE", "k", None), ("DEL", "absent", None)], 30),
+    write(call(90), "last", [], 90),
+]
+COMMITTED = {"first": 10, "second": 20, "third": 30, "last": 90}
+J, K, M = ("j", OLD, ts(10)), ("k", NEW, ts(20)), ("m", OLD, ts(10))
+PIN = Pin(call(21), ts(15), 20, 1, ts(15))
+
+
+def record(directory, extra, committed):
+    receipts = {**COMMITTED, **committed}
+    rows = sorted((RECEIPTS + token, 0, ts(at)) for token, at in receipts.items() if at)
+    audit = Page(call(99), ts(99), ts(99), RECEIPTS, "s", False, False, 99, None, rows)
+    of_harness = (Fault, Outage, Mishap, Digest, Info)
+    files = {
+        "harness": [Setup(["a", "b"], 2 * SECOND), audit, Audit(ts(99))],
+        "writers": list(TRUTH),
+    }
+    for event in extra:
+        files["harness" if isinstance(event, of_harness) else "writers"].append(event)
+    for name, history in files.items():
+        recorder = Recorder(directory, name)
+        for event in history:
+            recorder.add(event)
+        recorder.close()
+
+
+def case(name, promise, *extra, **committed):
+    return pytest.param(promise, extra, committed, id=name)
+
+
+# fmt: off
+LIES = [
+    case("acknowledged write is lost", "durability", last=None),
+    case("nodes differ", "durability", Digest(call(99), 1, 3, "aa"), Digest(call(99), 1, 3, "bb")),
+    case("stale value", "exact-reads", get(call(25), ts(25), 25, OLD, 10)),
+    case("deleted key returns", "exact-reads", get(call(35), ts(35), 35, NEW, 20)),
+    case("damaged bytes", "exact-reads", get(call(25), ts(25), 25, NEW + 1, 20)),
+    case("wrong version", "exact-reads", get(call(25), ts(25), 25, NEW, 21)),
+    case("another timestamp", "exact-reads", get(call(25), ts(15), 25, NEW, 20)),
+    case("receipt from nowhere", "scans", ghost=50),
+    case("key skipped", "scans", page([J, M])),
+    case("key repeated", "scans", page([J, K, K, M])),
+    case("next skips a key", "scans", page([J], "k")),
+    case("next skips a key in reverse", "scans", page([M], "k", reverse=True)),
+    case("row past next", "scans", page([J, K], "j")),
+    case("ends early", "scans", page([J, K])),
+    case("next stands still", "scans", page([], "a")),
+    case("wrong direction", "scans", page([J, K, M], reverse=True)),
+    case("over the limit", "scans", page([J, K, M], limit=2)),
+    case("commit in the past", "timestamps", write(call(40), "w", [], 25), w=25),
+    case("shared timestamp", "timestamps", write(call(29, takes=2), "w", [], 30), w=30),
+    case("commit below a served read", "timestamps", get(call(15), ts(25), 25, NEW, 20)),
+    case("stale LATEST", "latest", get(call(21), "LATEST", 19, OLD, 10)),
+    case("LATEST goes back", "latest", write(call(40, "UNKNOWN"), "w", [], None),
+         get(call(42), "LATEST", 42), get(call(43), "LATEST", 40), w=41),
+    case("RECENT too stale", "recent", get(call(25.1), "RECENT", 19, OLD, 10)),
+    case("RECENT goes back", "recent", get(call(22, connection=7), "RECENT", 22, NEW, 20),
+         get(call(23, connection=7), "RECENT", 21, NEW, 20)),
+    case("RECENT misses own write", "recent", write(call(40, connection=7), "w", [], 40),
+         get(call(41, connection=7), "RECENT", 39), w=40),
+    case("update of a deleted key", "conditions",
+         write(call(40), "w", [("UPDATE", "k", 1)], 40), w=40),
+    case("insert of a present key", "conditions",
+         write(call(40), "w", [("INSERT", "j", 1)], 40), w=40),
+    case("old version", "conditions", write(call(25), "w", [("CHECK", "k", ts(10))], 25), w=25),
+    case("READAT misses a delete", "conditions",
+         write(call(40), "w", [("PUT", "k", 1)], 40, read_at=ts(25)), w=40),
+    case("refusal on an old state", "refusals",
+         write(call(40, "CONFLICT"), "w", [("INSERT", "k", 1)])),
+    case("refusal on a later state", "refusals",
+         write(call(25, "CONFLICT"), "w", [("UPDATE", "k", 1)])),
+    case("refusal on a discarded write", "refusals",
+         write(call(39, "UNKNOWN", takes=2), "v", [("PUT", "k", 1)]),
+         write(call(40, "CONFLICT"), "w", [("INSERT", "k", 1)])),
+    case("NOLEADER but applied", "not-applied", write(call(40, "NOLEADER"), "w", []), w=41),
+    case("applied twice", "tokens", write(call(40), "w", [], 40), write(call(45), "w", [], 45),
+         w=45),
+    case("copy is judged", "tokens", TRUTH[0]._replace(call=call(50, "CONFLICT"), ts=0)),
+    case("writes swap", "order", write(call(40, takes=2, connection=7), "v", [], 41),
+         write(call(40, takes=2, connection=7), "w", [], 40), v=41, w=40),
+    case("read overtakes a write", "order", step("PUT", 1, 60), step("GETAT", None, 60)),
+    case("delete overtakes an insert", "order", step("INSERT", 1, 60),
+         step("DELETE", None, 0, error="CONFLICT")),
+    case("failed step applies", "order", step("PUT", 1, 0, error="OVERLOADED"),
+         step("GETAT", 1, 60, 60)),
+    case("served below the horizon", "too-old", info(24, 21), get(call(25), ts(20), 20, NEW, 20)),
+    case("READAT below the horizon", "too-old", info(24, 21),
+         write(call(25), "w", [], 25, read_at=ts(20)), w=25),
+    case("refused at the horizon", "too-old", info(31, 20),
+         Read(too_old(25, 20, 21), ts(20), 0, [])),
+    case("TOOOLD names nothing", "too-old", Read(call(25, "TOOOLD"), ts(20), 0, [])),
+    case("horizon moves back", "horizon", info(24, 21), info(25, 20, node="b")),
+    case("horizon within the retention", "horizon", info(24, 23)),
+    case("pinned read refused", "pins", PIN, Read(too_old(25, 15, 21), ts(15), 0, [])),
+    case("horizon passes a pin", "pins", PIN, info(24, 16)),
+    case("cut-off follower serves", "cut-off", fault("cut-off-follower", 40, 48),
+         get(call(46), "LATEST", 46)),
+    case("cut-off follower refuses slowly", "cut-off", fault("cut-off-follower", 40, 50),
+         Read(call(46, "LAGGING", takes=3), "LATEST", 0, [])),
+    case("leader not replaced", "failover", fault("cut-off-leader", 40, 53),
+         info(52, 1, node="b", leads=True)),
+    case("slow answer", "answers", get(call(40, takes=4.1), "LATEST", 40)),
+    case("no answer", "answers", Read(call(40, TIMEOUT, takes=15), "LATEST", 0, [])),
+    case("connection dropped", "answers", Read(call(40, LOST), "LATEST", 0, [])),
+    case("CORRUPT", "answers", Read(call(40, "CORRUPT"), "LATEST", 0, [])),
+    case("stuck", "recovery", Mishap("recovery", 1, "a does not serve")),
+    case("crash", "alive", Mishap("alive", 1, "a exited")),
+]
+TRUTHS = [
+    case("nothing more", None),
+    case("reads at a commit", None, get(call(25), ts(20), 20, NEW, 20),
+         get(call(26), ts(19), 19, OLD, 10), get(call(35), "LATEST", 35)),
+    case("pages", None, page([J, K, M]), page([J], "jz"), page([], "b"),
+         page([M, K], "k", reverse=True)),
+    case("RECENT a little stale", None, get(call(24), "RECENT", 19, OLD, 10)),
+    case("write in doubt commits late", None, write(call(40, "UNKNOWN"), "w", [("PUT", "k", 1)]),
+         get(call(45), "LATEST", 45), get(call(55), "LATEST", 55, 1, 50), w=50),
+    case("refusal races a delete", None,
+         write(call(29, "CONFLICT", takes=2), "w", [("UPDATE", "k", 1)])),
+    case("copy gets the first timestamp", None, TRUTH[0]._replace(call=call(50))),
+    case("pipeline", None, step("DELETE", None, 0, error="CONFLICT"), step("INSERT", 1, 60),
+         step("GETAT", 1, 61, 60), step("PUT", 2, 0, error="UNKNOWN"), step("GETAT", 2, 63, 62)),
+    case("refused once unpinned", None, PIN, Unpin(call(22), 1), info(31, 21),
+         Read(too_old(25, 15, 21), ts(15), 0, [])),
+    case("slow while paused", None, Outage("a", 40 * SECOND, 47 * SECOND, False),
+         get(call(40, takes=8), "LATEST", 40)),
+    case("slow while the client stalled", None, get(call(40, takes=4.5), "LATEST", 40),
+         Stall(43 * SECOND, 44 * SECOND)),
+    case("dropped by a kill", None, Outage("a", 40 * SECOND, 41 * SECOND, True),
+         Read(call(40, LOST), "LATEST", 0, [])),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize(("promise", "extra", "committed"), LIES + TRUTHS)
+def test_only_the_broken_promise_is_reported(tmp_path, promise, extra, committed):
+    record(tmp_path, extra, committed)
+    findings = judge(tmp_path)
+    assert set(findings.broken) == {promise} - {None}, findings.examples
+
+
+def test_every_promise_has_a_lie():
+    assert {lie.values[0] for lie in LIES} == set(PROMISES)
+
+
+def test_a_history_that_shows_too_little_is_void(tmp_path, capsys):
+    record(tmp_path, [], {})
+    assert main(tmp_path) == 2
+    assert "only 0 pickups" in capsys.readouterr().out
