@@ -23,6 +23,9 @@ struct Subcommand {
 
 constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"init", DefineInit, "Make a new cluster in an empty store"},
+    {"serve", DefineServe, "Run one node"},
+    {"up", DefineUp, "Run a whole cluster on this machine"},
+    {"status", DefineStatus, "Show how every node is doing"},
 });
 
 int Main(int argc, char** argv) {

@@ -1,0 +1,65 @@
+#include "cli/monitor.h"
+
+#include "server/http/metrics.h"
+#include "server/http/status_page.h"
+
+namespace varve {
+namespace {
+
+// However many pages are open, the other nodes are asked at most this often.
+constexpr Duration kSurveySpacing = 200ms;
+
+HttpResponse Verdict(const Status& status) {
+  if (status.ok()) return {200, "ok\n"};
+  return {503, status.error().message + "\n"};
+}
+
+}  // namespace
+
+Monitor::Monitor(NodeProcess& process, std::unique_ptr<Listener> listener,
+                 client::Credentials credentials)
+    : process_(process),
+      surveyor_(std::move(credentials)),
+      server_(std::move(listener), Routes()) {}
+
+HttpRoutes Monitor::Routes() {
+  return {
+      {"/", [this] { return Page(); }},
+      {"/status.json", [this] { return ClusterStatus(); }},
+      {"/metrics", [this] { return Metrics(); }},
+      {"/livez", [this] { return Live(); }},
+      {"/readyz", [this] { return Ready(); }},
+  };
+}
+
+Task<HttpResponse> Monitor::Page() {
+  co_return HttpResponse{200, std::string(StatusPage()), "text/html; charset=utf-8"};
+}
+
+Task<HttpResponse> Monitor::ClusterStatus() {
+  Future<Unit> surveyed = surveyed_.Wait();
+  if (surveying_.empty()) surveying_.Spawn(Survey());
+  co_await surveyed;
+  co_return HttpResponse{200, report_, "application/json"};
+}
+
+Task<> Monitor::Survey() {
+  co_await SleepUntil(surveyed_at_ + kSurveySpacing);
+  std::vector<client::NodeEntry> nodes;
+  for (const Member& member : process_.Members()) {
+    nodes.push_back({member.name, member.client_address});
+  }
+  report_ = ToJson(co_await surveyor_.Survey(std::move(nodes)));
+  surveyed_at_ = Now();
+  surveyed_.Notify();
+}
+
+Task<HttpResponse> Monitor::Metrics() {
+  co_return HttpResponse{200, FormatMetrics(process_.Info()), "text/plain; version=0.0.4"};
+}
+
+Task<HttpResponse> Monitor::Live() { co_return Verdict(co_await process_.CheckLive()); }
+
+Task<HttpResponse> Monitor::Ready() { co_return Verdict(process_.CheckReady()); }
+
+}  // namespace varve

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/async.h"
+#include "cli/node_process.h"
+#include "cli/survey.h"
+#include "server/http/http_server.h"
+
+namespace varve {
+
+// A node's HTTP port: the status page, /status.json, /metrics, /livez and /readyz. It runs on the
+// main thread's loop, so it answers while the node starts, drains or is overloaded.
+class Monitor {
+ public:
+  // `credentials` log in to the other nodes.
+  Monitor(NodeProcess& process, std::unique_ptr<Listener> listener,
+          client::Credentials credentials);
+
+ private:
+  HttpRoutes Routes();
+  Task<HttpResponse> Page();
+  Task<HttpResponse> ClusterStatus();
+  Task<HttpResponse> Metrics();
+  Task<HttpResponse> Live();
+  Task<HttpResponse> Ready();
+  Task<> Survey();
+
+  NodeProcess& process_;
+  Surveyor surveyor_;
+  std::string report_;
+  Instant surveyed_at_ = kLongAgo;
+  Signal surveyed_;
+  TaskScope surveying_;
+  HttpServer server_;
+};
+
+}  // namespace varve

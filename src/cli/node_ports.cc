@@ -1,0 +1,87 @@
+#include "cli/node_ports.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include <cstring>
+
+#include <absl/cleanup/cleanup.h>
+
+namespace varve {
+namespace {
+
+// `given` if it has a host, or else the clients' address with `offset` added to its port.
+Result<Address> OrBeside(const Address& given, const Address& clients, int offset) {
+  if (!given.host.empty()) return given;
+  if (clients.port == 0) return clients;
+  if (clients.port + offset > UINT16_MAX) {
+    return MakeError(ErrorCode::kInvalid,
+                     "port {} + {} is too high: give --peer-listen and --http-listen", clients.port,
+                     offset);
+  }
+  return Address{clients.host, static_cast<uint16_t>(clients.port + offset)};
+}
+
+Result<std::unique_ptr<Listener>> Listen(std::string_view flag, const Address& address,
+                                         bool has_password) {
+  ASSIGN_OR_RETURN(const Endpoint endpoint, Resolve(address));
+  if (!has_password && !endpoint.IsLoopback()) {
+    return MakeError(ErrorCode::kInvalid, "{} {} is not loopback, so it needs --password-file",
+                     flag, address.ToString());
+  }
+  auto listener = Listener::Open(endpoint.ToAddress());
+  if (listener.ok()) return listener;
+  return MakeError(ErrorCode::kInvalid, "{}. Choose another with {}", listener.error().message,
+                   flag);
+}
+
+// The address of the first network interface that other machines might reach.
+std::string OutwardHost() {
+  ifaddrs* interfaces = nullptr;
+  getifaddrs(&interfaces);
+  const absl::Cleanup release = [interfaces] { freeifaddrs(interfaces); };
+  for (const ifaddrs* next = interfaces; next != nullptr; next = next->ifa_next) {
+    if (next->ifa_addr == nullptr || next->ifa_addr->sa_family != AF_INET ||
+        (next->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) {
+      continue;
+    }
+    Endpoint endpoint{.size = sizeof(sockaddr_in)};
+    std::memcpy(&endpoint.storage, next->ifa_addr, endpoint.size);
+    return endpoint.ToAddress().host;
+  }
+  return kDefaultHost;
+}
+
+Result<std::string> Advertised(const std::string& advertise, const Address& asked,
+                               const Listener& listener) {
+  Address address{advertise, listener.address().port};
+  if (advertise.empty())
+    address.host = listener.endpoint().IsWildcard() ? OutwardHost() : asked.host;
+  const bool has_port = std::ranges::count(advertise, ':') == 1;
+  if (has_port || !ParseAddress(address.ToString()).ok()) {
+    return MakeError(ErrorCode::kInvalid, "--advertise takes a host with no port, not {}",
+                     Quoted(advertise));
+  }
+  return address.ToString();
+}
+
+}  // namespace
+
+Result<NodePorts> NodePorts::Open(const ServeOptions& options) {
+  ASSIGN_OR_RETURN(const Address peer,
+                   OrBeside(options.peer_listen, options.listen, kPeerPortOffset));
+  ASSIGN_OR_RETURN(const Address http,
+                   OrBeside(options.http_listen, options.listen, kHttpPortOffset));
+  const bool has_password = !options.server.password.empty();
+  NodePorts ports{.self = {.name = options.name, .may_lead = !options.never_lead}};
+  ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, has_password));
+  ASSIGN_OR_RETURN(ports.peer, Listen("--peer-listen", peer, has_password));
+  ASSIGN_OR_RETURN(ports.http, Listen("--http-listen", http, has_password));
+  ASSIGN_OR_RETURN(ports.self.client_address,
+                   Advertised(options.advertise, options.listen, *ports.client));
+  ASSIGN_OR_RETURN(ports.self.peer_address, Advertised(options.advertise, peer, *ports.peer));
+  return ports;
+}
+
+}  // namespace varve

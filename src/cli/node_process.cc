@@ -1,0 +1,114 @@
+#include "cli/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/async.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+// Checkpoints and compactions take the CPU time that clients leave.
+constexpr int kFlushNiceness = 5;
+constexpr int kCompactionNiceness = 10;
+
+constexpr Duration kDrainPatience = 5s;
+constexpr Duration kStuckAfter = 5s;
+
+Task<Unit> RetireNode(Node& node) {
+  co_await node.Retire();
+  co_return kOk;
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(ServeOptions options)
+    : options_(std::move(options)), serving_(options_.threads) {
+  protocol_.Start("protocol");
+  background_.Start("background");
+  flush_.Start("flush", kFlushNiceness);
+  compaction_.Start("compaction", kCompactionNiceness);
+  for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
+}
+
+Task<Result<Identity>> NodeProcess::OpenStorage() {
+  CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
+  const Result<Identity> identity = co_await LoadIdentity(*store_);
+  if (identity.Is(ErrorCode::kNotFound)) {
+    co_return MakeError(ErrorCode::kInvalid,
+                        "the store {} holds no cluster: make one with `varve init`",
+                        Quoted(options_.store.url));
+  }
+  CO_RETURN_IF_ERROR(identity);
+  CO_RETURN_IF_ERROR(co_await ProbeStore(*store_));
+  CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity->id, options_.cache));
+  co_return identity;
+}
+
+Task<Status> NodeProcess::Start(NodePorts ports) {
+  CO_ASSIGN_OR_RETURN(const Identity identity, co_await OpenStorage());
+  protocol_.Call([&] {
+    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
+                                                PeerSecurity{identity.secret, options_.server.tls});
+    node_ =
+        std::make_unique<Node>(NodeEnvironment{.storage = {store_.get(), cache_.get(), identity.id},
+                                               .transport = transport_.get(),
+                                               .protocol = &protocol_,
+                                               .background = &background_,
+                                               .flush = &flush_,
+                                               .compaction = &compaction_},
+                               ports.self);
+  });
+  CO_RETURN_IF_ERROR(co_await RunOn(protocol_, [this] { return node_->Start(); }));
+
+  std::vector<EventLoop*> loops;
+  for (EventLoop& loop : serving_) loops.push_back(&loop);
+  server_ =
+      std::make_unique<Server>(*node_, *cache_, loops, std::move(ports.client), options_.server);
+  spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,
+               identity.id.value, ports.self.client_address, ports.self.peer_address);
+  co_return kOk;
+}
+
+Task<> NodeProcess::Drain() {
+  draining_ = true;
+  if (!server_) co_return;
+  co_await RunOn(protocol_, [this] { return RetireNode(*node_); });
+  co_await server_->Drain(kDrainPatience);
+}
+
+Task<> NodeProcess::Stop() {
+  if (server_) co_await server_->Stop();
+  server_.reset();
+  protocol_.Call([this] {
+    protocol_.tasks().Cancel();
+    if (node_) node_->Stop();
+    if (transport_) transport_->OnAccept(nullptr);
+  });
+  for (EventLoop& loop : serving_) loop.Stop();
+  for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_}) loop->Stop();
+}
+
+Task<Status> NodeProcess::CheckLive() {
+  const Promise<Status> answer;
+  protocol_.Post([answer] { answer.Set(kOk); });
+  co_return co_await answer.future().OrAt(
+      Now() + kStuckAfter, Error{ErrorCode::kUnavailable, "the protocol thread is stuck"});
+}
+
+Status NodeProcess::CheckReady() const {
+  if (draining_) return Error{ErrorCode::kUnavailable, "draining"};
+  if (!server_) return Error{ErrorCode::kUnavailable, "starting"};
+  if (node_->view()->Lag(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
+  return kOk;
+}
+
+std::vector<InfoField> NodeProcess::Info() const {
+  return server_ ? server_->Info() : std::vector<InfoField>();
+}
+
+std::vector<Member> NodeProcess::Members() const {
+  return server_ ? node_->members() : std::vector<Member>();
+}
+
+}  // namespace varve

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "cli/node_ports.h"
+#include "cli/serve_options.h"
+#include "cluster/node.h"
+#include "log/identity.h"
+#include "net/event_loop.h"
+#include "net/tcp_transport.h"
+#include "server/server.h"
+
+namespace varve {
+
+// A node with its real threads, store, cache and sockets. Use it from the main thread's loop.
+class NodeProcess {
+ public:
+  explicit NodeProcess(ServeOptions options);
+
+  // Succeeds once clients are served. It may be cancelled.
+  Task<Status> Start(NodePorts ports);
+  // Hands over leadership, answers what clients have sent, and closes their connections.
+  Task<> Drain();
+  // Ends all threads. Await it before destroying the process, however far Start got.
+  Task<> Stop();
+
+  // Fails, saying why, if the thread that runs the protocol is stuck.
+  Task<Status> CheckLive();
+  // Fails, saying why, unless the node can serve LATEST and is not draining.
+  Status CheckReady() const;
+
+  // Both are empty until Start succeeds.
+  std::vector<InfoField> Info() const;
+  std::vector<Member> Members() const;
+
+ private:
+  Task<Result<Identity>> OpenStorage();
+
+  const ServeOptions options_;
+  EventLoop protocol_;
+  EventLoop background_;
+  EventLoop flush_;
+  EventLoop compaction_;
+  std::deque<EventLoop> serving_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Cache> cache_;
+  std::unique_ptr<TcpTransport> transport_;
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<Server> server_;
+  bool draining_ = false;
+};
+
+}  // namespace varve

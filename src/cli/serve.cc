@@ -1,0 +1,102 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <memory>
+
+#include <spdlog/spdlog.h>
+
+#include "cli/monitor.h"
+#include "cli/node_process.h"
+#include "cli/options.h"
+#include "cli/subcommands.h"
+#include "net/stop_signals.h"
+
+namespace varve {
+namespace {
+
+// Clients must never take the descriptors that the log, the caches and the peers need.
+size_t FitConnections(size_t wanted) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const size_t room = limit.rlim_cur - std::min<size_t>(limit.rlim_cur / 2, 2048);
+  if (room >= wanted) return wanted;
+  spdlog::warn("the limit of {} open files leaves room for {} clients, not {}", limit.rlim_cur,
+               room, wanted);
+  return room;
+}
+
+Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
+  const Status started = co_await process.Start(std::move(ports));
+  if (!started.ok()) end.Set(started);
+}
+
+Task<> DrainAndEnd(NodeProcess& process, Promise<Status> end) {
+  co_await process.Drain();
+  end.Set(kOk);
+}
+
+// SIGTERM drains first. SIGINT, or a second signal, stops at once.
+Task<> EndOnSignal(StopSignals& signals, NodeProcess& process, Promise<Status> end) {
+  TaskScope draining;
+  if (co_await signals.Next() == SIGTERM) {
+    spdlog::info("draining");
+    draining.Spawn(DrainAndEnd(process, end));
+    co_await signals.Next();
+  }
+  end.Set(kOk);
+}
+
+Task<Status> Serve(ServeOptions options) {
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  // A closed terminal or a full cache disk must not end the process.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  CO_RETURN_IF_ERROR(ValidateNodeName(options.name));
+  if (options.cache.disk_bytes > 0 && options.cache.directory.empty()) {
+    co_return Error{ErrorCode::kInvalid, "--cache-dir is required, unless --cache-disk is 0"};
+  }
+  if (!options.tls.certificate_file.empty()) {
+    CO_ASSIGN_OR_RETURN(options.server.tls, TlsContext::Load(options.tls));
+  }
+  CO_ASSIGN_OR_RETURN(NodePorts ports, NodePorts::Open(options));
+  options.server.max_connections = FitConnections(options.server.max_connections);
+
+  StopSignals signals;
+  NodeProcess process(options);
+  const Monitor monitor(process, std::move(ports.http),
+                        {options.server.password, options.server.tls});
+  const Promise<Status> end;
+  TaskScope running;
+  running.Spawn(StartOrEnd(process, std::move(ports), end));
+  running.Spawn(EndOnSignal(signals, process, end));
+  const Status outcome = co_await end.future();
+  running.Cancel();
+  co_await process.Stop();
+  if (outcome.ok()) spdlog::info("stopped");
+  co_return outcome;
+}
+
+}  // namespace
+
+Action DefineServe(CLI::App& command) {
+  auto options = std::make_shared<ServeOptions>();
+  AddStoreOption(command, options->store.url)->required();
+  FromEnvironment(command.add_option("--name", options->name, "This node's name in the cluster"))
+      ->required()
+      ->type_name("NAME");
+  FromEnvironment(command.add_option("--cache-dir", options->cache.directory,
+                                     "This node's own directory, for its disk cache"))
+      ->type_name("DIR");
+  FromEnvironment(AddAddress(command, "--listen", options->listen, "Where clients connect"));
+  FromEnvironment(AddAddress(command, "--peer-listen", options->peer_listen,
+                             "Where other nodes connect; by default --listen's port + 1000"));
+  FromEnvironment(AddAddress(command, "--http-listen", options->http_listen,
+                             "The status page and metrics; by default --listen's port + 2000"));
+  FromEnvironment(command.add_flag("--never-lead", options->never_lead, "Stand in no election"));
+  AddCommonServeOptions(command, *options);
+  return [options] { return RunTask(Serve(*options)); };
+}
+
+}  // namespace varve

@@ -1,0 +1,58 @@
+#include "cli/serve_options.h"
+
+#include <sched.h>
+
+#include "cli/options.h"
+
+namespace varve {
+namespace {
+
+void AddTlsOptions(CLI::App& command, TlsOptions& tls) {
+  const auto add = [&command](const char* flag, std::string& file, const char* help) {
+    return FromEnvironment(command.add_option(flag, file, help))->type_name("FILE");
+  };
+  CLI::Option* certificate =
+      add("--tls-cert", tls.certificate_file, "A PEM certificate: use TLS with clients and peers");
+  CLI::Option* key = add("--tls-key", tls.key_file, "The certificate's private key");
+  add("--tls-ca", tls.authority_file, "Who signs the other nodes' certificates")
+      ->needs(certificate);
+  certificate->needs(key);
+  key->needs(certificate);
+}
+
+}  // namespace
+
+size_t UsableCores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::max(CPU_COUNT(&cores), 1);
+}
+
+void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
+  const auto add = [&command](const char* flag, auto& value, const char* help) {
+    return FromEnvironment(command.add_option(flag, value, help))->capture_default_str();
+  };
+  add("--advertise", options.advertise, "The host at which others reach this node")
+      ->type_name("HOST");
+  add("--threads", options.threads, "Threads that serve clients")
+      ->check(CLI::Range(1, 256).description(""))
+      ->type_name("N");
+  FromEnvironment(AddSize(command, "--cache-memory", options.cache.memory_bytes,
+                          "Memory for cached checkpoints and values"));
+  FromEnvironment(AddSize(command, "--cache-disk", options.cache.disk_bytes,
+                          "Disk for the same, or 0 for no disk cache"));
+  AddPasswordOption(command, options.server.password);
+  AddTlsOptions(command, options.tls);
+  add("--max-connections", options.server.max_connections, "Clients beyond this are refused")
+      ->check(CLI::Range(1, 1'000'000).description(""))
+      ->type_name("N");
+  FromEnvironment(AddSize(command, "--client-buffers", options.server.buffer_bytes,
+                          "Memory for all clients' requests and unread replies"));
+  FromEnvironment(AddDuration(command, "--store-delay", options.store.delay,
+                              "Added to each store request, to try out a distant store"));
+  add("--log-level", options.log_level, "The least that is logged")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->type_name("LEVEL");
+}
+
+}  // namespace varve

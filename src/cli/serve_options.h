@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include <CLI/CLI.hpp>
+
+#include "cache/cache.h"
+#include "net/address.h"
+#include "net/ports.h"
+#include "net/tls.h"
+#include "server/options.h"
+#include "store/open_store.h"
+
+namespace varve {
+
+// The cores that this process may run on.
+size_t UsableCores();
+
+struct ServeOptions {
+  StoreOptions store;
+  std::string name;
+  Address listen{kDefaultHost, kDefaultPort};
+  // Without a host, these two follow `listen`.
+  Address peer_listen;
+  Address http_listen;
+  std::string advertise;
+  size_t threads = std::min<size_t>(UsableCores(), 16);
+  bool never_lead = false;
+  CacheOptions cache{.disk_bytes = 10 * kGiB};
+  ServerOptions server;
+  TlsOptions tls;
+  std::string log_level = "info";
+};
+
+// The options of `serve` that `up` passes on to all of its nodes.
+void AddCommonServeOptions(CLI::App& command, ServeOptions& options);
+
+}  // namespace varve

@@ -1,0 +1,95 @@
+#include <algorithm>
+#include <memory>
+
+#include <fmt/ranges.h>
+
+#include "base/units.h"
+#include "cli/client_options.h"
+#include "cli/subcommands.h"
+#include "cli/survey.h"
+#include "net/event_loop.h"
+
+namespace varve {
+namespace {
+
+using TableRow = std::vector<std::string>;
+
+struct StatusOptions {
+  ClientOptions client;
+  size_t expected_nodes = 0;
+  bool json = false;
+};
+
+std::string Ago(Timestamp ts, Timestamp now) {
+  const auto seconds = std::chrono::round<std::chrono::seconds>(std::max(now - ts, Duration()));
+  if (seconds < 2min) return fmt::format("{}s ago", seconds.count());
+  if (seconds < 2h) return fmt::format("{}m ago", seconds / 1min);
+  return fmt::format("{}h ago", seconds / 1h);
+}
+
+std::string OldestPin(const ClusterReport& report) {
+  if (!report.pins) return "?";
+  return report.pins->empty() ? "-" : Ago(report.pins->front().ts, report.now);
+}
+
+TableRow Describe(const NodeReport& node, const ClusterReport& report) {
+  if (!node.info.ok()) return {node.name, node.address, node.info.error().message};
+  const client::Info& info = *node.info;
+  const std::optional<double> hit_rate = node.cache_hit_rate();
+  return {node.name,
+          node.address,
+          info.Text("varve_role"),
+          info.Text("varve_lag_ms") + "ms",
+          info.Text("varve_checkpoint_id"),
+          Ago({info.Integer("varve_horizon_ts")}, report.now),
+          FormatSize(info.Integer("varve_ingest_bytes")),
+          hit_rate ? fmt::format("{:.1f}%", 100 * *hit_rate) : "-",
+          OldestPin(report)};
+}
+
+// A row's last cell may run past its column.
+void PrintTable(const ClusterReport& report) {
+  std::vector<TableRow> rows = {{"NAME", "ADDRESS", "ROLE", "LAG", "CHECKPOINT", "HORIZON",
+                                 "INGEST", "CACHE HITS", "OLDEST PIN"}};
+  for (const NodeReport& node : report.nodes) rows.push_back(Describe(node, report));
+  std::vector<size_t> widths(rows.front().size());
+  for (const TableRow& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const TableRow& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
+    fmt::print("{}\n", row.back());
+  }
+}
+
+Task<Status> ShowStatus(StatusOptions options) {
+  CO_ASSIGN_OR_RETURN(const client::Credentials credentials, options.client.LoadCredentials());
+  client::Client client(options.client.nodes, credentials);
+  CO_ASSIGN_OR_RETURN(std::vector<client::NodeEntry> nodes, co_await client.Discover());
+  Surveyor surveyor(credentials);
+  ClusterReport report = co_await surveyor.Survey(std::move(nodes));
+  if (report.nodes.size() < options.expected_nodes) {
+    report.problems.push_back(
+        fmt::format("only {} of {} nodes are live", report.nodes.size(), options.expected_nodes));
+  }
+  if (options.json) {
+    fmt::print("{}", ToJson(report));
+  } else {
+    PrintTable(report);
+  }
+  if (report.problems.empty()) co_return kOk;
+  co_return MakeError(ErrorCode::kUnavailable, "{}", fmt::join(report.problems, "; "));
+}
+
+}  // namespace
+
+Action DefineStatus(CLI::App& command) {
+  auto options = std::make_shared<StatusOptions>();
+  AddClientOptions(command, options->client);
+  command.add_option("--expect", options->expected_nodes, "Fail if fewer nodes are live")
+      ->type_name("N");
+  command.add_flag("--json", options->json, "Print JSON instead of a table");
+  return [options] { return RunTask(ShowStatus(*options)); };
+}
+
+}  // namespace varve

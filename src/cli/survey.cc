@@ -1,0 +1,119 @@
+#include "cli/survey.h"
+
+#include <algorithm>
+
+#include <nlohmann/json.hpp>
+
+#include "base/async.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kSurveyTimeout = 2s;
+
+Duration Lag(const client::Info& info) {
+  return std::chrono::milliseconds(info.Integer("varve_lag_ms"));
+}
+
+void Diagnose(ClusterReport& report) {
+  int leaders = 0;
+  for (const NodeReport& node : report.nodes) {
+    if (!node.info.ok()) {
+      report.problems.push_back(node.name + " does not answer");
+      continue;
+    }
+    if (node.lagging()) report.problems.push_back(node.name + " is lagging");
+    if (node.info->Text("varve_role") == "leader") ++leaders;
+    // A node that has never been fresh has a lag that means nothing.
+    const Duration unheard = std::min(Lag(*node.info), kMaxLag);
+    report.now = std::max(report.now, Timestamp{node.info->Integer("varve_applied_ts")} + unheard);
+  }
+  if (leaders == 0) report.problems.emplace_back("there is no leader");
+  if (leaders > 1) report.problems.emplace_back("the leader is changing");
+}
+
+Json ToJson(const NodeReport& node) {
+  Json json = {{"name", node.name}, {"address", node.address}};
+  if (!node.info.ok()) {
+    json["error"] = node.info.error().message;
+    return json;
+  }
+  json["role"] = node.info->Text("varve_role");
+  json["lagging"] = node.lagging();
+  for (const std::string field : {"epoch", "lag_ms", "applied_ts", "horizon_ts", "checkpoint_id",
+                                  "checkpoint_ts", "checkpoints_adopted", "ingest_bytes"}) {
+    json[field] = node.info->Integer("varve_" + field);
+  }
+  const std::optional<double> hit_rate = node.cache_hit_rate();
+  json["cache_hit_rate"] = hit_rate ? Json(*hit_rate) : Json();
+  return json;
+}
+
+}  // namespace
+
+bool NodeReport::lagging() const { return Lag(*info) > kMaxLag; }
+
+std::optional<double> NodeReport::cache_hit_rate() const {
+  const double hits = info->Real("varve_cache_hits");
+  const double misses = info->Real("varve_cache_misses");
+  if (hits + misses == 0) return std::nullopt;
+  return hits / (hits + misses);
+}
+
+std::string ToJson(const ClusterReport& report) {
+  Json json = {{"healthy", report.problems.empty()},
+               {"problems", report.problems},
+               {"now_ts", report.now.value},
+               {"nodes", Json::array()},
+               {"pins", report.pins ? Json::array() : Json()}};
+  for (const NodeReport& node : report.nodes) json["nodes"].push_back(ToJson(node));
+  for (const PinReport& pin : report.pins.value_or(std::vector<PinReport>())) {
+    json["pins"].push_back(
+        {{"id", pin.id}, {"ts", pin.ts.value}, {"seconds_left", pin.seconds_left}});
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Task<ClusterReport> Surveyor::Survey(std::vector<client::NodeEntry> nodes) {
+  std::ranges::sort(nodes, {}, &client::NodeEntry::name);
+  std::erase_if(connections_, [&nodes](const auto& entry) {
+    return std::ranges::count(nodes, entry.first, &client::NodeEntry::address) == 0;
+  });
+
+  TaskScope asking;
+  std::vector<Future<Result<client::Info>>> answers;
+  for (const client::NodeEntry& node : nodes) {
+    auto& connection =
+        connections_.try_emplace(node.address, node.address, credentials_).first->second;
+    answers.push_back(Start(asking, client::FetchInfo(connection, kSurveyTimeout)));
+  }
+  ClusterReport report;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    report.nodes.push_back({nodes[i].name, nodes[i].address, co_await answers[i]});
+  }
+  if (auto pins = co_await FetchPins(report.nodes); pins.ok()) report.pins = *std::move(pins);
+  Diagnose(report);
+  co_return report;
+}
+
+Task<Result<std::vector<PinReport>>> Surveyor::FetchPins(const std::vector<NodeReport>& nodes) {
+  const auto fresh = std::ranges::find_if(
+      nodes, [](const NodeReport& node) { return node.info.ok() && !node.lagging(); });
+  if (fresh == nodes.end()) co_return Error{ErrorCode::kLagging, "no node is fresh"};
+  CO_ASSIGN_OR_RETURN(const Bytes reply,
+                      co_await connections_.at(fresh->address).Call({"PINS"}, kSurveyTimeout));
+  client::ReplyReader reader(reply.view());
+  std::vector<PinReport> pins(reader.Array());
+  for (PinReport& pin : pins) {
+    reader.ExpectArray(3);
+    pin = {reader.Integer(), {reader.Integer()}, reader.Integer()};
+  }
+  CO_RETURN_IF_ERROR(reader.Finish());
+  std::ranges::sort(pins, {}, &PinReport::ts);
+  co_return pins;
+}
+
+}  // namespace varve

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+
+#include "base/future.h"
+#include "net/event_loop.h"
+
+namespace varve {
+
+// Turns SIGINT and SIGTERM into events on the current loop. Create it before any other thread, so
+// that they all inherit the mask that it sets.
+class StopSignals final : private Pollable {
+ public:
+  StopSignals();
+
+  // The number of the next signal that no earlier call has claimed.
+  Future<int> Next();
+
+ private:
+  void OnReady(uint32_t events) override;
+
+  std::deque<Promise<int>> claims_;
+};
+
+}  // namespace varve
