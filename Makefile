@@ -1,0 +1,66 @@
+# make           build build/varve
+# make demo      build, and run the main job on a local cluster
+# make test      run the tests
+# make lint      check formatting, types and layering
+# make sanitize  run the tests under ASan+UBSan and TSan
+# make deb       build build/varve_<version>_<architecture>.deb
+# make install   install under PREFIX
+#
+# Each target first installs the Debian packages that it needs and that are missing.
+
+JOBS ?= $(shell scripts/count-jobs)
+# A cluster test runs several processes, each with several threads.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PREFIX ?= /usr/local
+
+# Debian's modules belong to Debian's Python.
+PYTEST := /usr/bin/python3 -m pytest -n $(CLUSTER_JOBS)
+SANITIZERS := asan tsan
+
+.PHONY: all demo test test-s3 sanitize lint deb install clean
+.NOTPARALLEL:
+.SECONDARY:
+
+all: build-release
+
+demo: all
+	build/varve demo
+
+test: all ctest-check
+	$(PYTEST) $(wildcard tests/e2e tests/faults)
+	$(wildcard model/check)
+
+test-s3: all packages-test
+	VARVE_TEST_STORE=s3 $(PYTEST) $(wildcard tests/e2e tests/faults)
+
+sanitize: $(SANITIZERS:%=sanitize-%)
+
+sanitize-%: ctest-%
+	VARVE_BINARY=build/$*/varve $(PYTEST) tests/e2e
+
+lint: packages-lint configure-check
+	JOBS=$(JOBS) scripts/lint
+
+deb: all packages-deb
+	cd build && cpack
+
+install: all
+	cmake --install build --prefix $(PREFIX)
+
+clean:
+	rm -rf build
+
+ctest-%: build-%
+	ctest --test-dir build/$* --parallel $(JOBS) --output-on-failure --progress --timeout 900
+
+build-%: configure-%
+	cmake --build --preset $* --parallel $(JOBS)
+
+configure-release: packages-build
+	cmake --preset release --log-level=WARNING
+
+configure-%: packages-test
+	cmake --preset $* --log-level=WARNING
+
+packages-%:
+	@scripts/install-packages build $*
