@@ -1,0 +1,15 @@
+# Writes to OUTPUT the name of each PROBE in SOURCES, less those listed in UNREACHABLE.
+set(names "")
+foreach(source IN LISTS SOURCES)
+  file(READ ${source} text)
+  string(REGEX MATCHALL "PROBE\\(\"[^\"]+\"" found "${text}")
+  list(APPEND names ${found})
+endforeach()
+list(TRANSFORM names REPLACE "PROBE\\(\"(.+)\"" "\\1")
+list(REMOVE_DUPLICATES names)
+list(SORT names)
+
+file(STRINGS ${UNREACHABLE} unreachable REGEX "^[^#]")
+list(REMOVE_ITEM names ${unreachable})
+list(JOIN names "\",\n\"" quoted)
+file(WRITE ${OUTPUT} "\"${quoted}\",\n")

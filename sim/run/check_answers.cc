@@ -1,0 +1,44 @@
+#include <algorithm>
+
+#include "sim/run/checks.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Duration kAnswerPromise = 4s;
+
+bool MayBeSlow(const Operation& operation) {
+  return operation.As<HashCall>() != nullptr || operation.As<CheckpointCall>() != nullptr ||
+         operation.As<StepDownCall>() != nullptr;
+}
+
+// No fault here damages the store, and the workload's only bad requests are commits and handovers.
+bool IsExpected(const Operation& operation, ErrorCode code) {
+  if (code == ErrorCode::kInvalid) {
+    return operation.As<CommitCall>() != nullptr || operation.As<StepDownCall>() != nullptr;
+  }
+  return code != ErrorCode::kCorrupt && code != ErrorCode::kNotYet &&
+         code != ErrorCode::kNotFound && code != ErrorCode::kExists;
+}
+
+}  // namespace
+
+void CheckAnswers(History& history) {
+  std::map<size_t, WorldTime> last_answers;
+  for (const Operation& operation : history.operations) {
+    history.Expect(!operation.error || IsExpected(operation, operation.error->code), operation,
+                   "an error is one that the request can have");
+    WorldTime& last_answer = last_answers[operation.connection];
+    const WorldTime turn = std::max(operation.sent, last_answer);
+    last_answer = std::max(last_answer, operation.answered);
+    if (operation.answered - turn <= kAnswerPromise || MayBeSlow(operation)) continue;
+    WorldTime stalled{};
+    for (const auto& [node, from, to] : history.stalls) {
+      if (node == operation.node && from < operation.answered && to > turn) stalled += to - from;
+    }
+    history.Expect(operation.answered - turn - stalled <= kAnswerPromise, operation,
+                   "a request is answered within 4 s of its turn");
+  }
+}
+
+}  // namespace varve::sim

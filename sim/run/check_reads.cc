@@ -1,0 +1,137 @@
+#include <algorithm>
+
+#include "base/envelope.h"
+#include "sim/run/checks.h"
+
+namespace varve::sim {
+namespace {
+
+// Five seconds, as the slowest clock counts them.
+constexpr Duration kMostStaleness = 5051ms;
+
+class ReadChecker {
+ public:
+  ReadChecker(History& history, const Truth& truth)
+      : history_(history), truth_(truth), oracle_(truth.oracle()) {}
+
+  void Check(const Operation& operation) {
+    operation_ = &operation;
+    const std::optional<When> when = operation.when();
+    const std::optional<Timestamp> ts = operation.ts();
+    if (when && ts) CheckTimestamp(*when, *ts);
+    if (ts && !when) Advance(*ts);
+    std::visit([this](const auto& call) { CheckAnswer(call); }, operation.call);
+  }
+
+ private:
+  void Expect(bool holds, std::string_view promise) {
+    history_.Expect(holds, *operation_, promise);
+  }
+
+  Timestamp Advance(Timestamp ts) {
+    Timestamp& seen = seen_[operation_->connection];
+    return seen = std::max(seen, ts);
+  }
+
+  void CheckTimestamp(When when, Timestamp ts) {
+    if (when.kind == When::Kind::kAt) Expect(ts == when.ts, "a read uses the timestamp asked for");
+    if (when.kind == When::Kind::kAt || when.kind == When::Kind::kAgo) return;
+    Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
+    if (when.kind == When::Kind::kLatest) {
+      Expect(ts >= truth_.Floor(operation_->sent), "LATEST is linearizable");
+    } else {
+      Expect(ts >= truth_.Floor(operation_->sent - kMostStaleness), "RECENT is at most 5 s stale");
+    }
+  }
+
+  void CheckAnswer(const auto& /*call*/) {}
+
+  void CheckAnswer(const GetCall& call) {
+    const auto right = [&](const std::string& key, const Entry& entry) {
+      const Entry truth = oracle_.Get(call.answer.ts, key);
+      return entry.version == truth.version && entry.value_size == truth.value_size &&
+             entry.value ==
+                 truth.value.Slice(std::min(call.part.offset, truth.value_size), call.part.size);
+    };
+    Expect(std::ranges::equal(call.keys, call.answer.entries, right), "a point read is exact");
+  }
+
+  void CheckAnswer(const RangeCall& call) {
+    const auto& [range, reverse, limit, keys_only] = call.query;
+    const Page& page = call.answer;
+    std::vector<PageRow> rows = oracle_.Scan(page.ts, range);
+    if (reverse) std::ranges::reverse(rows);
+    if (page.next) {
+      const auto past = [&](std::string_view a, std::string_view b) {
+        return reverse ? a < b : a > b;
+      };
+      std::erase_if(rows, [&](const PageRow& row) { return past(row.key.view(), *page.next); });
+      const std::optional<Bound>& start = reverse ? range.upper : range.lower;
+      Expect(
+          !start || past(*page.next, start->key) || (start->inclusive && *page.next == start->key),
+          "a scan advances");
+    }
+    const auto same = [&](const PageRow& row, const PageRow& truth) {
+      return row.key == truth.key && row.version == truth.version &&
+             row.value == (keys_only ? Bytes() : truth.value);
+    };
+    Expect(std::ranges::equal(page.rows, rows, same), "a page skips and repeats nothing");
+    Expect(page.rows.size() <= limit, "a page keeps to its limit");
+  }
+
+  void CheckAnswer(const HashCall& call) {
+    const std::vector<PageRow> rows = oracle_.Scan(call.answer.ts, call.range);
+    const uint64_t content = Checksum(Encode(rows).view());
+    const std::string& hex = call.answer.hex;
+    Expect(call.answer.rows == rows.size() && hexes_.emplace(content, hex).first->second == hex &&
+               contents_.emplace(hex, content).first->second == content,
+           "digests are equal when rows are, and only then");
+  }
+
+  void CheckAnswer(const HistoryCall& call) {
+    const auto same = [](const HistoryEntry& a, const HistoryEntry& b) {
+      return a.version == b.version && a.value == b.value;
+    };
+    // What is left out shows how far the horizon has come, under the kindest reading.
+    std::optional<Timestamp> horizon;
+    for (const Timestamp at :
+         truth_.States(truth_.Floor(operation_->sent), truth_.Ceiling(operation_->answered))) {
+      const std::vector<HistoryEntry> all = oracle_.History(at, call.key);
+      const auto [ours, omitted] = std::ranges::mismatch(call.answer, all, same);
+      if (ours != call.answer.end()) continue;
+      Timestamp implied;
+      if (omitted != all.end() && call.answer.size() < call.limit) {
+        if (omitted->value && (call.answer.empty() || !call.answer.back().value)) continue;
+        implied = omitted->value ? call.answer.back().version : omitted->version;
+      }
+      horizon = std::min(horizon.value_or(implied), implied);
+    }
+    Expect(horizon && call.answer.size() <= call.limit, "a key's history is exact");
+    if (horizon) history_.horizons.push_back({operation_->answered, *horizon});
+  }
+
+  void CheckAnswer(const CheckpointCall& call) {
+    const auto cut = history_.cuts.lower_bound(call.answer);
+    Expect(cut == history_.cuts.end() || cut->second >= truth_.Floor(operation_->sent),
+           "a checkpoint covers what was acknowledged before it was asked for");
+  }
+
+  History& history_;
+  const Truth& truth_;
+  const Oracle& oracle_;
+  const Operation* operation_ = nullptr;
+  std::map<size_t, Timestamp> seen_;  // By connection.
+  std::map<uint64_t, std::string> hexes_;
+  std::map<std::string, uint64_t> contents_;
+};
+
+}  // namespace
+
+void CheckReads(History& history, const Truth& truth) {
+  ReadChecker checker(history, truth);
+  for (const Operation& operation : history.operations) {
+    if (operation.ok()) checker.Check(operation);
+  }
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,72 @@
+#include "sim/run/client.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::sim {
+namespace {
+
+auto Ask(Session& session, const GetCall& call) {
+  return session.Get(call.when, call.keys, call.part);
+}
+auto Ask(Session& session, const RangeCall& call) { return session.Range(call.when, call.query); }
+auto Ask(Session& session, const HashCall& call) { return session.Hash(call.when, call.range); }
+auto Ask(Session& session, const HistoryCall& call) {
+  return session.History(call.key, call.limit);
+}
+auto Ask(Session& session, const PinsCall& /*call*/) { return session.Pins(); }
+auto Ask(Session& session, const CheckpointCall& /*call*/) { return session.Checkpoint(); }
+auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(call.successor); }
+
+auto Transmit(Connection& to, const CommitCall& call) { return to.Submit(call.write->commit); }
+auto Transmit(Connection& to, const AdminCall& call) { return to.Submit(call.command); }
+auto Transmit(Connection& to, const auto& call) {
+  return to.Call([&call](Session& session) { return Ask(session, call); });
+}
+
+}  // namespace
+
+Client::Client(Stage& stage) : stage_(stage) { MoveTo(stage.AnyMachine()); }
+
+void Client::MoveTo(Machine& machine) {
+  machine_ = &machine;
+  connection_id_.reset();
+  connections_.push_back(std::make_unique<Connection>(machine));
+}
+
+void Client::HangUp() {
+  connections_.clear();
+  MoveTo(stage_.AnyMachine());
+}
+
+Write& Client::Prepare(Commit commit, bool harmless) {
+  std::deque<Write>& writes = stage_.history.writes;
+  const std::string marker = harmless ? "" : fmt::format("{}{:05}", kMarkerPrefix, writes.size());
+  if (!harmless) commit.ops.push_back({OpKind::kPut, marker});
+  return writes.emplace_back(Write{std::move(commit), marker});
+}
+
+Future<const Operation*> Client::Send(Call call) {
+  std::deque<Operation>& operations = stage_.history.operations;
+  connection_id_ = connection_id_.value_or(operations.size());
+  Operation& operation = operations.emplace_back(
+      Operation{std::move(call), *connection_id_, machine_->name(), stage_.world().now()});
+  if (const auto* copy = operation.As<CommitCall>()) copy->write->copies.push_back(&operation);
+  const Promise<const Operation*> done;
+  std::visit([&](auto& held) { calls_.Spawn(Record(operation, held, done)); }, operation.call);
+  return done.future();
+}
+
+template <typename T>
+Task<> Client::Record(Operation& operation, T& call, Promise<const Operation*> done) {
+  auto answer = co_await Transmit(*connections_.back(), call);
+  operation.answered = stage_.world().now();
+  if (answer.ok()) {
+    call.answer = *std::move(answer);
+  } else {
+    operation.error = answer.error();
+  }
+  if (spdlog::should_log(spdlog::level::debug)) spdlog::debug("{}", Describe(operation));
+  done.Set(&operation);
+}
+
+}  // namespace varve::sim

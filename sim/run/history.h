@@ -1,0 +1,142 @@
+// All that clients sent and got in one run. The checks see nothing else of the cluster, apart from
+// the horizons and checkpoints that nodes would show in INFO.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/session.h"
+#include "sim/world/world.h"
+
+namespace varve::sim {
+
+struct Operation;
+
+// A commit, which may be sent more than once if it has a token. Unless it can write nothing, it
+// also puts a key of its own, its marker, which is never deleted. So in the end the marker's
+// version tells whether and when it committed, whatever its client was told.
+struct Write {
+  Commit commit;
+  std::string marker;
+  // The different write whose token this one misuses.
+  const Write* token_owner = nullptr;
+  std::vector<const Operation*> copies;
+  std::optional<Timestamp> committed;
+};
+
+inline constexpr std::string_view kMarkerPrefix = "marker/";
+
+// Each kind of request, with its answer.
+struct CommitCall {
+  Write* write = nullptr;
+  Receipt answer;
+};
+
+// Any other command.
+struct AdminCall {
+  Command command;
+  Receipt answer;
+};
+
+struct GetCall {
+  When when;
+  std::vector<std::string> keys;
+  ValueRange part;
+  Entries answer;
+};
+
+struct RangeCall {
+  When when;
+  RangeQuery query;
+  Page answer;
+};
+
+struct HashCall {
+  When when;
+  KeyRange range;
+  Digest answer;
+};
+
+struct HistoryCall {
+  std::string key;
+  size_t limit = 0;
+  std::vector<HistoryEntry> answer;
+};
+
+struct PinsCall {
+  std::vector<PinStatus> answer;
+};
+
+struct CheckpointCall {
+  CheckpointId answer;
+};
+
+struct StepDownCall {
+  std::string successor;
+  Unit answer;
+};
+
+using Call = std::variant<CommitCall, AdminCall, GetCall, RangeCall, HashCall, HistoryCall,
+                          PinsCall, CheckpointCall, StepDownCall>;
+
+struct Operation {
+  template <typename T>
+  const T* As() const {
+    return std::get_if<T>(&call);
+  }
+  bool ok() const { return answered != WorldTime::max() && !error; }
+  bool Is(ErrorCode code) const { return error && error->code == code; }
+  // For a write: it took no effect, and never will.
+  bool refused() const { return error && error->code != ErrorCode::kUnknown; }
+
+  // For a read that names a `when`.
+  std::optional<When> when() const;
+  // The timestamp in a successful answer, if it has one.
+  std::optional<Timestamp> ts() const;
+
+  Call call;
+  size_t connection = 0;
+  std::string node;
+  WorldTime sent;
+  WorldTime answered = WorldTime::max();
+  std::optional<Error> error;
+};
+
+// A time when a node, or one of its tasks, was not running.
+struct Stall {
+  std::string node;
+  WorldTime from;
+  WorldTime to;
+};
+
+struct HorizonSighting {
+  WorldTime when;
+  Timestamp horizon;
+};
+
+struct History {
+  Settings first_settings;
+  // Both in the order first sent.
+  std::deque<Operation> operations;
+  std::deque<Write> writes;
+  std::vector<Stall> stalls;
+  std::vector<HorizonSighting> horizons;
+  std::map<CheckpointId, Timestamp> cuts;
+  // The broken promises found so far.
+  std::vector<std::string> violations;
+
+  template <typename... Args>
+  void Violate(fmt::format_string<Args...> format, Args&&... args) {
+    violations.push_back(fmt::format(format, std::forward<Args>(args)...));
+  }
+  // Records a violation unless `holds`.
+  void Expect(bool holds, const Operation& operation, std::string_view promise);
+};
+
+std::string Describe(const Operation& operation);
+
+}  // namespace varve::sim

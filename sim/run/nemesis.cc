@@ -1,0 +1,202 @@
+#include "sim/run/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::sim {
+namespace {
+
+void Announce(std::string_view fault, const Machine& victim, Duration length) {
+  spdlog::info("FAULT: {} ({}, {} ms)", fault, victim.name(), length / 1ms);
+}
+
+}  // namespace
+
+Nemesis::Nemesis(Stage& stage)
+    : stage_(stage),
+      random_(stage.random()),
+      kinds_(Skewed<Fault>(random_,
+                           {&Nemesis::Kill, &Nemesis::Terminate, &Nemesis::Freeze, &Nemesis::Freeze,
+                            &Nemesis::Isolate, &Nemesis::SplitNetwork, &Nemesis::BreakLinks,
+                            &Nemesis::SlowNetwork, &Nemesis::StepClocks, &Nemesis::CutOffFromStore,
+                            &Nemesis::StallStore, &Nemesis::DegradeStore, &Nemesis::TrapRequests,
+                            &Nemesis::TrapRequests, &Nemesis::CutPower})) {
+  stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
+  scope_.Spawn(Run());
+}
+
+Nemesis::~Nemesis() { stage_.hooks().SetStalls({}); }
+
+Task<> Nemesis::Run() {
+  const Plan& plan = stage_.plan;
+  while (true) {
+    co_await Sleep(random_.Chance(0.2) ? random_.Spread(100us, 1s)
+                                       : random_.Between(0s, plan.fault_gap));
+    if (stage_.world().now() >= plan.duration) break;
+    Strike(random_.Chance(0.5) ? stage_.Leader() : stage_.AnyMachine());
+  }
+  striking_ = false;
+}
+
+void Nemesis::Strike(Machine& victim) {
+  if (!striking_) return;
+  ++faults_;
+  const Duration longest = stage_.plan.longest_fault;
+  const Duration length =
+      random_.Chance(0.5) ? random_.Spread(1ms, longest) : random_.Between(0s, longest);
+  scope_.Spawn((this->*random_.Pick(kinds_))(victim, length));
+}
+
+Duration Nemesis::AtPausePoint(Process& process) {
+  if (!striking_ || !random_.Chance(stage_.plan.stall_rate)) return 0s;
+  if (random_.Chance(0.1)) {
+    Machine& victim = *std::ranges::find(stage_.machines, process.name(), &Machine::name);
+    stage_.outside().executor().Post([this, &victim] { Strike(victim); });
+  }
+  const Duration stall = random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
+  const WorldTime now = stage_.world().now();
+  stage_.history.stalls.push_back({process.name(), now, now + stall});
+  return stall;
+}
+
+Task<> Nemesis::Kill(Machine& victim, Duration length) {
+  Announce("kill", victim, length);
+  victim.Kill();
+  co_await Sleep(length);
+  if (!victim.running()) victim.Start();
+}
+
+Task<> Nemesis::Terminate(Machine& victim, Duration length) {
+  Announce("terminate", victim, length);
+  victim.Terminate();
+  co_await Sleep(length);
+  co_await Kill(victim, 0s);
+}
+
+Task<> Nemesis::Freeze(Machine& victim, Duration length) {
+  Announce("freeze", victim, length);
+  Process& process = victim.process();
+  const WorldTime now = stage_.world().now();
+  stage_.history.stalls.push_back({victim.name(), now, now + length});
+  process.Pause();
+  co_await Sleep(length);
+  process.Resume();
+}
+
+Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,
+                          Duration length) {
+  for (const auto& [from, to] : blocks) stage_.network().Block(from, to);
+  co_await Sleep(length);
+  for (const auto& [from, to] : blocks) stage_.network().Unblock(from, to);
+}
+
+Task<> Nemesis::Isolate(Machine& victim, Duration length) {
+  const bool mute = random_.Chance(0.7);
+  const bool deaf = !mute || random_.Chance(0.6);
+  Announce(fmt::format("isolate, mute {}, deaf {}", mute, deaf), victim, length);
+  std::vector<std::pair<std::string, std::string>> blocks;
+  for (const Machine& peer : stage_.machines) {
+    if (mute) blocks.emplace_back(victim.name(), peer.name());
+    if (deaf) blocks.emplace_back(peer.name(), victim.name());
+  }
+  return Partition(std::move(blocks), length);
+}
+
+Task<> Nemesis::SplitNetwork(Machine& victim, Duration length) {
+  Announce("split the network", victim, length);
+  std::array<std::vector<std::string>, 2> sides;
+  for (const Machine& machine : stage_.machines) random_.Pick(sides).push_back(machine.name());
+  const bool both_ways = random_.Chance(0.5);
+  std::vector<std::pair<std::string, std::string>> blocks;
+  for (const std::string& from : sides[0]) {
+    for (const std::string& to : sides[1]) {
+      blocks.emplace_back(from, to);
+      if (both_ways) blocks.emplace_back(to, from);
+    }
+  }
+  return Partition(std::move(blocks), length);
+}
+
+Task<> Nemesis::BreakLinks(Machine& victim, Duration length) {
+  Announce("break links", victim, length);
+  for (size_t left = random_.Between(1, 8); left > 0; --left) {
+    stage_.network().BreakLinks(victim.name());
+    co_await Sleep(length / 8);
+  }
+}
+
+Task<> Nemesis::SlowNetwork(Machine& victim, Duration length) {
+  Announce("slow the network", victim, length);
+  stage_.network().conditions().most_latency = random_.Spread(10ms, 2s);
+  co_await Sleep(length);
+  stage_.network().conditions() = stage_.plan.network;
+}
+
+Task<> Nemesis::StepClocks(Machine& victim, Duration length) {
+  const Duration step = random_.Spread(10ms, 24h) * random_.OneOf({-1, 1});
+  const bool everywhere = random_.Chance(0.5);
+  Announce(fmt::format("step {} by {} ms", everywhere ? "all clocks" : "a clock", step / 1ms),
+           victim, length);
+  const auto step_by = [&](Duration amount) {
+    for (Machine& machine : stage_.machines) {
+      if (everywhere || &machine == &victim) machine.StepWallClock(amount);
+    }
+  };
+  step_by(step);
+  co_await Sleep(length);
+  if (random_.Chance(0.5)) step_by(-step);
+}
+
+Task<> Nemesis::CutOffFromStore(Machine& victim, Duration length) {
+  Announce("cut off from the store", victim, length);
+  stage_.store().SetCutOff(victim.name(), true);
+  co_await Sleep(length);
+  stage_.store().SetCutOff(victim.name(), false);
+}
+
+Task<> Nemesis::StallStore(Machine& victim, Duration length) {
+  Announce("stall the store", victim, length);
+  stage_.store().SetStalled(true);
+  co_await Sleep(length);
+  stage_.store().SetStalled(false);
+}
+
+Task<> Nemesis::DegradeStore(Machine& victim, Duration length) {
+  StoreConditions& store = stage_.store().conditions();
+  store.full = random_.Chance(0.2);
+  store.fault_rate = random_.OneOf({0.0, 0.1, 0.5});
+  if (random_.Chance(0.3)) store.most_latency *= 20;
+  Announce(fmt::format("degrade the store: full {}, fault rate {}, latency {} ms", store.full,
+                       store.fault_rate, store.most_latency / 1ms),
+           victim, length);
+  co_await Sleep(length);
+  store = stage_.plan.store;
+}
+
+// Requests for anything but the log are too few for the store's fault rate to hit them often.
+Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
+  const StoreFilter filter{
+      random_.OneOf({StoreOp::kCreate, StoreOp::kCreate, StoreOp::kCreate, StoreOp::kGet,
+                     StoreOp::kGet, StoreOp::kList, StoreOp::kDelete}),
+      random_.OneOf({"", "log/", "log/", "roots/", "manifests/", "tables/", "blobs/"}),
+      random_.Chance(0.5) ? victim.name() : "", random_.OneOf<size_t>({1, 3, SIZE_MAX})};
+  const Fate fate = random_.OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
+                                   Fate::kHold, Fate::kHoldSync, Fate::kHoldReply});
+  Announce(fmt::format("trap op {} on '{}' from '{}' with fate {}", static_cast<int>(*filter.op),
+                       filter.prefix, filter.process, static_cast<int>(fate)),
+           victim, length);
+  const SimStore::Trap trap(stage_.store(), filter, fate);
+  co_await Sleep(length);
+  if (fate == Fate::kHoldSync && random_.Chance(0.5)) scope_.Spawn(CutPower(victim, 10ms));
+}
+
+Task<> Nemesis::CutPower(Machine& victim, Duration length) {
+  const bool nodes_too = random_.Chance(0.7);
+  Announce(nodes_too ? "cut all power" : "cut the store's power", victim, length);
+  for (Machine& machine : stage_.machines) {
+    if (nodes_too) scope_.Spawn(Kill(machine, random_.Between(0s, length)));
+  }
+  stage_.store().CutPower(random_.OneOf({0.5, 1.0}));
+  co_return;
+}
+
+}  // namespace varve::sim

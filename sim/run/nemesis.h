@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/run/stage.h"
+
+namespace varve::sim {
+
+// Starts faults at random for the plan's duration. They overlap, and each undoes itself.
+class Nemesis {
+ public:
+  explicit Nemesis(Stage& stage);
+  ~Nemesis();
+
+  // Whether the last fault is over. Every machine is then running.
+  bool finished() const { return scope_.empty(); }
+  uint64_t faults() const { return faults_; }
+
+ private:
+  using Fault = Task<> (Nemesis::*)(Machine& victim, Duration length);
+
+  Task<> Run();
+  void Strike(Machine& victim);
+  // Now and then holds the task, or strikes its node just there.
+  Duration AtPausePoint(Process& process);
+  Task<> Partition(std::vector<std::pair<std::string, std::string>> blocks, Duration length);
+
+  Task<> Kill(Machine& victim, Duration length);
+  Task<> Terminate(Machine& victim, Duration length);
+  Task<> Freeze(Machine& victim, Duration length);
+  Task<> Isolate(Machine& victim, Duration length);
+  Task<> SplitNetwork(Machine& victim, Duration length);
+  Task<> BreakLinks(Machine& victim, Duration length);
+  Task<> SlowNetwork(Machine& victim, Duration length);
+  Task<> StepClocks(Machine& victim, Duration length);
+  Task<> CutOffFromStore(Machine& victim, Duration length);
+  Task<> StallStore(Machine& victim, Duration length);
+  Task<> DegradeStore(Machine& victim, Duration length);
+  Task<> TrapRequests(Machine& victim, Duration length);
+  Task<> CutPower(Machine& victim, Duration length);
+
+  Stage& stage_;
+  Random& random_;
+  std::vector<Fault> kinds_;
+  uint64_t faults_ = 0;
+  bool striking_ = true;
+  TaskScope scope_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,125 @@
+#include "sim/run/plan.h"
+
+#include "base/units.h"
+
+namespace varve::sim {
+namespace {
+
+// Half the time the default stands.
+template <typename T>
+void Shake(Random& random, T& value, std::type_identity_t<T> least, std::type_identity_t<T> most) {
+  if (random.Chance(0.5)) value = random.Spread(least, most);
+}
+
+Tuning DrawTuning(Random& random) {
+  Tuning tuning;
+  Shake(random, tuning.record_bytes, 200, 16 * kKiB);
+  Shake(random, tuning.records_in_flight, 1, 16);
+  Shake(random, tuning.record_spacing, 10us, 20ms);
+  Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
+  tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
+  Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
+  Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
+  Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);
+  Shake(random, tuning.retire_patience, 1ms, 5s);
+  tuning.ticket_patience = random.Spread(500ms, 10s);
+  return tuning;
+}
+
+StorageTuning DrawStorageTuning(Random& random) {
+  StorageTuning tuning;
+  Shake(random, tuning.block_bytes, 1, 4 * kKiB);
+  Shake(random, tuning.table_bytes, 500, 64 * kKiB);
+  Shake(random, tuning.large_value_bytes, 1, 4 * kKiB);
+  Shake(random, tuning.blob_bytes, 1, 64 * kKiB);
+  Shake(random, tuning.page_bytes, 1, 64 * kKiB);
+  Shake(random, tuning.page_steps, 1, 1000);
+  return tuning;
+}
+
+ClockError DrawClockError(Random& random) {
+  constexpr int64_t kMostDriftPpm = 10'000;
+  const auto any_drift = static_cast<int64_t>(random.Below(2 * kMostDriftPpm)) - kMostDriftPpm;
+  const Duration offset = random.Chance(0.2) ? random.Spread(1ms, 2h) : 0s;
+  return {random.OneOf<int64_t>({0, -kMostDriftPpm, kMostDriftPpm, any_drift}),
+          offset * random.OneOf({-1, 1})};
+}
+
+std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
+  const bool alike = random.Chance(0.7);
+  std::vector<NodeOptions> nodes(count);
+  for (NodeOptions& node : nodes) {
+    if (alike && &node != &nodes.front()) {
+      node = nodes.front();
+    } else {
+      node.tuning = DrawTuning(random);
+      node.storage = DrawStorageTuning(random);
+      Shake(random, node.cache_bytes, 1, 1 * kMiB);
+    }
+    node.may_lead = &node == &nodes.front() || random.Chance(0.9);
+    node.separate_threads = random.Chance(0.8);
+    node.clock = DrawClockError(random);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec) {
+  // Long runs are there for what expires slowly, and would spend their time on heartbeats.
+  const Duration least = std::max(spec.least, plan.duration / 150);
+  if (spec.field == &Settings::lease) {
+    return random.Spread(std::max(least, 12 * plan.store.most_latency), 3s);
+  }
+  return random.Spread(least, spec.field == &Settings::retention ? 30s : 10s);
+}
+
+Plan DrawPlan(Random& random, size_t nodes) {
+  Plan plan;
+  const bool long_run = nodes == 0 && random.Chance(0.04);
+  plan.duration = long_run ? random.Between(80s, 150s) : random.Spread(2s, 25s);
+  plan.nodes = DrawNodes(random, nodes > 0 ? nodes : random.OneOf({1, 2, 2, 3, 3, 3, 4, 5, 6, 7}));
+
+  plan.store.most_latency = random.Spread(500us, 60ms);
+  plan.store.least_latency = plan.store.most_latency / random.OneOf({2, 10, 100});
+  plan.store.fault_rate = random.OneOf({0.0, 0.0, 0.002, 0.02});
+  plan.store.longest_hold = random.Spread(10ms, 10s);
+  plan.network.most_latency = random.Spread(100us, 10ms);
+  plan.network.socket_bytes = random.Spread(100, 256 * kKiB);
+  for (const SettingSpec& spec : kSettingSpecs) {
+    plan.settings.*spec.field = DrawSetting(random, plan, spec);
+  }
+
+  plan.clients = std::max(random.Between(2, 8), plan.nodes.size() / 4);
+  plan.think = 2 * plan.duration / random.Spread(10, 80);
+  plan.keys = random.Spread(1, 100);
+  plan.most_value_bytes = random.Spread(8, 20 * kKiB);
+
+  plan.fault_gap = 2 * plan.duration / random.Spread(2, 30);
+  plan.longest_fault = long_run ? Duration(100s) : random.Spread(300ms, 12s);
+  plan.stall_rate = random.OneOf({0.0, 0.01, 0.05});
+  return plan;
+}
+
+std::string Describe(const Plan& plan) {
+  std::string text = fmt::format(
+      "{} clients on {} keys for {}; retention {}, checkpoint interval {}, lease {}; "
+      "store latency {}, fault rate {}",
+      plan.clients, plan.keys, FormatDuration(plan.duration),
+      FormatDuration(plan.settings.retention), FormatDuration(plan.settings.checkpoint_interval),
+      FormatDuration(plan.settings.lease), FormatDuration(plan.store.most_latency),
+      plan.store.fault_rate);
+  for (const NodeOptions& node : plan.nodes) {
+    const Tuning& tuning = node.tuning;
+    text += fmt::format(
+        "\n  node: may lead {}, drift {} ppm, wall offset {} us, records {} x {}, generation {}, "
+        "ingest {}, queue {}, backlog {}, large values {}, ticket patience {}",
+        node.may_lead, node.clock.drift_ppm, node.clock.wall_offset.count(),
+        tuning.records_in_flight, tuning.record_bytes, tuning.generation_bytes, tuning.ingest_bytes,
+        tuning.queue_bytes, tuning.backlog_bytes, node.storage.large_value_bytes,
+        FormatDuration(tuning.ticket_patience));
+  }
+  return text;
+}
+
+}  // namespace varve::sim

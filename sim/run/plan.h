@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster/deployment.h"
+
+namespace varve::sim {
+
+// The shape of one run. Each seed leaves some kinds of request and of fault out, and pushes some
+// settings to extremes, since a run that does everything evenly reaches few corners.
+struct Plan {
+  Settings settings;
+  std::vector<NodeOptions> nodes;
+  StoreConditions store;
+  NetworkConditions network;
+
+  // How long clients and faults go on.
+  Duration duration{};
+  size_t clients = 0;
+  // The longest that a client idles between two actions.
+  Duration think{};
+  size_t keys = 0;
+  size_t most_value_bytes = 0;
+
+  // The longest time between the starts of two faults, and the longest that one lasts.
+  Duration fault_gap{};
+  Duration longest_fault{};
+  // The share of tasks that meet trouble at a pause point.
+  double stall_rate = 0;
+};
+
+// Draws the number of nodes too, if `nodes` is zero.
+Plan DrawPlan(Random& random, size_t nodes);
+
+// A value that the cluster can work with on this plan's store.
+Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec);
+
+// Repeats each choice a random number of times, often none, so that picks are skewed. Never empty.
+template <typename T>
+std::vector<T> Skewed(Random& random, const std::vector<T>& choices) {
+  std::vector<T> skewed = {random.Pick(choices)};
+  for (const T& choice : choices) skewed.insert(skewed.end(), random.OneOf({0, 1, 1, 4}), choice);
+  return skewed;
+}
+
+std::string Describe(const Plan& plan);
+
+}  // namespace varve::sim

@@ -1,0 +1,123 @@
+#include "sim/run/recovery.h"
+
+#include <set>
+
+#include <fmt/ranges.h>
+
+namespace varve::sim {
+namespace {
+
+// Covers the longest that a store request is held, and the longest lease and patience in a plan.
+constexpr Duration kRecoveryLimit = 60s;
+
+// Sends what `make` gives until it succeeds.
+template <typename Function>
+Task<Result<const Operation*>> Insist(Client& client, Machine& machine, Function make) {
+  const Instant deadline = Now() + kRecoveryLimit;
+  while (true) {
+    client.MoveTo(machine);
+    const Operation* operation = co_await client.Send(make());
+    if (operation->ok()) co_return operation;
+    if (Now() > deadline) co_return Error{ErrorCode::kUnavailable, Describe(*operation)};
+    co_await Sleep(200ms);
+  }
+}
+
+Task<Result<const Operation*>> Insist(Client& client, Machine& machine, Call call) {
+  return Insist(client, machine, [call] { return call; });
+}
+
+Task<Status> WriteEverywhere(Stage& stage, Client& client) {
+  for (Machine& machine : stage.machines) {
+    CO_RETURN_IF_ERROR(
+        co_await Insist(client, machine, [&] { return CommitCall{&client.Prepare({})}; }));
+  }
+  co_return kOk;
+}
+
+Task<Status> LetHistoryGo(Stage& stage, Client& client) {
+  Machine& machine = stage.AnyMachine();
+  for (const SetSetting& setting :
+       {SetSetting{"retention", 1s}, SetSetting{"checkpoint-interval", 500ms}}) {
+    CO_RETURN_IF_ERROR(co_await Insist(client, machine, Call(AdminCall{setting})));
+  }
+  CO_ASSIGN_OR_RETURN(const Operation* pins, co_await Insist(client, machine, Call(PinsCall{})));
+  for (const PinStatus& pin : pins->As<PinsCall>()->answer) {
+    CO_RETURN_IF_ERROR(co_await Insist(client, machine, Call(AdminCall{RemovePin{pin.id}})));
+  }
+  co_return kOk;
+}
+
+// Those of `names` that are still in the store though the leader's checkpoint does not need them.
+std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
+  const ViewPtr view = stage.Leader().view();
+  const Manifest& manifest = view->checkpoint->manifest();
+  std::set<std::string> needed = {"cluster", ManifestName(manifest.ref)};
+  for (const Space space : {Space::kRows, Space::kTokens}) {
+    for (const Run& run : manifest.tree.runs(space)) {
+      for (const TableInfo& table : run.tables)
+        needed.insert(ObjectName(ObjectKind::kTable, table.id));
+    }
+  }
+  for (const BlobInfo& blob : manifest.tree.blobs)
+    needed.insert(ObjectName(ObjectKind::kBlob, blob.id));
+  std::set<std::string> fenced;
+  std::erase_if(names, [&](const std::string& name) {
+    if (needed.contains(name) || name.starts_with("roots/") || !stage.store().Read(name))
+      return true;
+    // Each epoch keeps its fence.
+    return name.starts_with("log/") && fenced.insert(name.substr(0, name.rfind('/'))).second;
+  });
+  return names;
+}
+
+Task<Status> AwaitCollection(Stage& stage) {
+  const std::vector<std::string> names = stage.store().Names();
+  const Timestamp applied = stage.Leader().view()->applied_ts();
+  for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
+    const std::vector<std::string> garbage = Garbage(stage, names);
+    const auto forgot = [&](const Machine& machine) { return machine.view()->horizon() > applied; };
+    if (garbage.empty() && std::ranges::all_of(stage.machines, forgot)) co_return kOk;
+    if (Now() < deadline) continue;
+    if (garbage.empty()) co_return Error{ErrorCode::kUnavailable, "a horizon does not move"};
+    co_return MakeError(ErrorCode::kUnavailable, "garbage stays: {}", fmt::join(garbage, " "));
+  }
+}
+
+Task<Status> ReadMarkers(Stage& stage, Client& client) {
+  std::map<std::string, Timestamp> versions;
+  RangeQuery query{.range = {.prefix = std::string(kMarkerPrefix)}, .keys_only = true};
+  Machine& machine = stage.Leader();
+  for (bool more = true; more;) {
+    CO_ASSIGN_OR_RETURN(const Operation* read,
+                        co_await Insist(client, machine, Call(RangeCall{When::Latest(), query})));
+    const Page& page = read->As<RangeCall>()->answer;
+    for (const PageRow& row : page.rows) versions.emplace(row.key.view(), row.version);
+    more = page.next.has_value();
+    query.range.lower = {page.next.value_or(""), false};
+  }
+  for (Write& write : stage.history.writes) {
+    if (write.marker.empty()) write.committed = write.copies.front()->ts();
+    if (versions.contains(write.marker)) write.committed = versions[write.marker];
+  }
+  co_return kOk;
+}
+
+}  // namespace
+
+Task<Status> Recover(Stage& stage, Client& client) {
+  CO_RETURN_IF_ERROR(co_await WriteEverywhere(stage, client));
+  CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
+  CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
+  CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
+  // A new process has no cache, so it shows that collection spared all that is needed.
+  Machine& restarted = stage.AnyMachine();
+  restarted.Kill();
+  restarted.Start();
+  for (Machine& machine : stage.machines) {
+    CO_RETURN_IF_ERROR(co_await Insist(client, machine, Call(HashCall{When::Latest()})));
+  }
+  co_return kOk;
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/run/stage.h"
+
+namespace varve::sim {
+
+// Draws requests that are likely to collide, and to name timestamps and versions that matter.
+class Requests {
+ public:
+  explicit Requests(Stage& stage);
+
+  std::string Key() { return random_.Pick(keys_); }
+  // One that some answer gave, or one next to it. Mostly a new one.
+  Timestamp PastTime();
+  When AnyWhen();
+  KeyRange AnyRange();
+  RangeQuery AnyQuery();
+  GetCall AnyGet(When when);
+  Op AnyOp(std::string key);
+  Commit AnyCommit();
+  // A commit that writes nothing, whatever the state.
+  Commit HarmlessCommit();
+
+ private:
+  Bytes Value();
+  // The newest that any read has seen.
+  Timestamp LastSeenVersion(const std::string& key) const;
+
+  Stage& stage_;
+  Random& random_;
+  std::vector<std::string> keys_;
+  std::vector<OpKind> kinds_;
+};
+
+}  // namespace varve::sim

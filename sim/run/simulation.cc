@@ -1,0 +1,80 @@
+#include "sim/run/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/run/checks.h"
+#include "sim/run/nemesis.h"
+#include "sim/run/recovery.h"
+#include "sim/run/workload.h"
+
+namespace varve::sim {
+namespace {
+
+Task<Status> AwaitAnswers(const History& history) {
+  const Instant deadline = Now() + 5min;
+  for (const Operation& operation : history.operations) {
+    while (operation.answered == WorldTime::max()) {
+      if (Now() > deadline) co_return Error{ErrorCode::kUnavailable, Describe(operation)};
+      co_await Sleep(100ms);
+    }
+  }
+  co_return kOk;
+}
+
+Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& nemesis,
+                     Client& client) {
+  while (!nemesis.finished()) co_await Sleep(100ms);
+  stage.store().conditions().fault_rate = 0;
+  while (!workload.finished()) co_await Sleep(100ms);
+  spdlog::info("faults and clients have stopped");
+  CO_RETURN_IF_ERROR(co_await AwaitAnswers(stage.history));
+  co_return co_await Recover(stage, client);
+}
+
+void Check(History& history) {
+  const Truth truth(history);
+  CheckWrites(history, truth);
+  CheckReads(history, truth);
+  CheckHorizon(history, truth);
+  CheckAnswers(history);
+}
+
+Totals Count(Stage& stage, const Nemesis& nemesis) {
+  const History& history = stage.history;
+  const ViewPtr view = stage.Leader().view();
+  return {.requests = history.operations.size(),
+          .commits = static_cast<uint64_t>(std::ranges::count_if(
+              history.writes, [](const Write& write) { return write.committed.has_value(); })),
+          .faults = nemesis.faults(),
+          .epochs = static_cast<uint64_t>(view->leadership->epoch.number),
+          .checkpoints = static_cast<uint64_t>(view->checkpoint->id().value),
+          .events = stage.world().events_run(),
+          .simulated_seconds = static_cast<uint64_t>(stage.world().now() / 1s)};
+}
+
+}  // namespace
+
+RunReport Simulate(uint64_t seed, size_t nodes) {
+  Random random(~seed);
+  Stage stage(seed, DrawPlan(random, nodes));
+  spdlog::info("seed {}: {}", seed, Describe(stage.plan));
+  History& history = stage.history;
+  const Workload workload(stage);
+  const Nemesis nemesis(stage);
+  Client client(stage);
+  TaskScope scope;
+  scope.Spawn(stage.Watch());
+  Future<Status> conducted = Start(scope, Conduct(stage, workload, nemesis, client));
+
+  if (!stage.world().RunUntil([&] { return conducted.ready() || !history.violations.empty(); })) {
+    history.Violate("the run does not end");
+  }
+  if (history.violations.empty()) {
+    const Status recovered = conducted.Take();
+    recovered.ok() ? Check(history) : history.Violate("no recovery: {}", recovered.error().message);
+  }
+  return {history.violations, stage.world().trace(),
+          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().probes()};
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/cluster/sim_hooks.h"
+
+namespace varve::sim {
+
+struct Totals {
+  uint64_t requests = 0;
+  uint64_t commits = 0;
+  uint64_t faults = 0;
+  uint64_t epochs = 0;
+  uint64_t checkpoints = 0;
+  uint64_t events = 0;
+  uint64_t simulated_seconds = 0;
+};
+
+struct RunReport {
+  std::vector<std::string> violations;
+  uint64_t trace = 0;
+  Totals totals;
+  SimHooks::ProbeCounts probes;
+};
+
+// Runs one seed's cluster, clients and faults, lets it recover, and checks every answer. The seed
+// draws the number of nodes if `nodes` is zero. A broken invariant aborts.
+RunReport Simulate(uint64_t seed, size_t nodes);
+
+}  // namespace varve::sim

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace varve::sim {
+
+struct SweepOptions {
+  std::vector<uint64_t> seeds;
+  size_t nodes = 0;  // Zero lets each seed choose.
+  size_t jobs = 1;
+  // Seeds that this divides run twice, and must leave the same trace.
+  uint64_t replay_every = 16;
+  // Fail unless every probe that the simulator can reach fires.
+  bool require_probes = false;
+  size_t most_failures = 20;
+};
+
+// Runs each seed in a process of its own, so that a crash or a hang is one more failure. Prints the
+// failures and then the totals, and says whether all passed.
+bool Sweep(const SweepOptions& options);
+
+}  // namespace varve::sim

@@ -1,0 +1,55 @@
+#include "sim/run/truth.h"
+
+#include <ranges>
+
+namespace varve::sim {
+
+Truth::Truth(const History& history) {
+  Timestamp least = Timestamp::Max();
+  for (const Write& write : std::views::reverse(history.writes)) {
+    if (!write.committed) continue;
+    const WorldTime sent = write.copies.front()->sent;
+    oracle_.Apply(*write.committed, write.commit);
+    commits_[*write.committed] = sent;
+    unsent_[sent] = least = std::min(least, *write.committed);
+  }
+  for (const Operation& operation : history.operations) {
+    Timestamp& newest = answered_[operation.answered];
+    newest = std::max(newest, operation.ts().value_or(Timestamp{}));
+  }
+  Timestamp greatest;
+  for (auto& [when, ts] : answered_) ts = greatest = std::max(greatest, ts);
+}
+
+Timestamp Truth::NewestAnswer(WorldTime when) const {
+  const auto later = answered_.upper_bound(when);
+  return later == answered_.begin() ? Timestamp{} : std::prev(later)->second;
+}
+
+Timestamp Truth::Floor(WorldTime when) const {
+  const auto later = commits_.upper_bound(NewestAnswer(when));
+  return later == commits_.begin() ? Timestamp{} : std::prev(later)->first;
+}
+
+Timestamp Truth::Ceiling(WorldTime when) const {
+  const auto later = unsent_.upper_bound(when);
+  return later == unsent_.end() ? Timestamp::Max() : later->second - 1us;
+}
+
+std::vector<Timestamp> Truth::States(Timestamp first, Timestamp last) const {
+  if (first > last) return {};
+  std::vector<Timestamp> states = {first};
+  for (auto next = commits_.upper_bound(first); next != commits_.end() && next->first <= last;
+       ++next) {
+    states.push_back(next->first);
+  }
+  return states;
+}
+
+std::optional<WorldTime> Truth::LastMomentAtOrBefore(Timestamp ts) const {
+  const auto later = commits_.upper_bound(ts);
+  if (later == commits_.begin()) return std::nullopt;
+  return std::prev(later)->second;
+}
+
+}  // namespace varve::sim

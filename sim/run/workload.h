@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/run/client.h"
+#include "sim/run/requests.h"
+
+namespace varve::sim {
+
+// Clients that do all that a client can, at random.
+class Workload {
+ public:
+  // They start at once, and begin no action after the plan's duration.
+  explicit Workload(Stage& stage);
+
+  // Whether they have stopped. Some answers may still be on their way.
+  bool finished() const { return scope_.empty(); }
+
+ private:
+  using Action = Task<> (Workload::*)(Client&);
+
+  Task<> Run(Client& client, std::vector<Action> actions);
+  // Null if the call failed, or the client lost patience and moved to another node.
+  Task<const Operation*> Try(Client& client, Call call);
+  Task<const Operation*> Await(Client& client, Future<const Operation*> answer);
+  Future<Unit> Think() { return Sleep(random_.Between(0s, stage_.plan.think)); }
+  Task<> ScanAt(Client& client, When when);
+
+  Task<> Read(Client& client);
+  Task<> Scan(Client& client);
+  Task<> Audit(Client& client);
+  Task<> WriteOnce(Client& client);
+  Task<> WriteThenReadElsewhere(Client& client);
+  Task<> ReadThenWrite(Client& client);
+  Task<> WriteWithToken(Client& client);
+  Task<> Pipeline(Client& client);
+  Task<> UsePin(Client& client);
+  Task<> Administer(Client& client);
+
+  Stage& stage_;
+  Random& random_;
+  Requests requests_;
+  std::deque<Client> clients_;
+  TaskScope scope_;
+};
+
+}  // namespace varve::sim
