@@ -1,4 +1,4 @@
-"""Judges a recorded history against each promise. Exits with 1 if one broke, and 2 if it is void."""
+"""Judges a recorded history. Exits with 1 if a promise was broken, and with 2 if it is void."""
 
 import gc
 import multiprocessing
