@@ -74,7 +74,7 @@ class MergeStep {
     const bool older_beneath = std::ranges::any_of(
         beneath_, [&](Run& run) { return !Overlapping(run.tables, slice).empty(); });
     return rewriter_.Write({space_, NewMergingCursor(std::move(cursors)),
-                            Retention(space_, state_, older_beneath), slice.last_key});
+                            RowFilter(space_, state_, older_beneath), slice.last_key});
   }
 
   // The part of the last input that lies beyond the slice stays in its run, as it is.

@@ -13,7 +13,7 @@ Rewrite RowsOf(const Generations& sealed, Space space, const Tree& base, const C
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (const auto& generation : sealed) cursors.push_back(generation->NewCursor(space));
   return {space, NewMergingCursor(std::move(cursors)),
-          Retention(space, cut.state, !base.runs(space).empty())};
+          RowFilter(space, cut.state, !base.runs(space).empty())};
 }
 
 absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {

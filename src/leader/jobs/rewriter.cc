@@ -31,8 +31,10 @@ Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
 
 Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
   if (rewrite.on_read) RETURN_IF_ERROR(rewrite.on_read(row));
-  if (rewrite.retention.Keeps(row)) return mover_.Add(row, writer);
-  if (row.kind == RowKind::kPointer) {
+  if (rewrite.filter.Keeps(row)) {
+    if (rewrite.space == Space::kRows) return mover_.Add(row, writer);
+    writer.Add(row);
+  } else if (row.kind == RowKind::kPointer) {
     ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
     ledger_.Remove(pointer);
   }

@@ -7,7 +7,7 @@
 
 #include "base/counter.h"
 #include "leader/jobs.h"
-#include "leader/jobs/retention.h"
+#include "leader/jobs/row_filter.h"
 #include "leader/jobs/value_mover.h"
 #include "table/row_cursor.h"
 
@@ -17,7 +17,7 @@ namespace varve {
 struct Rewrite {
   Space space = Space::kRows;
   std::unique_ptr<RowCursor> rows;
-  Retention retention;
+  RowFilter filter;
   // Rows of later keys are left unread.
   std::optional<std::string> last_key;
   // If set, is shown each row that is read, and may fail the job.

@@ -24,23 +24,29 @@ ValueMover::ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector
   }
 }
 
-ValueMover::Move ValueMover::Choose(const BlobPointer& pointer) const {
-  if (pointer.value_size < tuning_.large_value_bytes) return Move::kIntoRow;
-  if (!draining_.contains(pointer.blob)) return Move::kNone;
-  return repacked_bytes_ < tuning_.step_bytes ? Move::kToNewBlob : Move::kInLaterStep;
+Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
+  uint64_t size = row.payload.size();
+  Move move = Move::kToNewBlob;
+  if (row.kind == RowKind::kPointer) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+    size = pointer.value_size;
+    if (size < tuning_.large_value_bytes) {
+      move = Move::kIntoRow;
+    } else if (!draining_.contains(pointer.blob)) {
+      return Move::kNone;
+    } else if (repacked_bytes_ >= tuning_.step_bytes) {
+      return Move::kInLaterStep;
+    }
+  } else if (size < tuning_.large_value_bytes) {
+    return Move::kNone;
+  }
+  moving_bytes_ += StoredValueSize(size);
+  return move;
 }
 
 Status ValueMover::Add(const RowView& row, RunWriter& writer) {
-  Move move = Move::kNone;
-  if (row.kind == RowKind::kPointer) {
-    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
-    move = Choose(pointer);
-    if (move == Move::kIntoRow || move == Move::kToNewBlob) {
-      moving_.push_back(pointer);
-      moving_bytes_ += StoredValueSize(pointer.value_size);
-    }
-  }
-  if (moving_.empty()) {
+  ASSIGN_OR_RETURN(const Move move, Choose(row));
+  if (moving_bytes_ == 0) {
     writer.Add(row);
     if (move == Move::kInLaterStep) writer.MarkDue();
   } else {
@@ -63,30 +69,34 @@ Task<Status> ValueMover::Release(RunWriter& writer) {
     if (row.move == Move::kInLaterStep) writer.MarkDue();
     if (++written % kTurnRows == 0) co_await Yield();
   }
-  moving_.clear();
   held_bytes_ = moving_bytes_ = 0;
   co_return kOk;
 }
 
 Task<> ValueMover::Fetch() {
-  std::vector<Result<std::string>> values = co_await FetchValues(uploader_.storage(), moving_);
-  size_t next = 0;
-  bool warned = false;
+  std::vector<HeldRow*> rows;
+  std::vector<BlobPointer> pointers;
   for (HeldRow& row : held_) {
-    if (row.move != Move::kIntoRow && row.move != Move::kToNewBlob) continue;
-    if (Result<std::string>& value = values[next]; value.ok()) {
+    if (row.kind != RowKind::kPointer || !row.moves()) continue;
+    rows.push_back(&row);
+    pointers.push_back(*DecodeBlobPointer(row.payload));
+  }
+  std::vector<Result<std::string>> values = co_await FetchValues(uploader_.storage(), pointers);
+  bool warned = false;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    HeldRow& row = *rows[i];
+    if (values[i].ok()) {
       if (row.move == Move::kIntoRow) PROBE("blob.value_moved_into_row");
-      ledger_.Remove(moving_[next]);
+      ledger_.Remove(pointers[i]);
       row.kind = RowKind::kInline;
-      row.payload = *std::move(value);
+      row.payload = *std::move(values[i]);
     } else {
       PROBE("blob.unreadable_value_left");
       if (!std::exchange(warned, true)) {
-        spdlog::warn("cannot move the value of {}: {}", Quoted(row.key), value.error().message);
+        spdlog::warn("cannot move the value of {}: {}", Quoted(row.key), values[i].error().message);
       }
       row.move = Move::kNone;
     }
-    ++next;
   }
 }
 

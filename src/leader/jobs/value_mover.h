@@ -10,9 +10,10 @@
 
 namespace varve {
 
-// Stands before a RunWriter, and changes where some rows' values are (B3): those in draining blobs
-// go to new blobs, and those too small to belong in a blob go into their rows. A row keeps its key
-// and timestamp. A value that cannot be read stays where it is, so that the job still finishes.
+// Stands before a RunWriter, and changes where some rows' values are (B3). Those in draining blobs
+// go to new blobs, as do large ones that are inline, and small ones in blobs go into their rows. A
+// row keeps its key and timestamp. A value that cannot be read stays where it is, so that the job
+// still finishes.
 class ValueMover {
  public:
   ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs);
@@ -35,9 +36,12 @@ class ValueMover {
     RowKind kind = RowKind::kDelete;
     std::string payload;
     Move move = Move::kNone;
+
+    bool moves() const { return move == Move::kIntoRow || move == Move::kToNewBlob; }
   };
 
-  Move Choose(const BlobPointer& pointer) const;
+  // Counts the bytes of a value that is to move.
+  Result<Move> Choose(const RowView& row);
   // Leaves each moving row holding its value.
   Task<> Fetch();
   Task<Status> Repack();
@@ -50,7 +54,6 @@ class ValueMover {
 
   std::vector<HeldRow> held_;
   uint64_t held_bytes_ = 0;
-  std::vector<BlobPointer> moving_;  // In the order of their rows.
   uint64_t moving_bytes_ = 0;
 };
 

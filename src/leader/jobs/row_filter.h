@@ -10,12 +10,12 @@
 namespace varve {
 
 // Chooses the rows that outlive a merge (C1). It must be shown every row, in order.
-class Retention {
+class RowFilter {
  public:
   // Keeps everything.
-  Retention() = default;
+  RowFilter() = default;
   // `older_beneath` says whether the tree may have older rows of these keys outside the merge.
-  Retention(Space space, const ClusterState& state, bool older_beneath)
+  RowFilter(Space space, const ClusterState& state, bool older_beneath)
       : horizon_(space == Space::kRows ? state.horizon : state.token_horizon),
         keeps_value_at_horizon_(space == Space::kRows && !PLANTED_BUG("horizon_version_dropped")),
         keeps_delete_at_horizon_(older_beneath && !PLANTED_BUG("delete_dropped_early")) {}
