@@ -11,6 +11,9 @@ namespace {
 
 // Enough to judge a store of one table to within about a tenth.
 constexpr size_t kSamples = 32;
+// One table of pointers can stand for a whole large store, and dead rows hide dead values.
+constexpr size_t kMostSamples = 256;
+constexpr uint64_t kHeavyTableFactor = 8;
 
 }  // namespace
 
@@ -19,7 +22,7 @@ uint64_t SampleHash(std::string_view key) { return Checksum(key); }
 void RowSampler::Add(const RowView& row, uint64_t weight, Timestamp dead_ts) {
   const double uniform = static_cast<double>((Checksum(row.key, row.ts.value) >> 11) + 1) * 0x1p-53;
   const double priority = static_cast<double>(weight) / uniform;
-  if (highest_.size() > kSamples) {
+  if (highest_.size() > kMostSamples) {
     if (priority <= highest_.front().priority) return;
     std::ranges::pop_heap(highest_, std::greater(), &Candidate::priority);
     highest_.pop_back();
@@ -28,14 +31,16 @@ void RowSampler::Add(const RowView& row, uint64_t weight, Timestamp dead_ts) {
   std::ranges::push_heap(highest_, std::greater(), &Candidate::priority);
 }
 
-std::vector<RowSample> RowSampler::Take() {
+std::vector<RowSample> RowSampler::Take(const TableInfo& table) {
+  const size_t count = table.blob_bytes > kHeavyTableFactor * table.size ? kMostSamples : kSamples;
+  std::ranges::sort(highest_, std::greater(), &Candidate::priority);
   // The best priority that lost is the weight that each light winner stands for.
-  const size_t losers = highest_.size() > kSamples ? 1 : 0;
-  const auto least_weight = static_cast<uint64_t>(losers > 0 ? highest_.front().priority : 0);
+  const double least_weight = highest_.size() > count ? highest_[count].priority : 0;
+  highest_.resize(std::min(count, highest_.size()));
   std::vector<RowSample> samples;
-  for (size_t i = losers; i < highest_.size(); ++i) {
-    RowSample& sample = samples.emplace_back(highest_[i].sample);
-    sample.weight = std::max(sample.weight, least_weight);
+  for (Candidate& winner : highest_) {
+    winner.sample.weight = std::max(winner.sample.weight, static_cast<uint64_t>(least_weight));
+    samples.push_back(winner.sample);
   }
   highest_.clear();
   return samples;

@@ -19,8 +19,8 @@ class RowSampler {
  public:
   // `dead_ts` is as in RowSample.
   void Add(const RowView& row, uint64_t weight, Timestamp dead_ts);
-  // The samples of the rows added since the last call.
-  std::vector<RowSample> Take();
+  // The samples of the rows added since the last call, which make up `table`.
+  std::vector<RowSample> Take(const TableInfo& table);
 
  private:
   struct Candidate {

@@ -13,7 +13,7 @@ constexpr double kGoodGrowth = 3.5;
 // A purge rewrites the tables, so it must free this share of their bytes. Large values make that
 // easy, so it must also free a share of the whole store.
 constexpr uint64_t kDeadPercentOfTables = 20;
-constexpr uint64_t kDeadPercentOfStore = 4;
+constexpr uint64_t kDeadPercentOfStore = 2;
 
 double SizeOf(const Run& run) {
   uint64_t bytes = 0;

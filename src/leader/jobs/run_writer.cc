@@ -37,7 +37,7 @@ void RunWriter::EndTable() {
   info.blob_bytes = notes_.blob_bytes;
   info.newest_small_blob = notes_.newest_small_blob;
   info.due = notes_.due;
-  info.samples = sampler_.Take();
+  info.samples = sampler_.Take(info);
   builder_.reset();
   notes_ = {};
 }
