@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <type_traits>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -69,21 +69,44 @@ Task<Result<T>> Within(Instant deadline, Task<Result<T>> task) {
 // Wakes the tasks of one thread when something that they watch may have changed.
 class Signal {
  public:
-  Future<Unit> Wait() { return waiters_.emplace_back().future(); }
+  Future<Unit> Wait() { return state_->waiters.emplace_back().future(); }
 
-  // For a signal with one waiter, which waits again and again.
+  // For a signal with one waiter, which waits again and again. The waits share one timer.
   Future<Unit> WaitUntil(Instant deadline) {
-    waiters_.clear();
-    return Wait().OrAt(deadline, {});
+    state_->waiters.clear();
+    state_->deadline = deadline;
+    Arm(state_);
+    return Wait();
   }
 
-  void Notify() {
-    for (const Promise<Unit>& waiter : waiters_) waiter.Set({});
-    waiters_.clear();
-  }
+  void Notify() { state_->Notify(); }
 
  private:
-  std::vector<Promise<Unit>> waiters_;
+  struct State {
+    void Notify() {
+      for (const Promise<Unit>& waiter : waiters) waiter.Set({});
+      waiters.clear();
+      deadline = Instant::max();
+    }
+
+    std::vector<Promise<Unit>> waiters;
+    Instant deadline = Instant::max();
+    Instant armed = Instant::max();
+  };
+
+  static void Arm(const std::shared_ptr<State>& state) {
+    if (state->armed <= state->deadline) return;
+    state->armed = state->deadline;
+    Executor::Current().PostAt(state->armed, [weak = std::weak_ptr(state), when = state->armed] {
+      const std::shared_ptr<State> state = weak.lock();
+      if (!state || state->armed != when) return;
+      state->armed = Instant::max();
+      if (state->deadline <= when) state->Notify();
+      Arm(state);
+    });
+  }
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
 // Jittered pauses between attempts, each about twice the last.

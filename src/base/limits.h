@@ -7,6 +7,7 @@ namespace varve {
 
 inline constexpr size_t kMaxKeyBytes = 4096;
 inline constexpr size_t kMaxValueBytes = 64 * kMiB;  // Also for all of a commit's values together.
+inline constexpr size_t kMaxReadBytes = 256 * kMiB;  // The values that one read returns.
 inline constexpr size_t kMaxCommitOps = 10'000;
 inline constexpr size_t kMaxTokenBytes = 64;
 inline constexpr size_t kDefaultPageRows = 1'000;
@@ -20,7 +21,11 @@ inline constexpr Duration kRequestTimeout = 3500ms;
 inline constexpr Duration kMaxLag = 5s;
 // A pause this long makes the requests in a node's buffers too stale to submit.
 inline constexpr Duration kLongPause = 5s;
+// The longest that a write with large values is held.
+inline constexpr Duration kTransferTimeout = 40s;
 // Tokens are promised for 60 s. The rest covers a copy that is on its way when they end.
-inline constexpr Duration kTokenLifetime = 75s;
+inline constexpr Duration kTokenLifetime = 60s + kLongPause + kTransferTimeout;
+// A timestamp further than this ahead of the cluster's clock is refused, not waited for.
+inline constexpr Duration kMaxFuture = 2s;
 
 }  // namespace varve

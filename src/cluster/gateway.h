@@ -1,5 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/async.h"
 #include "cluster/node.h"
 
 namespace varve {
@@ -11,7 +16,47 @@ class Gateway {
   explicit Gateway(Node& node);
   ~Gateway();
 
-  Node& node() const;
+  Node& node() const { return node_; }
+
+  // The rest is for sessions.
+
+  NodeShared& shared() const { return *node_.shared_; }
+  uint64_t NextSessionId() { return next_session_id_++; }
+
+  // The node's newest View. The thread's reads share one reference to it for the current turn of
+  // the event loop, so they touch no shared lock or counter, and an idle thread holds no View (V3).
+  ViewPtr TakeView();
+
+  // Waits until a View passes `test`, or until about `deadline`. Each new View is tested, and the
+  // same one again as time passes.
+  Task<> WaitForView(std::function<bool(const View&)> test, Instant deadline);
+
+  // Hands the turn's submissions to the protocol thread together, in order.
+  void Submit(Submission submission);
+
+ private:
+  struct Waiter : boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    std::function<bool(const View&)> test;
+    Instant deadline;
+    Promise<Unit> done;
+  };
+
+  void EndTurnSoon();
+  Task<> EndTurn();
+  void TestWaiters();
+  Task<> WatchViews();
+  Task<> WatchTime();
+
+  Node& node_;
+  uint64_t next_session_id_;
+  ViewPtr turn_view_;
+  uint64_t turn_version_ = 0;
+  std::vector<Submission> outbox_;
+  bool turn_ending_ = false;
+  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+  Signal waiter_added_;
+  TaskScope tasks_;
 };
 
 }  // namespace varve

@@ -3,27 +3,17 @@
 #include <memory>
 #include <vector>
 
-#include "base/executor.h"
-#include "base/transport.h"
+#include "base/async.h"
+#include "cluster/environment.h"
 #include "cluster/member.h"
 #include "layers/view.h"
 #include "leader/tuning.h"
-#include "table/storage.h"
 
 namespace varve {
 
-// All that a node touches outside itself. In the simulator the executors may be one and the same.
-struct NodeEnvironment {
-  Storage storage;
-  Transport* transport = nullptr;
-  // Runs the log, replication and elections, and owns the transport.
-  Executor* protocol = nullptr;
-  // Runs pickups, packs blobs, and frees pruned generations.
-  Executor* background = nullptr;
-  // Run the leader's flushes and sweeps, and its compactions.
-  Executor* flush = nullptr;
-  Executor* compaction = nullptr;
-};
+class NodeShared;
+struct NodeContext;
+struct Submission;
 
 // One member of the cluster. It follows the log, and leads when it wins an election. Clients reach
 // it through a Gateway on each serving thread.
@@ -50,7 +40,18 @@ class Node {
   // The live nodes, as the leader last told them, itself included.
   std::vector<Member> members() const;
   // Pickups since the node started.
-  uint64_t checkpoints_adopted() const;
+  uint64_t checkpoints_adopted() const { return view()->pickups; }
+
+ private:
+  friend class Gateway;
+
+  Task<> Run();
+  // On the protocol executor.
+  void Submit(std::vector<Submission> submissions);
+
+  std::unique_ptr<NodeShared> shared_;
+  std::unique_ptr<NodeContext> context_;  // From Start until Stop.
+  TaskScope tasks_;
 };
 
 }  // namespace varve

@@ -5,25 +5,13 @@
 
 #include "base/task.h"
 #include "cluster/gateway.h"
-#include "layers/query.h"
+#include "cluster/read_point.h"
+#include "cluster/write_pipeline.h"
+#include "layers/snapshot.h"
 #include "leader/command.h"
 #include "log/receipt.h"
 
 namespace varve {
-
-// The timestamp that a read asks for.
-struct When {
-  enum class Kind : uint8_t { kLatest, kRecent, kAt, kAgo };
-
-  static When Latest() { return {Kind::kLatest}; }
-  static When Recent() { return {Kind::kRecent}; }
-  static When At(Timestamp ts) { return {Kind::kAt, ts}; }
-  static When Ago(Duration ago) { return {Kind::kAgo, {}, ago}; }
-
-  Kind kind = Kind::kLatest;
-  Timestamp ts;
-  Duration ago{};
-};
 
 struct Entries {
   Timestamp ts;
@@ -51,13 +39,12 @@ struct PinStatus {
 // may still commit.
 class Session {
  public:
-  explicit Session(Gateway& gateway);
-  ~Session();
+  explicit Session(Gateway& gateway) : gateway_(gateway), writes_(gateway) {}
 
   // Says that every request that will be made before the next such call has now reached this
   // process. Pipelined LATEST reads then share one round trip to the leader. Without this call, a
   // request counts as arriving when it is made.
-  void MarkArrival();
+  void MarkArrival() { arrived_ = Now(); }
 
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
@@ -70,11 +57,20 @@ class Session {
   Task<Result<Settings>> GetSettings();
 
   // Validates the command, and has the leader judge it.
-  Future<Result<Receipt>> Submit(Command command);
+  Future<Result<Receipt>> Submit(Command command) { return writes_.Submit(std::move(command)); }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();
   // Succeeds once another node leads: `successor`, unless that is empty.
   Task<Status> StepDown(std::string successor);
+
+ private:
+  // Runs `read` on a snapshot at `when`. If an object has gone, tries again on a newer checkpoint.
+  template <typename T, typename Function>
+  Task<Result<T>> Read(When when, Function read);
+
+  Gateway& gateway_;
+  WritePipeline writes_;
+  std::optional<Instant> arrived_;
 };
 
 }  // namespace varve

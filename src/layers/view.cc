@@ -34,4 +34,11 @@ Error TooOld(Timestamp asked, Timestamp horizon) {
                    asked, horizon);
 }
 
+Error TooNew(Timestamp asked, Timestamp now) {
+  return MakeError(ErrorCode::kFuture,
+                   "timestamp {} is ahead of the cluster's clock, which is at {}. Take timestamps "
+                   "from NOW or from a reply",
+                   asked, now);
+}
+
 }  // namespace varve

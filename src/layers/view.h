@@ -31,12 +31,17 @@ struct View {
   std::shared_ptr<const Checkpoint> checkpoint;
   // Oldest first, never empty, and contiguous from the checkpoint's cut.
   std::vector<std::shared_ptr<const Generation>> generations;
+  // Where the newest generation starts.
+  std::shared_ptr<const Cut> last_cut;
+  // The newest checkpoint that the log has committed. A pickup makes it `checkpoint`.
+  CheckpointRef committed_checkpoint;
   std::shared_ptr<const ClusterState> state;
   // No later commit, in any epoch, is at or below `applied.ts`.
   ClusterTime applied;
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   bool leading = false;
+  uint64_t pickups = 0;  // Since the node started.
   // Why this node cannot follow the log, if the store is damaged.
   std::optional<Error> damage;
 
@@ -54,5 +59,6 @@ struct View {
 using ViewPtr = std::shared_ptr<const View>;
 
 Error TooOld(Timestamp asked, Timestamp horizon);
+Error TooNew(Timestamp asked, Timestamp now);
 
 }  // namespace varve

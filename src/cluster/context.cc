@@ -1,0 +1,50 @@
+#include "cluster/context.h"
+
+namespace varve {
+
+NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
+    : environment(environment),
+      self(std::move(self)),
+      tuning(tuning),
+      probe_demand(*environment.protocol),
+      packer(BlobPacker::Create(environment.storage, *environment.background,
+                                [this] { return views.Load()->applied_ts(); })),
+      members_({this->self}) {}
+
+std::vector<Member> NodeShared::members() const {
+  const std::lock_guard lock(mutex_);
+  return members_;
+}
+
+void NodeShared::SetMembers(std::vector<Member> members) {
+  const std::lock_guard lock(mutex_);
+  members_ = std::move(members);
+}
+
+NodeContext::NodeContext(NodeShared& shared)
+    : shared(shared),
+      roots(*shared.environment.storage.store, shared.environment.storage.cluster),
+      forwarder(shared.views, shared.tuning.queue_bytes),
+      replica(shared.environment, shared.tuning, shared.views, roots,
+              {.on_verdicts =
+                   [this](const std::vector<Verdict>& verdicts) { forwarder.OnVerdicts(verdicts); },
+               .on_fence =
+                   [this] {
+                     forwarder.OnFence();
+                     if (role != nullptr) role->OnLogMoved();
+                   },
+               .on_skip =
+                   [this] {
+                     forwarder.OnSkip();
+                     if (role != nullptr) role->OnLogMoved();
+                   },
+               .on_layers_changed =
+                   [this] {
+                     if (role != nullptr) role->OnLayersChanged();
+                   }}) {}
+
+Holds NodeContext::holds() {
+  return {replica.OldestHeld(), shared.open_tickets.Oldest(replica.view().applied_ts())};
+}
+
+}  // namespace varve

@@ -1,0 +1,190 @@
+#include "cluster/downstream.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter pushed_bytes("pushed_bytes", "Bytes that this node has sent to followers");
+Counter forwarded_bytes("peer_received_bytes", "Bytes that this node has received from followers");
+
+// Followers probe ten times a second.
+constexpr Duration kLiveWithin = 1s;
+// Long enough for live nodes to find a new leader.
+constexpr Duration kSettleTime = 2s;
+// Each follower's share of the leader's time for probes.
+constexpr Duration kProbeSpacingPerFollower = 25us;
+
+}  // namespace
+
+Downstream::Downstream(NodeContext& node, std::function<void(Forward)> on_forward)
+    : node_(node), on_forward_(std::move(on_forward)), began_at_(Now()) {
+  node_.shared.environment.transport->OnAccept(
+      [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
+  tasks_.Spawn(RosterLoop());
+}
+
+Downstream::~Downstream() { node_.shared.environment.transport->OnAccept(nullptr); }
+
+void Downstream::Push(const Confirmation& confirmation) {
+  const LogPosition position = confirmation.record.position;
+  const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
+  for (Peer& peer : peers_) {
+    if (!peer.member) continue;
+    Send(peer, message);
+    if (peer.awaits_reply) Reply(peer);
+  }
+  backlog_.push_back({position.slot, message});
+  backlog_bytes_ += message.size() + sizeof(Pushed);
+  while (backlog_bytes_ > node_.shared.tuning.backlog_bytes) {
+    backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
+    backlog_.pop_front();
+  }
+}
+
+void Downstream::Accept(std::unique_ptr<Link> link) {
+  Peer& peer = peers_.emplace_back(Peer{.link = std::move(link), .heard_at = Now()});
+  peer.link->Start({.on_message = [this, &peer](const Bytes& message) { OnMessage(peer, message); },
+                    .on_close = [this, &peer] { Drop(peer); }});
+}
+
+void Downstream::OnMessage(Peer& peer, const Bytes& message) {
+  forwarded_bytes.Add(message.size());
+  Result<ToLeader> decoded = Decode<ToLeader>(message);
+  if (!decoded.ok() || std::holds_alternative<Hello>(*decoded) == peer.member.has_value()) {
+    spdlog::warn("a follower sent a malformed message");
+    Drop(peer);
+    return;
+  }
+  peer.heard_at = Now();
+  std::visit([&](auto& body) { this->On(peer, std::move(body)); }, *decoded);
+}
+
+void Downstream::On(Peer& peer, Hello hello) {
+  // The node's earlier links are dead, and what it reported on them is out of date.
+  peers_.remove_if([&](const Peer& other) {
+    return other.member && other.member->peer_address == hello.member.peer_address;
+  });
+  peer.member = std::move(hello.member);
+  for (auto pushed = std::ranges::lower_bound(backlog_, hello.next_slot, {}, &Pushed::slot);
+       pushed != backlog_.end(); ++pushed) {
+    peer.link->Send(pushed->message);
+  }
+  roster_ = {};
+}
+
+void Downstream::On(Peer& peer, const Probe& probe) {
+  if (!peer.report) membership_.Notify();
+  peer.report = probe;
+  Reply(peer);
+}
+
+void Downstream::On(Peer& /*peer*/, Forward forward) { on_forward_(std::move(forward)); }
+
+void Downstream::Reply(Peer& peer) {
+  const View& view = node_.replica.view();
+  const Instant now = Now();
+  peer.awaits_reply =
+      now >= view.freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
+  if (peer.awaits_reply || !peer.report) {
+    PROBE("downstream.probe_waits_for_lease");
+    return;
+  }
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
+                                          view.EstimateTime(now),
+                                          kProbeSpacingPerFollower * std::ssize(peers_)})));
+}
+
+void Downstream::Send(Peer& peer, const Bytes& message) {
+  if (!peer.link) return;
+  const Tuning& tuning = node_.shared.tuning;
+  if (peer.link->queued_bytes() > tuning.backlog_bytes + tuning.queue_bytes) {
+    PROBE("downstream.slow_follower_dropped");
+    Drop(peer);
+    return;
+  }
+  pushed_bytes.Add(message.size());
+  peer.link->Send(message);
+}
+
+void Downstream::Drop(Peer& peer) {
+  peer.link.reset();
+  membership_.Notify();
+}
+
+bool Downstream::IsLive(const Peer& peer) const {
+  return peer.link && peer.report && Now() < peer.heard_at + kLiveWithin;
+}
+
+Task<> Downstream::RosterLoop() {
+  for (;;) {
+    peers_.remove_if([&](const Peer& peer) {
+      return (!peer.link && !peer.report) ||
+             Now() >= peer.heard_at + std::max(node_.shared.tuning.retire_patience, kSettleTime);
+    });
+    std::vector<Member> members = live_followers();
+    members.push_back(node_.shared.self);
+    std::ranges::sort(members, {}, &Member::name);
+    if (Bytes roster = Encode(ToFollower(Roster{members})); roster != roster_) {
+      roster_ = std::move(roster);
+      node_.shared.SetMembers(std::move(members));
+      for (Peer& peer : peers_) {
+        if (peer.member) Send(peer, roster_);
+      }
+    }
+    co_await membership_.WaitUntil(Now() + kLiveWithin / 2);
+  }
+}
+
+std::vector<Member> Downstream::live_followers() const {
+  std::vector<Member> members;
+  for (const Peer& peer : peers_) {
+    if (peer.member && IsLive(peer)) members.push_back(*peer.member);
+  }
+  return members;
+}
+
+bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }
+
+Holds Downstream::holds() const {
+  if (!settled()) return {};
+  Holds oldest = node_.holds();
+  for (const Peer& peer : peers_) {
+    if (!peer.report) continue;
+    oldest.oldest_checkpoint =
+        std::min(oldest.oldest_checkpoint, peer.report->holds.oldest_checkpoint);
+    oldest.oldest_blob_ticket =
+        std::min(oldest.oldest_blob_ticket, peer.report->holds.oldest_blob_ticket);
+  }
+  return oldest;
+}
+
+std::vector<Timestamp> Downstream::wall_times() const {
+  std::vector<Timestamp> times = {Executor::Current().WallTime()};
+  for (const Peer& peer : peers_) {
+    if (peer.report && IsLive(peer))
+      times.push_back(peer.report->wall_time + Elapsed(peer.heard_at, Now()));
+  }
+  return times;
+}
+
+Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
+  const Peer* best = nullptr;
+  for (const Peer& peer : peers_) {
+    if (!peer.member || !peer.member->may_lead || !IsLive(peer)) continue;
+    if (!name.empty() && name != peer.member->name) continue;
+    if (best == nullptr || peer.heard_at > best->heard_at) best = &peer;
+  }
+  if (best != nullptr && best->member) return best->member->name;
+  if (name.empty()) return Error{ErrorCode::kInvalid, "no other live node may lead"};
+  return MakeError(ErrorCode::kInvalid, "no live node named {} may lead; NODES lists the live ones",
+                   Quoted(name));
+}
+
+}  // namespace varve

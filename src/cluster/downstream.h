@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "base/async.h"
+#include "cluster/context.h"
+#include "cluster/messages.h"
+#include "leader/census.h"
+#include "log/log_writer.h"
+
+namespace varve {
+
+// The leader's links to its followers. It pushes records, answers probes, and keeps what each
+// follower reports. A follower that cannot keep up is dropped, and catches up from the store (W7).
+class Downstream : public Census {
+ public:
+  Downstream(NodeContext& node, std::function<void(Forward)> on_forward);
+  ~Downstream() override;
+
+  // Call once the View has the record, and the lease that it earned.
+  void Push(const Confirmation& confirmation);
+
+  // The followers that have lately been heard from.
+  std::vector<Member> live_followers() const;
+
+  bool settled() const override;
+  Holds holds() const override;
+  std::vector<Timestamp> wall_times() const override;
+  Result<std::string> ChooseSuccessor(const std::string& name) const override;
+
+ private:
+  struct Peer {
+    std::unique_ptr<Link> link;  // Null once broken, while collection still waits for the node.
+    std::optional<Member> member;
+    std::optional<Probe> report;
+    Instant heard_at;
+    bool awaits_reply = false;
+  };
+
+  struct Pushed {
+    Slot slot;
+    Bytes message;
+  };
+
+  void Accept(std::unique_ptr<Link> link);
+  void OnMessage(Peer& peer, const Bytes& message);
+  void On(Peer& peer, Hello hello);
+  void On(Peer& peer, const Probe& probe);
+  void On(Peer& peer, Forward forward);
+  void Reply(Peer& peer);
+  void Send(Peer& peer, const Bytes& message);
+  void Drop(Peer& peer);
+  bool IsLive(const Peer& peer) const;
+  Task<> RosterLoop();
+
+  NodeContext& node_;
+  std::function<void(Forward)> on_forward_;
+  const Instant began_at_;
+  std::list<Peer> peers_;
+  std::deque<Pushed> backlog_;
+  size_t backlog_bytes_ = 0;
+  Bytes roster_;
+  Signal membership_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

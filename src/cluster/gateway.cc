@@ -1,0 +1,84 @@
+#include "cluster/gateway.h"
+
+#include "cluster/context.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kRetestInterval = 50ms;
+
+}  // namespace
+
+// Sessions of two threads that drew the same id would only wait for each other's lookups.
+Gateway::Gateway(Node& node) : node_(node), next_session_id_(Executor::Current().Random() >> 32) {
+  tasks_.Spawn(WatchViews());
+  tasks_.Spawn(WatchTime());
+}
+
+Gateway::~Gateway() = default;
+
+ViewPtr Gateway::TakeView() {
+  const ViewCell& views = shared().views;
+  if (const uint64_t version = views.version(); !turn_view_ || version != turn_version_) {
+    turn_version_ = version;
+    const auto holder = std::make_shared<const ViewPtr>(views.Load());
+    turn_view_ = ViewPtr(holder, holder->get());
+    EndTurnSoon();
+  }
+  return turn_view_;
+}
+
+void Gateway::Submit(Submission submission) {
+  outbox_.push_back(std::move(submission));
+  EndTurnSoon();
+}
+
+void Gateway::EndTurnSoon() {
+  if (!std::exchange(turn_ending_, true)) tasks_.Spawn(EndTurn());
+}
+
+Task<> Gateway::EndTurn() {
+  co_await Yield();
+  turn_ending_ = false;
+  turn_view_.reset();
+  if (outbox_.empty()) co_return;
+  shared().environment.protocol->Post(
+      [&node = node_, submissions = std::exchange(outbox_, {})]() mutable {
+        node.Submit(std::move(submissions));
+      });
+}
+
+Task<> Gateway::WaitForView(std::function<bool(const View&)> test, Instant deadline) {
+  if (test(*TakeView())) co_return;
+  Waiter waiter{.test = std::move(test), .deadline = deadline};
+  waiters_.push_back(waiter);
+  waiter_added_.Notify();
+  co_await waiter.done.future();
+}
+
+void Gateway::TestWaiters() {
+  const ViewPtr view = TakeView();
+  const Instant now = Now();
+  waiters_.remove_and_dispose_if(
+      [&](const Waiter& waiter) { return now >= waiter.deadline || waiter.test(*view); },
+      [](Waiter* waiter) { waiter->done.Set({}); });
+}
+
+Task<> Gateway::WatchViews() {
+  for (;;) {
+    while (waiters_.empty()) co_await waiter_added_.Wait();
+    const uint64_t seen = shared().views.version();
+    TestWaiters();
+    if (!waiters_.empty()) co_await shared().views.Changed(seen);
+  }
+}
+
+Task<> Gateway::WatchTime() {
+  for (;;) {
+    while (waiters_.empty()) co_await waiter_added_.Wait();
+    co_await Sleep(kRetestInterval);
+    TestWaiters();
+  }
+}
+
+}  // namespace varve

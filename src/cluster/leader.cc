@@ -1,0 +1,109 @@
+#include "cluster/leader.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/complaints.h"
+
+namespace varve {
+
+Leader::Leader(NodeContext& node)
+    : node_(node),
+      epoch_(node.replica.view().leadership->epoch),
+      downstream_(node, [this](Forward forward) { OnForward(std::move(forward)); }),
+      sequencer_(node.shared.environment.storage, node.shared.views, downstream_,
+                 node.shared.tuning, {epoch_, node.replica.applied_slot() + 1},
+                 {.on_confirmed = [this](const Confirmation& confirmation,
+                                         ClusterTime closed) { OnConfirmed(confirmation, closed); },
+                  .on_handover =
+                      [this] {
+                        if (!PLANTED_BUG("lease_outlives_handover"))
+                          node_.replica.SetLeading(false);
+                      }}),
+      collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
+                 node.shared.tuning.retire_patience),
+      checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
+                                        .compaction = node.shared.environment.compaction,
+                                        .announce =
+                                            [this](const CheckpointPtr& checkpoint) {
+                                              node_.replica.Prepare(checkpoint);
+                                              sequencer_.Announce(checkpoint->manifest().ref);
+                                            },
+                                        .on_committed =
+                                            [this](CheckpointPtr checkpoint) {
+                                              collector_.Add(std::move(checkpoint),
+                                                             node_.replica.applied_slot());
+                                            }}) {
+  node_.replica.SetLeading(true);
+  tasks_.Spawn(YieldIfUnreachable());
+}
+
+Leader::~Leader() {
+  node_.forwarder.Disconnect();
+  if (!PLANTED_BUG("lease_outlives_handover")) node_.replica.SetLeading(false);
+}
+
+void Leader::OnLayersChanged() {
+  checkpointer_.Wake();
+  sequencer_.Wake();
+}
+
+void Leader::OnRetire() {
+  const Result<std::string> successor = downstream_.ChooseSuccessor("");
+  sequencer_.HandOver(successor.ok() ? *successor : "");
+}
+
+void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
+  Freshness& freshness = node_.replica.freshness();
+  freshness.fresh_at = freshness.vouched_at = freshness.clock_at = confirmation.began;
+  freshness.clock = closed;
+  freshness.lease_until =
+      std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
+  node_.replica.tailer().Offer(confirmation.record);
+  INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
+               "a leader applies what it confirms");
+  downstream_.Push(confirmation);
+  if (!std::exchange(established_, true)) {
+    node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); });
+  }
+}
+
+void Leader::OnForward(Forward forward) {
+  if (forward.epoch != epoch_ && !PLANTED_BUG("forward_crosses_epochs")) {
+    PROBE("leader.forward_for_other_epoch");
+    return;
+  }
+  for (Proposal& proposal : forward.proposals) {
+    uint64_t& last = sequences_[proposal.id.origin];
+    if (proposal.id.sequence <= last && !PLANTED_BUG("forward_applied_twice")) {
+      PROBE("leader.forward_repeated");
+      continue;
+    }
+    last = proposal.id.sequence;
+    sequencer_.Propose(std::move(proposal));
+  }
+}
+
+Task<> Leader::YieldIfUnreachable() {
+  for (;;) {
+    co_await Sleep(kComplaintInterval);
+    const auto complainers = co_await Within(
+        Now() + kComplaintInterval, ReadComplaints(*node_.shared.environment.storage.store, epoch_,
+                                                   node_.replica.view().applied_ts()));
+    if (!complainers.ok()) continue;
+    const auto content = std::ranges::count_if(
+        downstream_.live_followers(),
+        [&](const Member& member) { return !complainers->contains(member.name); });
+    const auto successor =
+        std::ranges::find_if(*complainers, [](const auto& entry) { return entry.second; });
+    if (std::ssize(*complainers) <= content + 1 || successor == complainers->end()) continue;
+    PROBE("leader.yields_to_complaints");
+    spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complainers->size(),
+                 successor->first);
+    sequencer_.HandOver(successor->first);
+  }
+}
+
+}  // namespace varve

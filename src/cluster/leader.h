@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/context.h"
+#include "cluster/downstream.h"
+#include "leader/checkpointer.h"
+#include "leader/collector.h"
+#include "leader/sequencer.h"
+
+namespace varve {
+
+// One epoch of leadership: the sequencer, checkpointer and collector, joined to the replica and the
+// followers. Destroying it cancels them all, and leaves nothing for the node to reconcile.
+class Leader : public Role {
+ public:
+  // The replica has just applied this node's fence.
+  explicit Leader(NodeContext& node);
+  ~Leader() override;
+
+  // Runs until the epoch is over, and says why it is.
+  Task<std::string> Run() { return sequencer_.Run(); }
+
+  void OnLayersChanged() override;
+  void OnRetire() override;
+
+ private:
+  void OnConfirmed(const Confirmation& confirmation, ClusterTime closed);
+  void OnForward(Forward forward);
+  Task<> YieldIfUnreachable();
+
+  NodeContext& node_;
+  const Epoch epoch_;
+  bool established_ = false;
+  // The last sequence taken from each origin.
+  std::map<uint64_t, uint64_t> sequences_;
+  Downstream downstream_;
+  Sequencer sequencer_;
+  Collector collector_;
+  Checkpointer checkpointer_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,56 @@
+// What a follower and the leader say over the link that the follower dials.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "cluster/member.h"
+#include "leader/census.h"
+#include "leader/proposal.h"
+
+namespace varve {
+
+// The first message on a link.
+struct Hello {
+  Member member;
+  Slot next_slot;
+};
+
+// Asks what the leaseholder has confirmed, and reports on the sender.
+struct Probe {
+  uint64_t id = 0;
+  Holds holds;
+  Timestamp wall_time;
+};
+
+// Every link carries all of its origin's undecided proposals, in order of sequence. So the leader
+// can drop any whose sequence it has already passed.
+struct Forward {
+  Epoch epoch;  // Any other epoch drops them (W4).
+  std::vector<Proposal> proposals;
+};
+
+using ToLeader = std::variant<Hello, Probe, Forward>;
+
+// A confirmed record, as it is stored.
+struct Push {
+  LogPosition position;
+  Bytes object;
+};
+
+// Sent only under a lease that was checked after the probe arrived (F3).
+struct ProbeReply {
+  uint64_t id = 0;
+  Slot confirmed;
+  ClusterTime clock;
+  // The least time to leave between probes, so that many followers cannot swamp the leader.
+  Duration spacing{};
+};
+
+struct Roster {
+  std::vector<Member> members;
+};
+
+using ToFollower = std::variant<Push, ProbeReply, Roster>;
+
+}  // namespace varve

@@ -1,0 +1,91 @@
+#include "cluster/node.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "cluster/context.h"
+#include "cluster/follower.h"
+#include "cluster/leader.h"
+
+namespace varve {
+namespace {
+
+Counter elections_won("elections_won", "Epochs that this node has led");
+
+constexpr Duration kStartPatience = 10s;
+constexpr Duration kRetirePatience = 3s;
+
+// Tells `role` of the replica's events while the result lives.
+auto Assume(NodeContext& context, Role& role) {
+  context.role = &role;
+  return absl::Cleanup([&context] { context.role = nullptr; });
+}
+
+}  // namespace
+
+Node::Node(NodeEnvironment environment, Member self, Tuning tuning)
+    : shared_(std::make_unique<NodeShared>(environment, std::move(self), tuning)) {}
+
+Node::~Node() = default;
+
+Task<Status> Node::Start() {
+  context_ = std::make_unique<NodeContext>(*shared_);
+  const Instant deadline = Now() + kStartPatience;
+  // The newest root's manifest may be collected before we have read it.
+  for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
+    const Status loaded = co_await context_->replica.LoadNewestRoot();
+    if (loaded.ok()) break;
+    if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
+  }
+  shared_->started_at = Now();
+  tasks_.Spawn(Run());
+  co_return kOk;
+}
+
+Task<> Node::Run() {
+  for (;;) {
+    {
+      Follower follower(*context_);
+      const auto role = Assume(*context_, follower);
+      co_await follower.Run();
+    }
+    const int64_t epoch = context_->replica.view().leadership->epoch.number;
+    elections_won.Add();
+    spdlog::info("{} leads epoch {}", self().name, epoch);
+    Leader leader(*context_);
+    const auto role = Assume(*context_, leader);
+    if (context_->retiring) leader.OnRetire();
+    const std::string reason = co_await leader.Run();
+    spdlog::info("{} no longer leads epoch {}: {}", self().name, epoch, reason);
+  }
+}
+
+Task<> Node::Retire() {
+  context_->retiring = true;
+  if (!view()->leading) co_return;
+  const Instant deadline = Now() + kRetirePatience;
+  const Epoch epoch = view()->leadership->epoch;
+  const bool alone = members().size() == 1;
+  context_->role->OnRetire();
+  const auto done = [&] {
+    return alone ? context_->replica.tailer().tail().handover.has_value()
+                 : view()->leadership->epoch != epoch;
+  };
+  while (context_ && !done() && Now() < deadline) co_await Sleep(5ms);
+}
+
+void Node::Stop() {
+  tasks_.Cancel();
+  context_.reset();
+}
+
+void Node::Submit(std::vector<Submission> submissions) {
+  if (context_) context_->forwarder.Submit(std::move(submissions));
+}
+
+const Member& Node::self() const { return shared_->self; }
+ViewPtr Node::view() const { return shared_->views.Load(); }
+std::vector<Member> Node::members() const { return shared_->members(); }
+
+}  // namespace varve

@@ -1,0 +1,34 @@
+// Which View, and which timestamp in it, may answer a read.
+#pragma once
+
+#include "layers/view.h"
+
+namespace varve {
+
+// The timestamp that a read asks for.
+struct When {
+  enum class Kind : uint8_t { kLatest, kRecent, kAt, kAgo };
+
+  static When Latest() { return {Kind::kLatest}; }
+  static When Recent() { return {Kind::kRecent}; }
+  static When At(Timestamp ts) { return {Kind::kAt, ts}; }
+  static When Ago(Duration ago) { return {Kind::kAgo, {}, ago}; }
+
+  Kind kind = Kind::kLatest;
+  Timestamp ts;
+  Duration ago{};
+};
+
+struct ReadRequest {
+  When when;
+  // The request was in this process by then.
+  Instant arrived;
+  // A node that has just started is given time to catch up before its lag counts.
+  Instant node_started;
+};
+
+// The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
+// View may do, and otherwise with the error for the client. Read `now` after taking the View.
+Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now);
+
+}  // namespace varve

@@ -1,0 +1,219 @@
+#include "cluster/session.h"
+
+#include <deque>
+#include <memory>
+
+#include <xxhash.h>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+#include "cluster/context.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kGetsInFlight = 64;
+// How long a read that met a missing object waits for the pickup that would explain it.
+constexpr Duration kPickupPatience = 1s;
+constexpr Duration kCheckpointPatience = 10min;
+constexpr Duration kHandoverPatience = 15s;
+
+Task<Result<Entries>> GetAll(const Snapshot& snapshot, const std::vector<std::string>& keys,
+                             ValueRange part) {
+  Entries result{snapshot.ts()};
+  result.entries.reserve(keys.size());
+  if (keys.size() == 1) {
+    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front(), part));
+    co_return result;
+  }
+  TaskScope scope;
+  std::deque<Future<Result<Entry>>> gets;
+  size_t bytes = 0;
+  for (auto key = keys.begin(); key != keys.end() || !gets.empty();) {
+    if (key != keys.end() && gets.size() < kGetsInFlight &&
+        (gets.empty() || !gets.front().ready())) {
+      gets.push_back(Start(scope, snapshot.Get(*key++, part)));
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await gets.front());
+    gets.pop_front();
+    bytes += result.entries.back().value.size();
+    if (bytes > kMaxReadBytes) {
+      co_return MakeError(ErrorCode::kInvalid,
+                          "one read returns at most {} bytes of values; ask for fewer keys",
+                          kMaxReadBytes);
+    }
+  }
+  co_return result;
+}
+
+}  // namespace
+
+template <typename T, typename Function>
+Task<Result<T>> Session::Read(When when, Function read) {
+  if (!writes_.idle()) co_await writes_.Drain();
+  NodeShared& node = gateway_.shared();
+  const Instant began = Now();
+  const Instant deadline = began + kRequestTimeout;
+  ReadRequest request{when, arrived_.value_or(began), node.started_at};
+  if (when.kind == When::Kind::kAgo) request.arrived = began;
+
+  for (;;) {
+    PAUSE_POINT("read.before_view");
+    ViewPtr view = gateway_.TakeView();
+    PAUSE_POINT("read.view_taken");
+    if (PLANTED_BUG("view_taken_in_two_steps")) {
+      // The brief's second failure: an old checkpoint under ingest that has since been pruned.
+      auto torn = std::make_shared<View>(*gateway_.TakeView());
+      torn->checkpoint = view->checkpoint;
+      view = std::move(torn);
+    }
+    const Instant now = Now();
+    const Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
+    if (!ts.ok()) {
+      // A stalled reader's View may be stale while the node is not.
+      if (view.get() != gateway_.TakeView().get() && now < deadline) continue;
+      if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
+      if (now >= deadline) {
+        co_return MakeError(ErrorCode::kLagging,
+                            "this node could not catch up within {} ms; it has applied timestamp "
+                            "{}. Try another node",
+                            kRequestTimeout / 1ms, view->applied_ts());
+      }
+      view.reset();
+      if (when.kind == When::Kind::kLatest) node.probe_demand.Request(request.arrived);
+      co_await gateway_.WaitForView(
+          [&request](const View& next) {
+            return !ChooseTimestamp(request, next, Now()).Is(ErrorCode::kNotYet);
+          },
+          deadline);
+      continue;
+    }
+
+    const CheckpointId tried = view->checkpoint->id();
+    std::optional<Result<T>> result;
+    {
+      CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), *ts));
+      result = co_await Within(deadline, read(snapshot));
+    }
+    if (!result->Is(ErrorCode::kNotFound) && !result->Is(ErrorCode::kCorrupt))
+      co_return *std::move(result);
+
+    // V6: the object may have been collected because this node was slow to move on.
+    PROBE("read.object_missing");
+    const auto moved_on = [tried](const View& next) { return next.checkpoint->id() > tried; };
+    if (result->Is(ErrorCode::kNotFound))
+      co_await gateway_.WaitForView(moved_on, std::min(deadline, began + kPickupPatience));
+    if (!moved_on(*gateway_.TakeView()) || Now() >= began + 2 * kPickupPatience) {
+      Error error = result->error();
+      if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
+      co_return error;
+    }
+  }
+}
+
+Task<Result<Timestamp>> Session::Resolve(When when) {
+  return Read<Timestamp>(
+      when, [](const Snapshot& snapshot) -> Task<Result<Timestamp>> { co_return snapshot.ts(); });
+}
+
+Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, ValueRange part) {
+  return Read<Entries>(when, [keys = std::move(keys), part](const Snapshot& snapshot) {
+    return GetAll(snapshot, keys, part);
+  });
+}
+
+Task<Result<Page>> Session::Range(When when, RangeQuery query) {
+  return Read<Page>(
+      when, [query = std::move(query)](const Snapshot& snapshot) { return snapshot.Range(query); });
+}
+
+Task<Result<std::vector<HistoryEntry>>> Session::History(std::string key, size_t limit) {
+  return Read<std::vector<HistoryEntry>>(When::Latest(),
+                                         [key = std::move(key), limit](const Snapshot& snapshot) {
+                                           return snapshot.History(key, limit);
+                                         });
+}
+
+Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(),
+                                                                      XXH3_freeState);
+  XXH3_128bits_reset(hash.get());
+  Digest digest;
+  std::string header;
+  for (RangeQuery query{.range = std::move(range)};; co_await Yield()) {
+    CO_ASSIGN_OR_RETURN(Page page, co_await Range(when, query));
+    for (const PageRow& row : page.rows) {
+      header.clear();
+      EncodeTo(header, row.key);
+      EncodeTo(header, row.version);
+      EncodeTo(header, row.value.size());
+      XXH3_128bits_update(hash.get(), header.data(), header.size());
+      XXH3_128bits_update(hash.get(), row.value.data(), row.value.size());
+    }
+    digest.ts = page.ts;
+    digest.rows += page.rows.size();
+    if (!page.next) break;
+    when = When::At(page.ts);
+    query.range.lower = {*std::move(page.next), false};
+  }
+  const XXH128_hash_t sum = XXH3_128bits_digest(hash.get());
+  digest.hex = fmt::format("{:016x}{:016x}", sum.high64, sum.low64);
+  co_return digest;
+}
+
+Task<Result<std::vector<PinStatus>>> Session::Pins() {
+  return Read<std::vector<PinStatus>>(
+      When::Latest(), [](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
+        const Timestamp now = snapshot.view().EstimateTime(Now()).steady();
+        std::vector<PinStatus> pins;
+        for (const Pin& pin : snapshot.view().state->pins) {
+          if (pin.steady_expiry > now) pins.push_back({pin.id, pin.ts, pin.steady_expiry - now});
+        }
+        co_return pins;
+      });
+}
+
+Task<Result<Settings>> Session::GetSettings() {
+  return Read<Settings>(When::Latest(), [](const Snapshot& snapshot) -> Task<Result<Settings>> {
+    co_return snapshot.view().state->settings;
+  });
+}
+
+Task<Result<CheckpointId>> Session::Checkpoint() {
+  co_await writes_.Drain();
+  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await Submit(CutNow{}));
+  const auto covered = [&receipt](const View& view) {
+    return view.checkpoint->cut_ts() >= receipt.ts;
+  };
+  co_await gateway_.WaitForView(
+      [&](const View& view) { return covered(view) || view.Lag(Now()) > 2 * kMaxLag; },
+      Now() + kCheckpointPatience);
+  const ViewPtr view = gateway_.TakeView();
+  if (covered(*view)) co_return view->checkpoint->id();
+  co_return Error{ErrorCode::kUnavailable,
+                  "this node saw no new checkpoint; the leader's log says why"};
+}
+
+Task<Status> Session::StepDown(std::string successor) {
+  co_await writes_.Drain();
+  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await Submit(HandOver{successor}));
+  // The receipt has the epoch that is ending, or zero if the successor leads already.
+  if (receipt.number == 0) co_return kOk;
+  const auto succeeded = [&receipt](const View& view) {
+    return view.leadership->epoch.number > receipt.number &&
+           view.last_cut->leadership.epoch == view.leadership->epoch;
+  };
+  co_await gateway_.WaitForView(succeeded, Now() + kHandoverPatience);
+  const ViewPtr view = gateway_.TakeView();
+  if (!succeeded(*view))
+    co_return Error{ErrorCode::kNoLeader,
+                    "the leader stepped down, but this node has seen no successor yet"};
+  if (!successor.empty() && view->leadership->name != successor) {
+    co_return MakeError(ErrorCode::kInvalid, "{} did not take over, and {} leads instead",
+                        Quoted(successor), view->leadership->name);
+  }
+  co_return kOk;
+}
+
+}  // namespace varve

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "base/async.h"
+#include "cluster/context.h"
+#include "cluster/messages.h"
+
+namespace varve {
+
+// A follower's link to one epoch's leader, dialled again whenever it breaks. Records come down it,
+// and probes and forwarded commands go up.
+class Upstream {
+ public:
+  // `on_trouble` runs when the link breaks, or brings a record that the store must be read to use.
+  Upstream(NodeContext& node, std::function<void()> on_trouble);
+  ~Upstream();
+
+  // Whether a leaseholder has replied on the current link.
+  bool established() const { return established_; }
+  // When it last did, or when this object was made.
+  Instant replied_at() const { return replied_at_; }
+
+  // Gives the View the freshness of each reply whose records have been applied (F3, F4).
+  void CreditReplies();
+
+ private:
+  struct SentProbe {
+    uint64_t id = 0;
+    Instant at;
+  };
+  struct Answer {
+    Instant sent_at;
+    Slot confirmed;
+  };
+
+  Task<> DialLoop(std::string address);
+  Task<> ProbeUntilBroken();
+  Instant NextProbeTime() const;
+  void Send(const ToLeader& message);
+  void Break();
+  void OnMessage(const Bytes& message);
+  void On(const Push& push);
+  void On(const ProbeReply& reply);
+  void On(const Roster& roster);
+
+  NodeContext& node_;
+  std::function<void()> on_trouble_;
+  std::unique_ptr<Link> link_;
+  bool established_ = false;
+  Instant heard_at_;
+  Instant replied_at_;
+
+  uint64_t last_probe_id_ = 0;
+  Instant probed_at_ = kLongAgo;
+  Duration probe_spacing_{};
+  std::deque<SentProbe> unanswered_;
+  std::deque<Answer> uncredited_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

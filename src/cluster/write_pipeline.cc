@@ -1,0 +1,111 @@
+#include "cluster/write_pipeline.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+#include "cluster/context.h"
+
+namespace varve {
+namespace {
+
+// A value this short is no larger than a pointer to it, and the leader must be able to read
+// numbers.
+constexpr size_t kNeverSeparatedBytes = 48;
+// A write is given this much more time for each MiB that it carries.
+constexpr Duration kTimePerMiB = 500ms;
+// After this, the leader does the lookup.
+constexpr Duration kLookupPatience = 1s;
+
+// The size from which this commit's values go to a blob.
+size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
+  const bool bulky = proposal.bytes() > node.tuning.inline_commit_bytes;
+  return std::max(kNeverSeparatedBytes + 1,
+                  bulky ? node.environment.storage.tuning.large_value_bytes / 4
+                        : node.environment.storage.tuning.large_value_bytes);
+}
+
+}  // namespace
+
+Future<Result<Receipt>> WritePipeline::Submit(Command command) {
+  if (const Status valid = Validate(command); !valid.ok())
+    return Future<Result<Receipt>>::Ready(valid.error());
+  return Start(tasks_, Write(std::move(command)));
+}
+
+Task<> WritePipeline::Drain() {
+  while (!idle()) co_await drained_.Wait();
+}
+
+Task<Result<Receipt>> WritePipeline::Write(Command command) {
+  ++unanswered_;
+  const absl::Cleanup answered = [this] {
+    if (--unanswered_ == 0) drained_.Notify();
+  };
+  Turn& turn = turns_.emplace_back();
+  NodeShared& node = gateway_.shared();
+  Submission submission{.proposal = {.session = session_, .command = std::move(command)}};
+  Proposal& proposal = submission.proposal;
+  // Its turn comes only after the writes before it.
+  const Instant now = Now();
+  const Instant turn_deadline =
+      unanswered_ > 1 ? std::max(last_deadline_, now + kRequestTimeout) : now + kRequestTimeout;
+  submission.deadline = last_deadline_ =
+      std::min(turn_deadline + kTimePerMiB * static_cast<int64_t>(proposal.bytes() / kMiB),
+               now + kTransferTimeout);
+
+  std::optional<OpenTickets::Hold> ticket;
+  Status prepared = kOk;
+  if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
+    if (!commit->token.empty()) proposal.fingerprint = Fingerprint(*commit);
+    const size_t threshold = SeparationThreshold(proposal, node);
+    if (std::ranges::any_of(commit->ops,
+                            [&](const Op& op) { return op.value.size() >= threshold; })) {
+      ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
+      prepared = co_await Within(submission.deadline, Separate(proposal, threshold));
+      PAUSE_POINT("write.uploaded");
+    }
+    if (prepared.ok() && NeedsEvidence(*commit)) {
+      Result<Evidence> evidence =
+          co_await Within(std::min(submission.deadline, Now() + kLookupPatience),
+                          Gather(gateway_.TakeView(), *commit));
+      if (evidence.ok()) proposal.evidence = *std::move(evidence);
+      PAUSE_POINT("write.observed");
+    }
+  }
+
+  const auto answer = submission.answer.future();
+  turn.prepared = true;
+  if (prepared.ok()) turn.submission = std::move(submission);
+  Release();
+  CO_RETURN_IF_ERROR(prepared);
+  co_return co_await answer;
+}
+
+Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold) {
+  std::vector<std::pair<Op*, Future<Result<BlobPointer>>>> uploads;
+  for (Op& op : std::get<Commit>(proposal.command).ops) {
+    if (op.value.size() >= threshold)
+      uploads.emplace_back(&op, gateway_.shared().packer->Add(op.value));
+  }
+  for (const auto& [op, upload] : uploads) {
+    CO_ASSIGN_OR_RETURN(const BlobPointer pointer, co_await upload);
+    op->value = Encode(pointer);
+    op->separated = true;
+    proposal.ticket = std::min(proposal.ticket.value_or(Timestamp::Max()), pointer.blob.ticket);
+  }
+  co_return kOk;
+}
+
+void WritePipeline::Release() {
+  while (!turns_.empty() && turns_.front().prepared) {
+    if (std::optional<Submission>& submission = turns_.front().submission)
+      gateway_.Submit(*std::move(submission));
+    turns_.pop_front();
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/async.h"
+#include "cluster/forwarder.h"
+#include "cluster/gateway.h"
+
+namespace varve {
+
+// Prepares one connection's commands for the leader: it uploads their large values and gathers
+// their evidence side by side, but lets them go only in the order given (W5).
+class WritePipeline {
+ public:
+  explicit WritePipeline(Gateway& gateway) : gateway_(gateway), session_(gateway.NextSessionId()) {}
+
+  Future<Result<Receipt>> Submit(Command command);
+
+  bool idle() const { return unanswered_ == 0; }
+  // Waits until every command has its answer.
+  Task<> Drain();
+
+ private:
+  struct Turn {
+    bool prepared = false;
+    std::optional<Submission> submission;  // Unset if preparing it failed.
+  };
+
+  Task<Result<Receipt>> Write(Command command);
+  Task<Status> Separate(Proposal& proposal, size_t threshold);
+  void Release();
+
+  Gateway& gateway_;
+  uint64_t session_;
+  std::list<Turn> turns_;
+  Instant last_deadline_ = kLongAgo;
+  size_t unanswered_ = 0;
+  Signal drained_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace varve {
+
+// What a node still needs from the store. Collection waits for it, for a bounded time (G2).
+struct Holds {
+  CheckpointId oldest_checkpoint;
+  Timestamp oldest_blob_ticket;
+};
+
+// What the leader knows about the live nodes, itself included. Safety never rests on it.
+class Census {
+ public:
+  virtual ~Census() = default;
+
+  // False early in an epoch, while nodes are still finding the new leader.
+  virtual bool settled() const = 0;
+  // The oldest of every node's.
+  virtual Holds holds() const = 0;
+  virtual std::vector<Timestamp> wall_times() const = 0;
+  // The named node if it may lead, or for an empty name any other node that may.
+  virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;
+};
+
+}  // namespace varve

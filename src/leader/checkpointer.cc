@@ -1,0 +1,133 @@
+#include "leader/checkpointer.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter published("checkpoints_published", "Checkpoints that this node has committed as leader");
+Counter failures("checkpoint_failures",
+                 "Flushes, compactions and manifests that failed, and were tried again");
+
+Backoff RetryPauses() { return {50ms, 5s}; }
+
+void Report(std::string_view what, const Error& error) {
+  PROBE("checkpoint.job_failed");
+  failures.Add();
+  spdlog::warn("{} failed, and will be tried again: {}", what, error);
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(const ViewCell& views, Options options)
+    : views_(views), options_(std::move(options)) {
+  tasks_.Spawn(Begin());
+}
+
+Checkpointer::~Checkpointer() { *cancelled_ = true; }
+
+Task<> Checkpointer::Begin() {
+  // An older base could name tables that the last committed checkpoint has condemned.
+  while (views_.Load()->checkpoint->id() != views_.Load()->committed_checkpoint.id) {
+    PROBE("checkpoint.waits_for_pickup");
+    co_await changed_.Wait();
+  }
+  // A copy, because the View's own counts as held by a reader.
+  const CheckpointPtr adopted = views_.Load()->checkpoint;
+  base_ = std::make_shared<const Checkpoint>(adopted->storage(), adopted->manifest());
+  options_.on_committed(base_);
+  tasks_.Spawn(FlushLoop());
+  tasks_.Spawn(CompactLoop());
+}
+
+Task<> Checkpointer::FlushLoop() {
+  for (Backoff backoff = RetryPauses();;) {
+    while (views_.Load()->generations.size() == 1 ||
+           (CompactionIsBehind(*base_) && !compaction_failing_)) {
+      co_await changed_.Wait();
+    }
+    ViewPtr view = views_.Load();
+    const std::shared_ptr<const Cut> cut = view->last_cut;
+    Work flush = [cut,
+                  sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
+                     Job job) { return Flush(std::move(job), sealed, *cut); };
+    view.reset();
+    if (const Status done = co_await RunJob(*options_.flush, std::move(flush), cut); done.ok()) {
+      backoff = RetryPauses();
+    } else {
+      Report("a flush", done.error());
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Task<> Checkpointer::CompactLoop() {
+  for (Backoff backoff = RetryPauses();;) {
+    while (!NeedsCompaction(*base_)) co_await changed_.Wait();
+    const Status done = co_await RunJob(*options_.compaction, Compact, nullptr);
+    // A damaged table may stop compaction for good, but must not stop writes.
+    compaction_failing_ = !done.ok();
+    if (done.ok()) {
+      backoff = RetryPauses();
+    } else {
+      Report("a compaction", done.error());
+      changed_.Notify();
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
+  const auto ticket = open_tickets_.insert(views_.Load()->applied_ts());
+  const Result<TreeEdit> edit = co_await RunOn(
+      executor,
+      [work = std::move(work), job = Job{base_, *ticket, cancelled_}] { return work(job); });
+  if (edit.ok()) {
+    PAUSE_POINT("checkpoint.flushed");
+    while (publishing_) co_await changed_.Wait();
+  }
+  open_tickets_.erase(ticket);
+  CO_RETURN_IF_ERROR(edit);
+
+  publishing_ = true;
+  co_await Publish(NextManifest(*edit, cut.get()));
+  publishing_ = false;
+  changed_.Notify();
+  co_return kOk;
+}
+
+Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const {
+  Manifest manifest = base_->manifest();
+  manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
+  if (cut != nullptr) manifest.cut = *cut;
+  ApplyEdit(edit, manifest.tree);
+  const Timestamp oldest_open =
+      open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
+  manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
+  return manifest;
+}
+
+Task<> Checkpointer::Publish(Manifest manifest) {
+  const auto checkpoint = std::make_shared<const Checkpoint>(base_->storage(), std::move(manifest));
+  for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
+    const Status saved = co_await RunOn(*options_.flush, [checkpoint] {
+      return SaveManifest(checkpoint->storage(), checkpoint->manifest());
+    });
+    if (saved.ok()) break;
+    Report("saving a manifest", saved.error());
+  }
+  PAUSE_POINT("checkpoint.manifest_saved");
+  options_.announce(checkpoint);
+  while (views_.Load()->checkpoint->id() < checkpoint->id()) co_await changed_.Wait();
+  base_ = checkpoint;
+  published.Add();
+  PAUSE_POINT("checkpoint.committed");
+  options_.on_committed(checkpoint);
+}
+
+}  // namespace varve

@@ -1,0 +1,68 @@
+#include "leader/command.h"
+
+#include <charconv>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/limits.h"
+#include "layers/cluster_state.h"
+
+namespace varve {
+namespace {
+
+Status Check(const Commit& commit) {
+  if (commit.ops.empty() || commit.ops.size() > kMaxCommitOps) {
+    return MakeError(ErrorCode::kInvalid, "a commit has 1 to {} ops, not {}", kMaxCommitOps,
+                     commit.ops.size());
+  }
+  if (commit.token.size() > kMaxTokenBytes) {
+    return MakeError(ErrorCode::kInvalid, "a token is at most {} bytes, not {}", kMaxTokenBytes,
+                     commit.token.size());
+  }
+  size_t value_bytes = 0;
+  absl::flat_hash_set<std::string_view> written;
+  for (const Op& op : commit.ops) {
+    if (op.key.empty() || op.key.size() > kMaxKeyBytes) {
+      return MakeError(ErrorCode::kInvalid, "a key is 1 to {} bytes, not {}", kMaxKeyBytes,
+                       op.key.size());
+    }
+    if (commit.ops.size() > 1 && op.kind != OpKind::kCheck && !written.insert(op.key).second) {
+      return MakeError(ErrorCode::kInvalid, "the commit writes key {} twice", Quoted(op.key));
+    }
+    value_bytes += op.value.size();
+  }
+  if (value_bytes > kMaxValueBytes) {
+    return MakeError(ErrorCode::kInvalid, "a commit's values are at most {} bytes, not {}",
+                     kMaxValueBytes, value_bytes);
+  }
+  return kOk;
+}
+
+Status CheckLifetime(Duration lifetime) {
+  if (lifetime > 0s && lifetime <= kMaxPinLifetime) return kOk;
+  return MakeError(ErrorCode::kInvalid, "a pin lasts from 1 to {} seconds at a time",
+                   kMaxPinLifetime / 1s);
+}
+
+}  // namespace
+
+Status Validate(const Command& command) {
+  if (const auto* commit = std::get_if<Commit>(&command)) return Check(*commit);
+  if (const auto* pin = std::get_if<AddPin>(&command)) return CheckLifetime(pin->lifetime);
+  if (const auto* pin = std::get_if<RenewPin>(&command)) return CheckLifetime(pin->lifetime);
+  if (const auto* setting = std::get_if<SetSetting>(&command)) {
+    Settings scratch;
+    return ChangeSetting(scratch, setting->name, setting->value);
+  }
+  return kOk;
+}
+
+std::optional<int64_t> ParseInteger(std::string_view text) {
+  int64_t number = 0;
+  const auto [end, failure] = std::from_chars(text.begin(), text.end(), number);
+  const bool padded = text.starts_with("-0") || (text.starts_with('0') && text.size() > 1);
+  if (failure != std::errc() || end != text.end() || padded) return std::nullopt;
+  return number;
+}
+
+}  // namespace varve

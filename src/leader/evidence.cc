@@ -1,0 +1,73 @@
+#include "leader/evidence.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/async.h"
+#include "base/envelope.h"
+#include "base/hooks.h"
+#include "layers/snapshot.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kLookupsInFlight = 64;
+
+}  // namespace
+
+bool HasCondition(const Commit& commit, const Op& op) {
+  return op.kind != OpKind::kPut || op.if_version || op.read_at || commit.read_at;
+}
+
+bool NeedsEvidence(const Commit& commit) {
+  return !commit.token.empty() ||
+         std::ranges::any_of(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+}
+
+KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload) {
+  return {ts, kind != RowKind::kDelete,
+          kind == RowKind::kInline ? ParseInteger(payload) : std::nullopt};
+}
+
+Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
+  Evidence evidence{.as_of = view->applied_ts()};
+  // The brief's third failure: looking at the client's timestamp hides a newer delete.
+  const Timestamp at = PLANTED_BUG("write_judged_at_old_timestamp")
+                           ? std::min(commit.read_at.value_or(evidence.as_of), evidence.as_of)
+                           : evidence.as_of;
+  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), at));
+
+  TaskScope scope;
+  std::deque<Future<Result<std::optional<Version>>>> lookups;
+  for (auto op = commit.ops.begin(); op != commit.ops.end() || !lookups.empty();) {
+    if (op != commit.ops.end() && lookups.size() < kLookupsInFlight) {
+      if (HasCondition(commit, *op))
+        lookups.push_back(Start(scope, snapshot.Find(Space::kRows, op->key)));
+      ++op;
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const std::optional<Version> row, co_await lookups.front());
+    lookups.pop_front();
+    evidence.keys.push_back(row ? StateOf(row->ts, row->kind, row->payload.view()) : KeyState{});
+  }
+
+  if (!commit.token.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kTokens, commit.token));
+    if (row) {
+      CO_ASSIGN_OR_RETURN(evidence.token, Decode<TokenUse>(row->payload));
+    }
+  }
+  co_return evidence;
+}
+
+uint64_t Fingerprint(const Commit& commit) {
+  uint64_t hash = Checksum(Encode(commit.read_at).view());
+  for (const Op& op : commit.ops) {
+    Op without_value = op;
+    without_value.value = {};
+    hash = Checksum(op.value.view(), Checksum(Encode(without_value).view(), hash));
+  }
+  return hash;
+}
+
+}  // namespace varve

@@ -1,0 +1,165 @@
+#include "leader/judge.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+Error Conflict(const Op& op, const KeyState& key, std::string_view reason) {
+  return MakeError(ErrorCode::kConflict, "key {} {}; its version is {}. Read it again and retry",
+                   Quoted(op.key), reason, key.version());
+}
+
+Status CheckReadAt(std::optional<Timestamp> read_at, Timestamp now, const ClusterState& state) {
+  // Below the horizon, a delete that would conflict may already have been dropped.
+  if (read_at && *read_at < state.horizon) return TooOld(*read_at, state.horizon);
+  if (read_at && *read_at > now + kMaxFuture) return TooNew(*read_at, now);
+  return kOk;
+}
+
+Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
+  const Timestamp read_at =
+      std::min(commit.read_at.value_or(Timestamp::Max()), op.read_at.value_or(Timestamp::Max()));
+  if (key.changed_ts > read_at) {
+    return Conflict(op, key,
+                    fmt::format("was {} at {}, after READAT {}",
+                                key.present ? "written" : "deleted", key.changed_ts, read_at));
+  }
+  if (op.kind == OpKind::kInsert && key.present) return Conflict(op, key, "already exists");
+  if ((op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete) && !key.present)
+    return Conflict(op, key, "is absent");
+  if (op.if_version && *op.if_version != key.version()) {
+    return Conflict(op, key, fmt::format("is not at version {}", *op.if_version));
+  }
+  return kOk;
+}
+
+// Adds what an op whose condition holds does to the verdict.
+Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
+  switch (op.kind) {
+    case OpKind::kCheck:
+      break;
+    case OpKind::kDelete:
+    case OpKind::kDel:
+      if (!key.present) break;
+      verdict.mutations.push_back({.key = std::move(op.key), .kind = RowKind::kDelete});
+      ++verdict.receipt.number;
+      break;
+    case OpKind::kIncrement:
+      if (key.present && !key.number)
+        return Error{ErrorCode::kInvalid, "value is not an integer or out of range"};
+      if (__builtin_add_overflow(key.number.value_or(0), op.delta, &verdict.receipt.number)) {
+        return Error{ErrorCode::kInvalid, "increment or decrement would overflow"};
+      }
+      op.value = Bytes(std::to_string(verdict.receipt.number));
+      [[fallthrough]];
+    case OpKind::kPut:
+    case OpKind::kInsert:
+    case OpKind::kUpdate:
+      verdict.mutations.push_back({.key = std::move(op.key),
+                                   .kind = op.separated ? RowKind::kPointer : RowKind::kInline,
+                                   .payload = std::move(op.value)});
+  }
+  return kOk;
+}
+
+}  // namespace
+
+bool Judge::CanDecide(const Proposal& proposal, const View& view) {
+  const auto& commit = std::get<Commit>(proposal.command);
+  const auto conditions =
+      std::ranges::count_if(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+  return !NeedsEvidence(commit) || ((proposal.evidence.as_of >= view.checkpoint->cut_ts() ||
+                                     PLANTED_BUG("stale_evidence_trusted")) &&
+                                    conditions == std::ssize(proposal.evidence.keys));
+}
+
+Verdict Judge::Decide(Proposal proposal, Timestamp ts, const View& view,
+                      const ClusterState& state) {
+  Verdict verdict{.id = proposal.id, .receipt = {ts}};
+  if (const Status resolved = Resolve(proposal, view, state, verdict); !resolved.ok()) {
+    return {.id = proposal.id, .refusal = resolved.error()};
+  }
+  for (const Mutation& mutation : verdict.mutations) {
+    auto& rows = in_flight_[static_cast<size_t>(mutation.space)];
+    rows.erase(mutation.key);  // The older entry's key points into a batch that ends sooner.
+    rows.emplace(mutation.key, mutation.At(ts));
+  }
+  return verdict;
+}
+
+void Judge::Forget(const Verdict& verdict) {
+  for (const Mutation& mutation : verdict.mutations) {
+    auto& rows = in_flight_[static_cast<size_t>(mutation.space)];
+    if (const auto row = rows.find(mutation.key); row->second.ts == verdict.receipt.ts)
+      rows.erase(row);
+  }
+}
+
+Status Judge::Resolve(Proposal& proposal, const View& view, const ClusterState& state,
+                      Verdict& verdict) const {
+  auto& commit = std::get<Commit>(proposal.command);
+  const Timestamp ts = verdict.receipt.ts;
+  if (const auto use = FindToken(proposal, view); use && use->receipt.ts > state.token_horizon) {
+    if (use->fingerprint != proposal.fingerprint) {
+      return MakeError(ErrorCode::kInvalid,
+                       "token {} belongs to a different write, committed at {}",
+                       Quoted(commit.token), use->receipt.ts);
+    }
+    PROBE("judge.token_repeated");
+    verdict.receipt = use->receipt;
+    return kOk;
+  }
+  if (proposal.ticket && *proposal.ticket <= state.closed_blob_ticket &&
+      !PLANTED_BUG("closed_ticket_accepted")) {
+    PROBE("judge.ticket_closed");
+    return Error{ErrorCode::kUnavailable,
+                 "the upload of a large value took too long; nothing was applied. Send it again"};
+  }
+  RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
+
+  auto seen = proposal.evidence.keys.begin();
+  for (Op& op : commit.ops) {
+    KeyState key;
+    if (HasCondition(commit, op)) {
+      RETURN_IF_ERROR(CheckReadAt(op.read_at, ts, state));
+      key = *seen++;
+      if (const auto row = WrittenSince(Space::kRows, op.key, proposal.evidence.as_of, view)) {
+        key = StateOf(row->ts, row->kind, row->payload);
+      }
+      RETURN_IF_ERROR(CheckCondition(commit, op, key));
+    }
+    RETURN_IF_ERROR(AddEffect(op, key, verdict));
+  }
+  if (!commit.token.empty()) {
+    verdict.mutations.push_back({Space::kTokens, std::move(commit.token), RowKind::kInline,
+                                 Encode(TokenUse{proposal.fingerprint, verdict.receipt})});
+  }
+  return kOk;
+}
+
+std::optional<TokenUse> Judge::FindToken(const Proposal& proposal, const View& view) const {
+  const std::string& token = std::get<Commit>(proposal.command).token;
+  if (token.empty()) return std::nullopt;
+  if (const auto row = WrittenSince(Space::kTokens, token, proposal.evidence.as_of, view)) {
+    if (Result<TokenUse> use = Decode<TokenUse>(Bytes::Copy(row->payload)); use.ok()) return *use;
+  }
+  return proposal.evidence.token;
+}
+
+std::optional<RowView> Judge::WrittenSince(Space space, std::string_view key, Timestamp since,
+                                           const View& view) const {
+  const auto& rows = in_flight_[static_cast<size_t>(space)];
+  if (const auto row = rows.find(key);
+      row != rows.end() && !PLANTED_BUG("writes_in_flight_ignored")) {
+    PROBE("judge.rests_on_write_in_flight");
+    return row->second;
+  }
+  return view.FindInIngest(space, key, since);
+}
+
+}  // namespace varve

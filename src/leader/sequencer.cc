@@ -1,0 +1,242 @@
+#include "leader/sequencer.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "base/units.h"
+#include "leader/retention.h"
+
+namespace varve {
+namespace {
+
+Counter commits("commits", "Commands that this node has accepted as leader");
+Counter refusals("refusals", "Commands that this node has refused as leader");
+
+// Even under a long lease, since a read just ahead of the last record waits for the next.
+constexpr Duration kLongestHeartbeat = 500ms;
+// A leader whose log has stalled for this long beyond its lease steps down.
+constexpr Duration kStallPatience = 5s;
+constexpr Duration kClockCheckInterval = 250ms;
+// Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
+constexpr size_t kMaxGenerations = 8;
+
+}  // namespace
+
+Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census& census,
+                     const Tuning& tuning, LogPosition first, Handlers handlers)
+    : views_(views),
+      census_(census),
+      tuning_(tuning),
+      epoch_(first.epoch),
+      handlers_(std::move(handlers)),
+      clock_(*views.Load()),
+      state_(*views.Load()->state),
+      followed_at_(Now()),
+      admission_(
+          views, tuning.queue_bytes,
+          {.refuse = [this](WriteId id,
+                            Error error) { AddVerdict({.id = id, .refusal = std::move(error)}); },
+           .on_ready = [this] { Wake(); }}),
+      writer_(
+          *storage.store, storage.cluster, first,
+          {.record_bytes = tuning.record_bytes,
+           .records_in_flight = tuning.records_in_flight,
+           .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
+           .on_deposed =
+               [this](const Error& error) {
+                 ending_ =
+                     error.code == ErrorCode::kExists ? "another node took over" : error.message;
+                 Wake();
+               }}) {
+  // A node that never heard a leader cannot know how long the log stood still: a cold start. Before
+  // the first epoch there is no history for the step to put at risk.
+  if (!views.Load()->freshness.clock && clock_.StepTo(Executor::Current().WallTime()) &&
+      epoch_.number > 1) {
+    PROBE("clock.cold_start_step");
+    state_.last_step_ts = clock_.Read().ts;
+  }
+}
+
+Task<std::string> Sequencer::Run() {
+  while (!ending_) {
+    Admit();
+    const Instant seal_time = SealTime();
+    const Duration patience = state_.settings.lease + kStallPatience;
+    const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
+    if (Now() >= give_up_time) {
+      PROBE("sequencer.log_stalled");
+      co_return fmt::format("the store took no record for {}", FormatDuration(patience));
+    }
+    if (Now() >= seal_time) {
+      Seal();
+    } else {
+      co_await wake_.WaitUntil(std::min(seal_time, give_up_time));
+    }
+  }
+  co_return *ending_;
+}
+
+void Sequencer::Propose(Proposal proposal) {
+  if (successor_) return;  // Its origin will see the fence, and send it to the next leader.
+  if (std::holds_alternative<Commit>(proposal.command)) {
+    admission_.Add(std::move(proposal));
+  } else if (proposal.deadline < clock_.Read().ts) {
+    AddVerdict(
+        {.id = proposal.id,
+         .refusal =
+             Error{ErrorCode::kOverloaded,
+                   "the command reached the leader too late; nothing was applied. Send it again"}});
+  } else if (const Result<Receipt> receipt = Administer(proposal.command); receipt.ok()) {
+    // These skip the queue, so that a pin can be renewed while ingest is full.
+    AddVerdict({.id = proposal.id, .receipt = *receipt});
+  } else {
+    AddVerdict({.id = proposal.id, .refusal = receipt.error()});
+  }
+  Wake();
+}
+
+void Sequencer::Announce(CheckpointRef checkpoint) {
+  open_.checkpoint = checkpoint;
+  Wake();
+}
+
+void Sequencer::HandOver(std::string successor) {
+  if (!successor_) successor_ = std::move(successor);
+  Wake();
+}
+
+Result<Receipt> Sequencer::Administer(const Command& command) {
+  const ClusterTime now = clock_.Next();
+  Receipt receipt{now.ts};
+  if (std::holds_alternative<CutNow>(command)) {
+    cut_wanted_ = true;
+    return receipt;
+  }
+  if (const auto* handover = std::get_if<varve::HandOver>(&command)) {
+    if (handover->successor == views_.Load()->leadership->name) return receipt;
+    ASSIGN_OR_RETURN(std::string successor, census_.ChooseSuccessor(handover->successor));
+    HandOver(std::move(successor));
+    receipt.number = epoch_.number;
+    return receipt;
+  }
+
+  state_changed_ = true;
+  if (const auto* add = std::get_if<AddPin>(&command)) {
+    RETURN_IF_ERROR(Apply(*add, now, state_));
+    receipt.number = state_.pins.back().id;
+  } else if (const auto* renew = std::get_if<RenewPin>(&command)) {
+    RETURN_IF_ERROR(Apply(*renew, now, state_));
+  } else if (const auto* remove = std::get_if<RemovePin>(&command)) {
+    RETURN_IF_ERROR(Apply(*remove, now, state_));
+  } else if (const auto* setting = std::get_if<SetSetting>(&command)) {
+    RETURN_IF_ERROR(ChangeSetting(state_.settings, setting->name, setting->value));
+  }
+  return receipt;
+}
+
+void Sequencer::Admit() {
+  if (successor_ || admission_.empty()) return;
+  const ViewPtr view = views_.Load();
+  const Timestamp now = clock_.Read().ts;
+  admission_.Expire(now);
+  if (IngestIsFull(*view)) {
+    PROBE("sequencer.ingest_full");
+    return;
+  }
+  while (open_bytes_ < tuning_.record_bytes) {
+    std::optional<Proposal> proposal = admission_.Next(*view, now);
+    if (!proposal) break;
+    AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
+  }
+}
+
+bool Sequencer::IngestIsFull(const View& view) const {
+  return view.generations.size() > 1 && view.ingest_bytes() >= tuning_.ingest_bytes;
+}
+
+void Sequencer::AddVerdict(Verdict verdict) {
+  (verdict.refusal ? refusals : commits).Add();
+  open_bytes_ += sizeof(Verdict) + (verdict.refusal ? verdict.refusal->message.size() : 0);
+  for (const Mutation& mutation : verdict.mutations) {
+    open_bytes_ += sizeof(Mutation) + mutation.key.size() + mutation.payload.size();
+  }
+  open_.verdicts.push_back(std::move(verdict));
+}
+
+Instant Sequencer::SealTime() const {
+  if (sealed_last_ || !writer_.has_room()) return Instant::max();
+  if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
+  if (!open_.verdicts.empty() || open_.checkpoint) {
+    // Spread the creates in flight evenly, so that a write never waits long for the next one.
+    const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
+    return sealed_at_ + (writer_.in_flight() == 0 ? tuning_.record_spacing / 2
+                                                  : std::max(tuning_.record_spacing, share));
+  }
+  return std::min(sealed_at_ + std::min(state_.settings.lease / 4, kLongestHeartbeat),
+                  horizons_moved_at_ + state_.settings.checkpoint_interval);
+}
+
+void Sequencer::Seal() {
+  sealed_at_ = Now();
+  FollowWallClocks();
+  open_.closed = clock_.Next();
+  MarkCut(*views_.Load());
+  if (std::exchange(state_changed_, false)) open_.state = state_;
+
+  std::string encoded;
+  encoded.reserve(open_bytes_);
+  EncodeTo(encoded, open_);
+  in_flight_.push_back(std::exchange(open_, {}));
+  open_bytes_ = 0;
+  if (successor_) {
+    sealed_last_ = true;
+    handlers_.on_handover();
+    writer_.HandOver(Bytes(std::move(encoded)), *successor_);
+  } else {
+    writer_.Append(Bytes(std::move(encoded)), state_.settings.lease);
+  }
+}
+
+void Sequencer::FollowWallClocks() {
+  if (sealed_at_ - followed_at_ < kClockCheckInterval) return;
+  followed_at_ = sealed_at_;
+  if (clock_.Follow(census_.wall_times(), census_.settled())) {
+    PROBE("clock.majority_step");
+    state_.last_step_ts = clock_.Read().ts;
+    state_changed_ = true;
+  }
+}
+
+void Sequencer::MarkCut(const View& view) {
+  const bool overfull = cuts_in_flight_ == 0 && !open_.verdicts.empty() &&
+                        view.generations.back()->bytes() >= tuning_.generation_bytes;
+  if (sealed_at_ >= horizons_moved_at_ + state_.settings.checkpoint_interval || overfull ||
+      cut_wanted_) {
+    horizons_moved_at_ = sealed_at_;
+    AdvanceHorizons(open_.closed, state_);
+    const Timestamp oldest_open =
+        std::max(census_.holds().oldest_blob_ticket, open_.closed.ts - tuning_.ticket_patience);
+    state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
+    state_changed_ = true;
+    open_.cut = view.generations.size() + cuts_in_flight_ < kMaxGenerations;
+    cut_wanted_ = !open_.cut;
+    cuts_in_flight_ += open_.cut ? 1 : 0;
+  }
+}
+
+void Sequencer::OnConfirmed(const Confirmation& confirmation) {
+  create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
+  const Batch& batch = in_flight_.front();
+  handlers_.on_confirmed(confirmation, batch.closed);
+  if (std::get<BatchPart>(confirmation.record.body).last) {
+    for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
+    cuts_in_flight_ -= batch.cut ? 1 : 0;
+    in_flight_.pop_front();
+  }
+  if (confirmation.record.handover) ending_ = "it handed over";
+  Wake();
+}
+
+}  // namespace varve

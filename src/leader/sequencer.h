@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/async.h"
+#include "layers/view_cell.h"
+#include "leader/admission.h"
+#include "leader/census.h"
+#include "leader/cluster_clock.h"
+#include "leader/judge.h"
+#include "leader/tuning.h"
+#include "log/log_writer.h"
+
+namespace varve {
+
+// Puts one epoch's commands in order: it has each judged, gathers the verdicts into batches, marks
+// cuts, and keeps the lease alive with empty batches.
+class Sequencer {
+ public:
+  struct Handlers {
+    // Must apply the record and publish the View. `closed` is its batch's time.
+    std::function<void(const Confirmation&, ClusterTime closed)> on_confirmed;
+    // Must stop all use of the lease.
+    std::function<void()> on_handover;
+  };
+
+  // The newest View must have applied the fence just before `first`.
+  Sequencer(const Storage& storage, const ViewCell& views, const Census& census,
+            const Tuning& tuning, LogPosition first, Handlers handlers);
+
+  // Runs until the epoch is over, and says why it is.
+  Task<std::string> Run();
+
+  // Its verdict will be in the log, unless the epoch ends first.
+  void Propose(Proposal proposal);
+  // Commits a checkpoint with the next batch.
+  void Announce(CheckpointRef checkpoint);
+  // Makes the next batch the last. An empty name lets any node take over.
+  void HandOver(std::string successor);
+  // Call after a pickup, which may have made room in ingest.
+  void Wake() { wake_.Notify(); }
+
+ private:
+  Result<Receipt> Administer(const Command& command);
+  void Admit();
+  bool IngestIsFull(const View& view) const;
+  void AddVerdict(Verdict verdict);
+  Instant SealTime() const;
+  void Seal();
+  void FollowWallClocks();
+  void MarkCut(const View& view);
+  void OnConfirmed(const Confirmation& confirmation);
+
+  const ViewCell& views_;
+  const Census& census_;
+  const Tuning& tuning_;
+  const Epoch epoch_;
+  Handlers handlers_;
+
+  ClusterClock clock_;
+  ClusterState state_;  // As sequenced: ahead of the View's.
+  bool state_changed_ = false;
+  Judge judge_;
+
+  Batch open_;
+  size_t open_bytes_ = 0;
+  std::deque<Batch> in_flight_;
+  Instant sealed_at_ = kLongAgo;
+  Duration create_time_{};  // A moving average.
+  Instant followed_at_;
+  Instant horizons_moved_at_ = kLongAgo;
+  bool cut_wanted_ = false;
+  size_t cuts_in_flight_ = 0;
+
+  std::optional<std::string> successor_;
+  bool sealed_last_ = false;
+  std::optional<std::string> ending_;
+  Signal wake_;
+  Admission admission_;
+  LogWriter writer_;
+};
+
+}  // namespace varve

@@ -1,0 +1,61 @@
+// A group commit. It holds only unconditional results, so applying one needs no judgement (W1).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "layers/manifest.h"
+#include "log/receipt.h"
+#include "log/record.h"
+#include "table/row.h"
+
+namespace varve {
+
+struct Mutation {
+  Space space = Space::kRows;
+  std::string key;
+  RowKind kind = RowKind::kDelete;
+  Bytes payload;
+
+  RowView At(Timestamp ts) const { return {key, ts, kind, payload.view()}; }
+};
+
+struct WriteId {
+  uint64_t origin = 0;  // Drawn anew each time a node starts.
+  uint64_t sequence = 0;
+};
+
+// The leader's answer to one command. Refusals are logged too, since one may rest on a write that
+// a fence then discards (W2).
+struct Verdict {
+  WriteId id;
+  std::optional<Error> refusal;
+  Receipt receipt;
+  std::vector<Mutation> mutations;  // At `receipt.ts`.
+};
+
+struct Batch {
+  // No later commit, in any epoch, is at or below this (F6).
+  ClusterTime closed;
+  std::vector<Verdict> verdicts;
+  // The whole new state, if it changed.
+  std::optional<ClusterState> state;
+  // Commits a checkpoint, whose manifest is already durable.
+  std::optional<CheckpointRef> checkpoint;
+  // Ends the ingest generation, after this batch.
+  bool cut = false;
+};
+
+// Turns the log's records, in order, back into batches.
+class BatchAssembler {
+ public:
+  // The batch that `record` completes, if any. Fails with kCorrupt.
+  Result<std::optional<Batch>> Add(const Record& record);
+
+ private:
+  std::string earlier_parts_;
+};
+
+}  // namespace varve

@@ -1,0 +1,106 @@
+#include "log/log_writer.h"
+
+#include <algorithm>
+
+#include "base/async.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "store/create.h"
+
+namespace varve {
+namespace {
+
+Counter records_written("log_records", "Log records that this node has written as leader");
+Counter bytes_written("log_written_bytes", "Bytes of the log records that this node has written");
+
+// Longer than the leader waits for a stalled log, so that only a rival's bytes end an attempt.
+constexpr Duration kCreatePatience = 1h;
+
+}  // namespace
+
+LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options)
+    : store_(store),
+      cluster_(cluster),
+      options_(std::move(options)),
+      next_(first),
+      confirmed_(first.slot - 1) {}
+
+std::optional<Instant> LogWriter::oldest_attempt() const {
+  if (in_flight_.empty()) return std::nullopt;
+  return in_flight_.front().confirmation.began;
+}
+
+void LogWriter::Append(const Bytes& batch, Duration lease) {
+  Split(batch, lease);
+  SendWaiting();
+}
+
+void LogWriter::HandOver(const Bytes& batch, std::string successor) {
+  // Earlier parts still state the lease that is being given up, so that nobody fences among them.
+  Split(batch, 0s);
+  waiting_.back().handover = std::move(successor);
+  handed_over_ = true;
+  SendWaiting();
+}
+
+void LogWriter::Split(const Bytes& batch, Duration lease) {
+  for (size_t offset = 0; offset < batch.size(); offset += options_.record_bytes) {
+    const bool last = batch.size() - offset <= options_.record_bytes;
+    if (!last) PROBE("log.batch_split");
+    waiting_.push_back(
+        {.lease = lease, .body = BatchPart{batch.Slice(offset, options_.record_bytes), last}});
+  }
+}
+
+void LogWriter::SendWaiting() {
+  while (!waiting_.empty() && in_flight_.size() < options_.records_in_flight && !deposed_) {
+    Record record = std::move(waiting_.front());
+    waiting_.pop_front();
+    const Instant now = Now();
+    const Instant lease_until = now + record.lease;
+    // The setting may have been shortened while an earlier, longer lease still runs.
+    longest_lease_ = PLANTED_BUG("shortened_lease_understated")
+                         ? lease_until
+                         : std::max(longest_lease_, lease_until);
+    record.lease = record.handover ? 0s : std::chrono::ceil<Duration>(longest_lease_ - now);
+    record.position = next_;
+    record.confirmed = confirmed_;
+    next_ = record.next();
+
+    Bytes object = SealRecord(cluster_, record);
+    in_flight_.push_back({{std::move(record), std::move(object), now, lease_until}});
+    tasks_.Spawn(Create(in_flight_.back()));
+  }
+}
+
+Task<> LogWriter::Create(Attempt& attempt) {
+  auto creation =
+      Start(tasks_, CreateExactly(store_, RecordName(attempt.confirmation.record.position),
+                                  attempt.confirmation.object, Lane::kLog, kCreatePatience));
+  if (creation.ready() || PLANTED_BUG("acknowledged_before_sync")) co_await Yield();
+  Status created = kOk;
+  if (!PLANTED_BUG("acknowledged_before_sync")) created = co_await creation;
+  if (deposed_) co_return;
+  if (!created.ok()) {
+    PROBE("log.writer_deposed");
+    deposed_ = true;
+    options_.on_deposed(created.error());
+    co_return;
+  }
+  if (PLANTED_BUG("lease_renewed_by_retry")) {
+    attempt.confirmation.lease_until = Now() + attempt.confirmation.record.lease;
+  }
+  attempt.durable = true;
+  while (!in_flight_.empty() && in_flight_.front().durable) {
+    Confirmation confirmation = std::move(in_flight_.front().confirmation);
+    in_flight_.pop_front();
+    if (handed_over_) confirmation.lease_until.reset();
+    records_written.Add();
+    bytes_written.Add(confirmation.object.size());
+    options_.on_confirmed(confirmation);
+    confirmed_ = confirmation.record.position.slot;
+  }
+  SendWaiting();
+}
+
+}  // namespace varve

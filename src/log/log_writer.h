@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/task.h"
+#include "log/record.h"
+#include "store/store.h"
+
+namespace varve {
+
+// A record that is durable, as are all before it.
+struct Confirmation {
+  Record record;
+  Bytes object;  // As stored.
+  // Just before the first attempt to create it. No other node led then.
+  Instant began;
+  // No other node can commit before this (F1). Unset once the writer has handed over.
+  std::optional<Instant> lease_until;
+};
+
+// Appends to one epoch's directory, with a few creates in flight, and confirms them in order (L1).
+class LogWriter {
+ public:
+  struct Options {
+    size_t record_bytes = 0;
+    size_t records_in_flight = 0;
+    // Has returned before any record says that this one is confirmed.
+    std::function<void(const Confirmation&)> on_confirmed;
+    // The epoch is over: nothing more will be confirmed.
+    std::function<void(const Error&)> on_deposed;
+  };
+
+  LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options);
+
+  // Whether an appended batch would be sent at once.
+  bool has_room() const {
+    return waiting_.empty() && in_flight_.size() < options_.records_in_flight;
+  }
+  size_t in_flight() const { return in_flight_.size(); }
+  // When the oldest unconfirmed record was first sent.
+  std::optional<Instant> oldest_attempt() const;
+
+  // Sends an encoded batch, whose records each earn a lease of this length.
+  void Append(const Bytes& batch, Duration lease);
+  // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
+  void HandOver(const Bytes& batch, std::string successor);
+
+ private:
+  struct Attempt {
+    Confirmation confirmation;
+    bool durable = false;
+  };
+
+  void Split(const Bytes& batch, Duration lease);
+  void SendWaiting();
+  Task<> Create(Attempt& attempt);
+
+  Store& store_;
+  ClusterId cluster_;
+  Options options_;
+  LogPosition next_;
+  Slot confirmed_;
+  Instant longest_lease_ = kLongAgo;
+  bool handed_over_ = false;
+  bool deposed_ = false;
+  std::deque<Record> waiting_;
+  std::deque<Attempt> in_flight_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/task.h"
+#include "log/record.h"
+#include "log/roots.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Follows the log across fences, from pushes and from the store. It delivers each record once, in
+// order, and only when a push, a later record or a fence has confirmed it (L1).
+class Tailer {
+ public:
+  enum class Found : uint8_t {
+    kMore,       // Poll again.
+    kTail,       // The next slot is unwritten.
+    kCollected,  // The next slot is at or below the floor: restart from the newest root.
+  };
+
+  // The last record read, confirmed or not.
+  struct Tail {
+    Instant read_at = kLongAgo;
+    Duration lease{};
+    std::optional<std::string> handover;
+  };
+
+  // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
+  // are kept, up to `buffer_bytes`.
+  Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes,
+         std::function<Status(const Record&)> deliver);
+
+  // Goes on from just after a root's checkpoint, whose cut is in `epoch`.
+  void Restart(const Root& root, Epoch epoch);
+
+  // Takes a record that a leader has confirmed.
+  void Offer(Record record);
+
+  // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
+  Task<Result<Found>> Poll();
+
+  // Looks in the store for records that prove that the next slot was confirmed (L6). If there are
+  // any, has_gap() becomes true.
+  Task<Status> LookBeyond();
+
+  // The first slot that has not been read.
+  LogPosition next() const { return next_; }
+  const Tail& tail() const { return tail_; }
+  // Whether a record that is known to be confirmed cannot be delivered yet.
+  bool has_gap() const { return confirmed_ >= next_.slot || failure_; }
+  // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
+  Instant fresh_at() const { return fresh_at_; }
+
+ private:
+  // A slot that was still unwritten at some moment.
+  struct Absence {
+    Slot slot;
+    Instant at;
+  };
+
+  Task<Result<Found>> Accept(LogPosition position, Result<Bytes> object, Instant asked_at,
+                             Slot confirmed_then);
+  void Append(Record record);
+  void Deliver();
+
+  Store& store_;
+  ClusterId cluster_;
+  Roots& roots_;
+  size_t buffer_bytes_;
+  std::function<Status(const Record&)> deliver_;
+
+  LogPosition next_;
+  Slot confirmed_;
+  Tail tail_;
+  std::deque<Record> unconfirmed_;  // Contiguous, up to `next_`.
+  std::map<Slot, Record> ahead_;
+  size_t ahead_bytes_ = 0;
+  int64_t read_ahead_ = 1;
+  std::deque<Absence> absences_;
+  Instant fresh_at_ = kLongAgo;
+  std::optional<Error> failure_;
+};
+
+}  // namespace varve
