@@ -8,20 +8,13 @@ import contextlib
 import itertools
 import os
 import shutil
-import urllib.request
 import uuid
 
 import pytest
-from harness import Cluster, Ports, flags, spawn, varve, wait_until
+from harness import Cluster, Ports, fetch, flags, spawn, varve, wait_until
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
 BUCKET = "varve-test"
-
-
-def answers(url):
-    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=5):
-        return True
-    return False
 
 
 @pytest.fixture(scope="session")
@@ -51,7 +44,8 @@ def minio(tmp_path_factory):
         command = ["minio", "server", "--address", address, directory / "data"]
         with spawn(command, directory / "minio.log", env=environment) as server:
             try:
-                wait_until(lambda: answers(f"http://{address}/minio/health/cluster"), "MinIO")
+                health = f"http://{address}/minio/health/cluster"
+                wait_until(lambda: fetch(health)[0] == 200, "MinIO")
                 yield f"s3://{BUCKET}"
             finally:
                 server.kill()
@@ -80,7 +74,9 @@ def cluster_starter(tmp_path_factory, new_store):
             if store is None:
                 store = new_store()
                 varve("init", "--store", store, *flags(settings))
-            cluster = Cluster(tmp_path_factory.mktemp("nodes"), store, options, client_options or {})
+            cluster = Cluster(
+                tmp_path_factory.mktemp("nodes"), store, options, client_options or {}
+            )
             clusters.callback(cluster.close)
             for node in [cluster.add_node(wait=False) for _ in range(nodes)]:
                 node.wait_until_ready()

@@ -10,6 +10,8 @@ import socket
 import subprocess
 import tempfile
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import redis
@@ -63,6 +65,23 @@ def is_free(port):
     return False
 
 
+def is_refused(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) != 0
+
+
+def fetch(url, method="GET"):
+    """The status and the text of an HTTP reply. The status is None if there is no reply."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(urllib.request.Request(url, method=method), timeout=PATIENCE) as reply:
+            return reply.status, reply.read().decode()
+    except urllib.error.HTTPError as reply:
+        return reply.status, reply.read().decode()
+    except OSError as error:
+        return None, str(error)
+
+
 class Ports:
     """Ports that no other test takes until close(), even while nothing listens on them.
 
@@ -98,6 +117,23 @@ def spawn(command, log_file, **options):
             stderr=log,
             **options,
         )
+
+
+@contextlib.contextmanager
+def running_up(directory, port, *arguments, program=BINARY):
+    """Gives the process of a `varve up` that has announced its nodes, and the file of its output."""
+    output = directory / "up.log"
+    output.write_text("")
+    command = [program, "up", "--dir=cluster", f"--port={port}", "--threads=1", *arguments]
+    with spawn(command, output, cwd=directory) as process:
+        try:
+            wait_until(lambda: "Ctrl-C" in output.read_text() or process.poll() is not None)
+            assert process.poll() is None, output.read_text()
+            yield process, output
+        finally:
+            process.terminate()
+    for log in directory.glob("cluster/*/node.log"):
+        assert not FATAL_LINE.search(log.read_text()), log.read_text()
 
 
 class Node:

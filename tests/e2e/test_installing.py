@@ -1,0 +1,53 @@
+"""What `cmake --install` and the Debian package deliver, run from outside the checkout."""
+
+import os
+import shlex
+import subprocess
+
+import pytest
+import redis
+from harness import BINARY, ROOT, running_up, spawn, varve, wait_until
+
+pytestmark = pytest.mark.skipif(
+    BINARY.parent != ROOT / "build", reason="only the release build is installed"
+)
+
+
+def run(*command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_an_installed_program_runs_a_cluster(tmp_path, free_port):
+    prefix = tmp_path / "prefix"
+    run("cmake", "--install", BINARY.parent, "--prefix", prefix)
+    assert (prefix / "share/doc/varve/docs/operations.md").exists()
+    assert (prefix / "share/doc/varve/LICENSE").exists()
+    with running_up(tmp_path, free_port, program=prefix / "bin/varve"):
+        assert redis.Redis("127.0.0.1", free_port).set("shipment/7", "loaded")
+        assert redis.Redis("127.0.0.1", free_port + 2).get("shipment/7") == b"loaded"
+
+
+def test_the_packaged_service_runs_a_node(tmp_path, free_port):
+    run("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
+    [package] = tmp_path.glob("varve_*.deb")
+    assert "libssl3" in run("dpkg-deb", "--field", package, "Depends")
+    root = tmp_path / "root"
+    run("dpkg-deb", "--raw-extract", package, root)
+    assert (root / "DEBIAN/conffiles").read_text() == "/etc/varve/varve.toml\n"
+
+    unit = (root / "lib/systemd/system/varve.service").read_text().splitlines()
+    [start] = [line.removeprefix("ExecStart=") for line in unit if line.startswith("ExecStart=")]
+    command = [f"{root}{word}" if word.startswith("/") else word for word in shlex.split(start)]
+    varve("init", "--store", tmp_path / "store")
+    overrides = {
+        "VARVE_NAME": "packaged",
+        "VARVE_STORE": str(tmp_path / "store"),
+        "VARVE_CACHE_DIR": str(tmp_path / "cache"),
+        "VARVE_LISTEN": f"127.0.0.1:{free_port}",
+    }
+    with spawn(command, tmp_path / "log", cwd="/", env={**os.environ, **overrides}) as node:
+        try:
+            wait_until(lambda: redis.Redis("127.0.0.1", free_port).set("shipment/7", "loaded"))
+        finally:
+            node.terminate()
+    assert node.returncode == 0
