@@ -33,9 +33,15 @@ void Connection::Send(Request request) {
 Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
-  Send([command = std::move(command), reply = std::move(reply)](
+  const World& world = Process::Current().world();
+  Send([command = std::move(command), reply = std::move(reply), &world, sent = world.now()](
            Session& session, TaskScope& writes) mutable -> Task<> {
-    writes.Spawn(Forward(session.Submit(std::move(command)), std::move(reply)));
+    // The real server does this above its sessions (W6).
+    if (world.now() - sent > kLongPause) {
+      reply->promise.Set(Error{ErrorCode::kLagging, "the write waited through a long pause"});
+    } else {
+      writes.Spawn(Forward(session.Submit(std::move(command)), std::move(reply)));
+    }
     co_return;
   });
   return future;

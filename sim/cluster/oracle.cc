@@ -66,9 +66,12 @@ Result<int64_t> Oracle::Judge(Timestamp at, const Commit& commit) const {
   std::optional<int64_t> sum;
   for (const Op& op : commit.ops) {
     const Entry entry = Get(at, op.key);
-    const std::vector<HistoryEntry> history = History(commit.read_at ? at : Timestamp{}, op.key);
+    const std::vector<HistoryEntry> history = History(at, op.key);
+    const auto changed_since = [&](std::optional<Timestamp> read_at) {
+      return read_at && !history.empty() && history.front().version > *read_at;
+    };
     if (!KindAllows(op.kind, entry) || op.if_version.value_or(entry.version) != entry.version ||
-        (!history.empty() && history.front().version > commit.read_at)) {
+        changed_since(commit.read_at) || changed_since(op.read_at)) {
       return Error{ErrorCode::kConflict, op.key};
     }
     if (entry.present() && (op.kind == OpKind::kDelete || op.kind == OpKind::kDel)) ++deleted;

@@ -5,7 +5,7 @@
 namespace varve::sim {
 namespace {
 
-// What a span of the cluster's steady clock lasts at the least: clocks drift by up to 1%.
+// What a span of the cluster's clock lasts at the least: it may drift by 1% and slew by 0.5%.
 WorldTime Shrunk(Duration span) { return span * 98 / 100; }
 
 template <typename T>
@@ -55,7 +55,13 @@ void CheckPinList(History& history, const Operation& listing,
 
 // The timestamp that a TOOOLD answer says is below the horizon.
 std::optional<Timestamp> RefusedTimestamp(const Operation& operation) {
-  if (const auto* commit = operation.As<CommitCall>()) return commit->write->commit.read_at;
+  if (const auto* call = operation.As<CommitCall>()) {
+    std::optional<Timestamp> oldest = call->write->commit.read_at;
+    for (const Op& op : call->write->commit.ops) {
+      if (op.read_at) oldest = std::min(oldest.value_or(Timestamp::Max()), *op.read_at);
+    }
+    return oldest;
+  }
   if (const auto* pin = CommandOf<AddPin>(operation)) return pin->ts;
   const When when = operation.when().value_or(When::Latest());
   if (when.kind == When::Kind::kAgo) return Timestamp{};
@@ -101,7 +107,7 @@ void CheckHorizon(History& history, const Truth& truth) {
                      "the horizon never passes a live pin");
     }
     const std::optional<WorldTime> young = truth.LastMomentAtOrBefore(horizon - 1us);
-    if (young && when < *young + Shrunk(LeastRetention(history, changes, *young, when)) * 9 / 10) {
+    if (young && when < *young + Shrunk(LeastRetention(history, changes, *young, when))) {
       history.Violate("the horizon was {} at {} ns, within the retention of a commit sent at {} ns",
                       horizon, when.count(), young->count());
     }

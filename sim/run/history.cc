@@ -29,6 +29,7 @@ std::string Text(const CommitCall& call) {
   for (const Op& op : commit.ops) {
     text += fmt::format(" {} {}", kNames.at(static_cast<size_t>(op.kind)), Quoted(op.key));
     if (!op.value.empty()) text += fmt::format(" [{}]", op.value.size());
+    if (op.read_at) text += fmt::format(" WATCHED {}", *op.read_at);
     if (op.if_version) text += fmt::format(" IFVERSION {}", *op.if_version);
   }
   return text;

@@ -32,6 +32,9 @@ StorageTuning DrawStorageTuning(Random& random) {
   Shake(random, tuning.table_bytes, 500, 64 * kKiB);
   Shake(random, tuning.large_value_bytes, 1, 4 * kKiB);
   Shake(random, tuning.blob_bytes, 1, 64 * kKiB);
+  Shake(random, tuning.small_blobs, 1, 50);
+  Shake(random, tuning.runs, 1, 16);
+  Shake(random, tuning.step_bytes, 1, 64 * kKiB);
   Shake(random, tuning.page_bytes, 1, 64 * kKiB);
   Shake(random, tuning.page_steps, 1, 1000);
   return tuning;
@@ -77,7 +80,7 @@ Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec) 
 Plan DrawPlan(Random& random, size_t nodes) {
   Plan plan;
   const bool long_run = nodes == 0 && random.Chance(0.04);
-  plan.duration = long_run ? random.Between(80s, 150s) : random.Spread(2s, 25s);
+  plan.duration = long_run ? random.Between(100s, 180s) : random.Spread(2s, 25s);
   plan.nodes = DrawNodes(random, nodes > 0 ? nodes : random.OneOf({1, 2, 2, 3, 3, 3, 4, 5, 6, 7}));
 
   plan.store.most_latency = random.Spread(500us, 60ms);

@@ -47,7 +47,6 @@ Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
     case OpKind::kDel:
       if (!key.present) break;
       verdict.mutations.push_back({.key = std::move(op.key), .kind = RowKind::kDelete});
-      ++verdict.receipt.number;
       break;
     case OpKind::kIncrement:
       if (key.present && !key.number)
@@ -134,6 +133,10 @@ Status Judge::Resolve(Proposal& proposal, const View& view, const ClusterState& 
       RETURN_IF_ERROR(CheckCondition(commit, op, key));
     }
     RETURN_IF_ERROR(AddEffect(op, key, verdict));
+  }
+  if (std::ranges::count(commit.ops, OpKind::kIncrement, &Op::kind) == 0) {
+    verdict.receipt.number =
+        std::ranges::count(verdict.mutations, RowKind::kDelete, &Mutation::kind);
   }
   if (!commit.token.empty()) {
     verdict.mutations.push_back({Space::kTokens, std::move(commit.token), RowKind::kInline,
