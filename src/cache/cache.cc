@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "cache/disk/disk_tier.h"
 #include "cache/fetch.h"
 #include "cache/flights.h"
 #include "cache/memory_cache.h"
@@ -15,8 +16,8 @@ Counter misses("cache_misses", "Pieces that had to be loaded from the disk cache
 
 class TieredCache : public Cache {
  public:
-  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes)
-      : store_(store), cluster_(cluster), memory_(memory_bytes) {}
+  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes, std::unique_ptr<DiskTier> disk)
+      : store_(store), cluster_(cluster), memory_(memory_bytes), disk_(std::move(disk)) {}
 
   std::optional<Bytes> Find(const Piece& piece) override {
     std::optional<Bytes> decoded = memory_.Find(PieceKey(piece));
@@ -29,17 +30,31 @@ class TieredCache : public Cache {
   }
 
   Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) override {
-    return FetchPiece(store_, piece, lane);
+    if (!disk_) return FetchPiece(store_, piece, lane);
+    const bool large_value = piece.kind == ObjectKind::kBlob && lane == Lane::kClient;
+    return large_value ? disk_->Read(piece) : disk_->Peek(piece, lane);
+  }
+
+  void Discard(const Piece& piece) override {
+    if (disk_) disk_->Discard(piece);
   }
 
   size_t memory_bytes() const override { return memory_.bytes(); }
-  uint64_t disk_bytes() const override { return 0; }
+  uint64_t disk_bytes() const override { return disk_ ? disk_->bytes() : 0; }
 
  private:
   Task<Result<Bytes>> LoadAlone(Piece piece, PieceDecoder decoder) {
     // Another load may have landed since the caller looked.
     if (std::optional<Bytes> decoded = Find(piece)) co_return *std::move(decoded);
     misses.Add();
+    if (disk_) {
+      CO_ASSIGN_OR_RETURN(const Bytes cached, co_await disk_->Read(piece));
+      if (Result<Bytes> decoded = DecodeAndKeep(piece, decoder, cached); decoded.ok()) {
+        co_return decoded;
+      }
+      // It may have been damaged on its way from the store.
+      disk_->Discard(piece);
+    }
     CO_ASSIGN_OR_RETURN(const Bytes stored, co_await FetchPiece(store_, piece, Lane::kClient));
     co_return DecodeAndKeep(piece, decoder, stored);
   }
@@ -55,6 +70,7 @@ class TieredCache : public Cache {
   Store& store_;
   const ClusterId cluster_;
   MemoryCache memory_;
+  const std::unique_ptr<DiskTier> disk_;  // May be null.
   Flights flights_;
 };
 
@@ -62,7 +78,13 @@ class TieredCache : public Cache {
 
 Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
                                            const CacheOptions& options) {
-  return std::make_unique<TieredCache>(store, cluster, options.memory_bytes);
+  std::unique_ptr<DiskTier> tier;
+  if (options.disk_bytes > 0) {
+    Result<std::unique_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
+    if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
+    tier = std::make_unique<DiskTier>(store, *std::move(disk), options.disk_unit_bytes);
+  }
+  return std::make_unique<TieredCache>(store, cluster, options.memory_bytes, std::move(tier));
 }
 
 }  // namespace varve

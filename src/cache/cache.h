@@ -27,6 +27,8 @@ struct CacheOptions {
   size_t memory_bytes = 1 * kGiB;
   uint64_t disk_bytes = 0;  // Zero for no disk cache.
   std::string directory;
+  // How much of a table the disk cache fetches and keeps at a time.
+  uint64_t disk_unit_bytes = 1 * kMiB;
 };
 
 // Decoded pieces in memory, over stored bytes on the local disk, over the store. Entries are keyed
@@ -47,8 +49,11 @@ class Cache {
   // Fetches and decodes a piece that Find missed, and keeps it in memory. Identical fetches join.
   virtual Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) = 0;
 
-  // Stored bytes, for scans and compaction. They do not enter memory or evict the hot set.
+  // Stored bytes, for scans, compaction and large values. They do not enter memory or evict the hot
+  // set, and only a piece of a blob that a client wants enters the disk cache.
   virtual Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) = 0;
+  // For stored bytes that failed their check: the next read of them goes to the store.
+  virtual void Discard(const Piece& piece) = 0;
 
   virtual size_t memory_bytes() const = 0;
   virtual uint64_t disk_bytes() const = 0;

@@ -85,6 +85,11 @@ Result<struct stat> File::Stat() const {
   return status;
 }
 
+bool File::Deleted() const {
+  const Result<struct stat> status = Stat();
+  return !status.ok() || status->st_nlink == 0;
+}
+
 Result<Bytes> File::Read(uint64_t offset, size_t size) const {
   const auto buffer = NewBuffer(size);
   size_t done = 0;

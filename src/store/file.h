@@ -41,6 +41,7 @@ class File {
   Result<std::vector<Entry>> Entries() const;
 
   Result<struct stat> Stat() const;
+  bool Deleted() const;
   // Short if the file ends within the range.
   Result<Bytes> Read(uint64_t offset, size_t size) const;
   // Never blocks: gives the whole range if it is small and in the page cache.

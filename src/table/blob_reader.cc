@@ -25,8 +25,10 @@ Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
   chunks.reserve(stored.size());
   for (size_t done = 0; done < stored.size(); done += kTurnBytes) {
     if (done > 0) co_await Yield();
-    CO_RETURN_IF_ERROR(OpenChunks(storage.cluster, piece.object, piece.offset + done,
-                                  stored.view().substr(done, kTurnBytes), chunks));
+    const Status opened = OpenChunks(storage.cluster, piece.object, piece.offset + done,
+                                     stored.view().substr(done, kTurnBytes), chunks);
+    if (!opened.ok()) storage.cache->Discard(piece);
+    CO_RETURN_IF_ERROR(opened);
   }
   co_return Bytes(std::move(chunks));
 }

@@ -1,7 +1,4 @@
-#include <sys/resource.h>
 #include <sys/sysmacros.h>
-
-#include <csignal>
 
 #include "store/directory/mount.h"
 #include "tests/store/harness.h"
@@ -25,21 +22,6 @@ class DirectoryStore : public testing::Test {
 
   TemporaryDirectory directory_;
   BlockingStore store_{{.url = directory_.path()}};
-};
-
-// Lowers one of the process's limits while it lives.
-class Limit {
- public:
-  Limit(int resource, rlim_t value) : resource_(resource) {
-    getrlimit(resource_, &previous_);
-    const rlimit lower{value, previous_.rlim_max};
-    setrlimit(resource_, &lower);
-  }
-  ~Limit() { setrlimit(resource_, &previous_); }
-
- private:
-  int resource_;
-  rlimit previous_{};
 };
 
 TEST_F(DirectoryStore, MissingDirectoryIsMadeOnlyOnRequest) {
@@ -78,7 +60,6 @@ TEST_F(DirectoryStore, AbandonedTemporaryFilesAreNeverListedAndAreRemoved) {
 }
 
 TEST_F(DirectoryStore, FailedWriteNamesItsCauseLeavesNothingAndPasses) {
-  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   {
     const Limit small_disk(RLIMIT_FSIZE, kMiB);
     const Status created = store_.Create("tables/a", RandomText(2 * kMiB));

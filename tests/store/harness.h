@@ -1,8 +1,10 @@
 // What the tests of stores and caches share.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -33,6 +35,22 @@ class TemporaryDirectory {
 
  private:
   std::string path_ = testing::TempDir() + "varve-XXXXXX";
+};
+
+// Lowers one of the process's limits while it lives.
+class Limit {
+ public:
+  Limit(int resource, rlim_t value) : resource_(resource) {
+    std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+    getrlimit(resource_, &previous_);
+    const rlimit lower{value, previous_.rlim_max};
+    setrlimit(resource_, &lower);
+  }
+  ~Limit() { setrlimit(resource_, &previous_); }
+
+ private:
+  int resource_;
+  rlimit previous_{};
 };
 
 template <typename T>

@@ -118,22 +118,18 @@ Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options)
 }
 
 std::optional<Bytes> Directory::GetIfResident(const std::string& name, const GetOptions& options) {
-  const std::shared_ptr<const File> file = open_files_.Find(name);
-  if (!file || options.durable) return std::nullopt;
-  return file->ReadIfResident(options.offset, options.size);
+  if (options.durable) return std::nullopt;
+  return open_files_.ReadIfResident(name, options.offset, options.size);
 }
 
 Result<std::shared_ptr<const File>> Directory::OpenObject(const std::string& name) {
-  if (auto file = open_files_.Find(name)) return file;
-  ASSIGN_OR_RETURN(File opened, root_.Open(name, O_RDONLY));
-  auto file = std::make_shared<const File>(std::move(opened));
   // An open file outlives its deletion for a moment, which the log's rules would not allow.
   if (name.starts_with(ObjectPrefix(ObjectKind::kTable)) ||
       name.starts_with(ObjectPrefix(ObjectKind::kBlob))) {
-    posix_fadvise(file->fd(), 0, 0, POSIX_FADV_RANDOM);
-    open_files_.Add(name, file);
+    return open_files_.Open(root_, name);
   }
-  return file;
+  ASSIGN_OR_RETURN(File file, root_.Open(name, O_RDONLY));
+  return std::make_shared<const File>(std::move(file));
 }
 
 Result<std::vector<ObjectInfo>> Directory::List(const std::string& prefix,

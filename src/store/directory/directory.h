@@ -8,8 +8,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "store/directory/open_files.h"
 #include "store/file.h"
+#include "store/open_files.h"
 #include "store/store.h"
 
 namespace varve {

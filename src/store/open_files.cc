@@ -1,5 +1,6 @@
-#include "store/directory/open_files.h"
+#include "store/open_files.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -26,13 +27,26 @@ std::shared_ptr<const File> OpenFiles::Find(const std::string& name) {
   return found == shard.files.end() ? nullptr : found->second;
 }
 
-// Closing a deleted file can take long, so here and below it happens after the lock is released.
-void OpenFiles::Add(const std::string& name, std::shared_ptr<const File> file) {
+std::optional<Bytes> OpenFiles::ReadIfResident(const std::string& name, uint64_t offset,
+                                               size_t size) {
+  const std::shared_ptr<const File> file = Find(name);
+  return file ? file->ReadIfResident(offset, size) : std::nullopt;
+}
+
+Result<std::shared_ptr<const File>> OpenFiles::Open(const File& directory,
+                                                    const std::string& name) {
+  if (auto file = Find(name)) return file;
+  ASSIGN_OR_RETURN(File opened, directory.Open(name, O_RDONLY));
+  posix_fadvise(opened.fd(), 0, 0, POSIX_FADV_RANDOM);
+  auto file = std::make_shared<const File>(std::move(opened));
+
+  // Closing a deleted file can take long, so here and below it happens after the lock is released.
   Files::node_type evicted;
   Shard& shard = ShardOf(name);
   const std::lock_guard lock(shard.mutex);
   if (shard.files.size() >= files_per_shard_) evicted = shard.files.extract(shard.files.begin());
-  shard.files.try_emplace(name, std::move(file));
+  shard.files.try_emplace(name, file);
+  return file;
 }
 
 void OpenFiles::Forget(const std::string& name) {
@@ -48,8 +62,7 @@ void OpenFiles::CloseDeleted() {
     const Files files = shard.files;
     lock.unlock();
     for (const auto& [name, file] : files) {
-      const Result<struct stat> status = file->Stat();
-      if (!status.ok() || status->st_nlink == 0) Forget(name);
+      if (file->Deleted()) Forget(name);
     }
   }
 }

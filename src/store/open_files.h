@@ -11,14 +11,16 @@
 
 namespace varve {
 
-// A bounded set of open objects, so that reading one costs a single system call. Any thread may
-// call, and Find never blocks.
+// A bounded set of open files, so that reading one costs a single system call. Any thread may
+// call.
 class OpenFiles {
  public:
   OpenFiles();
 
-  std::shared_ptr<const File> Find(const std::string& name);
-  void Add(const std::string& name, std::shared_ptr<const File> file);
+  // Opens the file for reads at random places, unless it is open already.
+  Result<std::shared_ptr<const File>> Open(const File& directory, const std::string& name);
+  // Never blocks: gives the range if the file is open and File::ReadIfResident gives it.
+  std::optional<Bytes> ReadIfResident(const std::string& name, uint64_t offset, size_t size);
   void Forget(const std::string& name);
   // Closes the files that any node has deleted, which gives their space back.
   void CloseDeleted();
@@ -32,6 +34,7 @@ class OpenFiles {
     Files files;
   };
 
+  std::shared_ptr<const File> Find(const std::string& name);
   Shard& ShardOf(const std::string& name);
 
   size_t files_per_shard_;

@@ -1,0 +1,168 @@
+#include "cache/disk/disk_cache.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kMaxPermittedBytes = 64 * kMiB;
+// Bounds the index's memory, which is about 200 bytes a unit.
+constexpr uint64_t kMaxUnits = 1 << 20;
+constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
+
+uint64_t ExpectedUnits(const CacheOptions& options) {
+  return std::min(options.disk_bytes / options.disk_unit_bytes, kMaxUnits);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const CacheOptions& options) {
+  if (options.directory.empty()) {
+    return Error{ErrorCode::kInvalid, "a disk cache needs a directory: give --cache-dir"};
+  }
+  std::unique_ptr<DiskCache> cache(new DiskCache(cluster, options));
+  RETURN_IF_ERROR(cache->directory_.Claim());
+  ASSIGN_OR_RETURN(const std::vector<Piece> units, cache->directory_.ListUnits());
+  for (const Piece& unit : units) {
+    const std::lock_guard lock(cache->mutex_);
+    if (cache->Insert(unit) == nullptr) cache->directory_.Remove(unit);
+  }
+  cache->TidyLater();
+  return cache;
+}
+
+DiskCache::DiskCache(ClusterId cluster, const CacheOptions& options)
+    : budget_(options.disk_bytes),
+      directory_(options.directory, cluster),
+      policy_(ExpectedUnits(options)),
+      recent_misses_(ExpectedUnits(options) / 8 + 1) {}
+
+bool DiskCache::Contains(const Piece& unit) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(PieceKey(unit));
+}
+
+Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, bool reward) {
+  using Answer = Future<std::optional<Bytes>>;
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(PieceKey(unit));
+  if (found == entries_.end()) return Answer::Ready(std::nullopt);
+  if (reward) found->second.Use();
+  const Bytes unwritten = found->second.unwritten;
+  lock.unlock();
+
+  if (!unwritten.empty()) {
+    return Answer::Ready(Bytes::Copy(unwritten.view().substr(wanted.offset, wanted.size)));
+  }
+  if (auto bytes = directory_.ReadIfResident(unit, wanted)) return Answer::Ready(std::move(bytes));
+  const Promise<std::optional<Bytes>> promise;
+  readers_.Post([this, unit, wanted, promise] {
+    std::optional<Bytes> bytes = directory_.Read(unit, wanted);
+    if (!bytes) Discard(unit);
+    promise.Set(std::move(bytes));
+  });
+  return promise.future();
+}
+
+DiskCache::Permit DiskCache::Admit(const Piece& unit) {
+  if (resting_ || unit.size > kMaxUnitBytes || Charge(unit) > budget_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  // A table's unit is far more than was asked for. If a full cache fetched one at every miss, data
+  // that does not fit would swamp the store. So it must have missed a short while ago too.
+  if (unit.kind == ObjectKind::kTable && policy_.charge() + Charge(unit) > budget_) {
+    const PieceKey key(unit);
+    uint64_t& recent = recent_misses_[key.Place(recent_misses_.size())];
+    if (std::exchange(recent, key.hash) != key.hash) return nullptr;
+  }
+  if (*permitted_bytes_ + unit.size > kMaxPermittedBytes) return nullptr;
+  *permitted_bytes_ += unit.size;
+  return {this, [permitted = permitted_bytes_, size = unit.size](void*) { *permitted -= size; }};
+}
+
+void DiskCache::Add(const Piece& unit, Bytes bytes, Permit permit) {
+  const std::lock_guard lock(mutex_);
+  Entry* entry = Insert(unit);
+  if (entry == nullptr) return;
+  entry->unwritten = bytes;
+  writer_.Post(
+      [this, unit, bytes = std::move(bytes), permit = std::move(permit)] { Write(unit, bytes); });
+}
+
+void DiskCache::Discard(const Piece& unit) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(PieceKey(unit));
+  if (found == entries_.end()) return;
+  policy_.Remove(found->second);
+  entries_.erase(found);
+  writer_.Post([this, unit] { directory_.Remove(unit); });
+}
+
+uint64_t DiskCache::bytes() const {
+  const std::lock_guard lock(mutex_);
+  return policy_.charge();
+}
+
+// Whole blocks, and one more for the file's inode and name.
+uint64_t DiskCache::Charge(const Piece& unit) const {
+  const uint64_t blocks =
+      (PagesOf(unit, {0, unit.size}).size + kDiskBlockBytes - 1) / kDiskBlockBytes;
+  return std::max((blocks + 1) * kDiskBlockBytes, budget_ / kMaxUnits);
+}
+
+DiskCache::Entry* DiskCache::Insert(const Piece& unit) {
+  const PieceKey key(unit);
+  if (unit.size > kMaxUnitBytes || Charge(unit) > budget_ || entries_.contains(key)) return nullptr;
+  EvictDownTo(budget_ - Charge(unit));
+  Entry& entry = entries_[key];
+  entry.unit = unit;
+  policy_.Add(entry, key.hash, Charge(unit));
+  return &entry;
+}
+
+void DiskCache::EvictDownTo(uint64_t charge) {
+  while (policy_.charge() > charge) {
+    const Piece unit = static_cast<Entry&>(policy_.Evict()).unit;
+    entries_.erase(PieceKey(unit));
+    writer_.Post([this, unit] { directory_.Remove(unit); });
+  }
+}
+
+void DiskCache::Write(const Piece& unit, const Bytes& bytes) {
+  Status written = directory_.Vanished() ? ClaimAgain() : kOk;
+  if (written.ok()) written = directory_.Write(unit, bytes.view());
+  if (!written.ok()) {
+    if (!failing_) spdlog::warn("the disk cache is not filling: {}", written.error().message);
+    resting_ = true;
+    Discard(unit);
+  }
+  failing_ = !written.ok();
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(PieceKey(unit));
+  // A unit that was evicted and added again waits for its own write.
+  if (found != entries_.end() && found->second.unwritten.data() == bytes.data()) {
+    found->second.unwritten = {};
+  }
+}
+
+Status DiskCache::ClaimAgain() {
+  RETURN_IF_ERROR(directory_.Claim());
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(entries_, [this](auto& held) {
+    const bool lost = held.second.unwritten.empty();
+    if (lost) policy_.Remove(held.second);
+    return lost;
+  });
+  return kOk;
+}
+
+void DiskCache::TidyLater() {
+  writer_.PostAfter(1s, [this] {
+    resting_ = false;
+    directory_.CloseDeleted();
+    TidyLater();
+  });
+}
+
+}  // namespace varve

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include <absl/container/node_hash_map.h>
+
+#include "cache/disk/unit_directory.h"
+#include "cache/piece_key.h"
+#include "cache/s3_fifo.h"
+#include "store/workers.h"
+
+namespace varve {
+
+// Units on the local disk, within a budget. Once it is open, trouble with the disk only makes it
+// miss. Any thread may call, and only Open blocks.
+class DiskCache {
+ public:
+  // Holds a share of the memory that units may take on their way to the disk.
+  using Permit = std::shared_ptr<void>;
+
+  static constexpr uint64_t kMaxUnitBytes = 4 * kMiB;
+
+  static Result<std::unique_ptr<DiskCache>> Open(ClusterId cluster, const CacheOptions& options);
+
+  bool Contains(const Piece& unit) const;
+  // Nothing on a miss. With `reward`, the unit counts as used.
+  Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward);
+
+  // After a miss: a permit if the unit is worth fetching and there is room for it now, or null.
+  Permit Admit(const Piece& unit);
+  // The unit can be read at once, and is written later.
+  void Add(const Piece& unit, Bytes bytes, Permit permit);
+  void Discard(const Piece& unit);
+
+  uint64_t bytes() const;
+
+ private:
+  struct Entry : S3Fifo::Item {
+    Piece unit;
+    Bytes unwritten;
+  };
+
+  DiskCache(ClusterId cluster, const CacheOptions& options);
+
+  uint64_t Charge(const Piece& unit) const;
+  // These two need the lock.
+  Entry* Insert(const Piece& unit);
+  void EvictDownTo(uint64_t charge);
+  // These run on the writer.
+  void Write(const Piece& unit, const Bytes& bytes);
+  Status ClaimAgain();
+  void TidyLater();
+
+  const uint64_t budget_;
+  UnitDirectory directory_;
+  // Shared with the permits, which a dying process may destroy after the cache.
+  const std::shared_ptr<std::atomic<uint64_t>> permitted_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>();
+  std::atomic<bool> resting_ = false;  // After a failed write, for a second.
+  bool failing_ = false;               // The writer's own.
+
+  mutable std::mutex mutex_;
+  absl::node_hash_map<PieceKey, Entry, PieceKey::Hash> entries_;
+  S3Fifo policy_;
+  std::vector<uint64_t> recent_misses_;
+
+  // Jobs are posted under the lock and run in order, so space is freed before it is used again.
+  Workers writer_{1};
+  Workers readers_{16};  // They post to the writer, so they stop first.
+};
+
+}  // namespace varve

@@ -1,0 +1,74 @@
+#include "cache/disk/unit_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+namespace varve {
+
+UnitDirectory::UnitDirectory(std::string path, ClusterId cluster)
+    : path_(std::move(path)), cluster_(cluster) {}
+
+Status UnitDirectory::Claim() {
+  ASSIGN_OR_RETURN(File directory, File::OpenDirectory(path_ + "/units", true));
+  if (flock(directory.fd(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return SystemError("lock", directory.path());
+    return MakeError(ErrorCode::kInvalid,
+                     "another node is using the cache directory {}: give each its own --cache-dir",
+                     path_);
+  }
+  auto claimed = std::make_shared<const File>(std::move(directory));
+  const std::lock_guard lock(mutex_);
+  directory_.swap(claimed);
+  return kOk;
+}
+
+bool UnitDirectory::Vanished() const { return directory()->Deleted(); }
+
+Result<std::vector<Piece>> UnitDirectory::ListUnits() {
+  ASSIGN_OR_RETURN(const std::vector<File::Entry> entries, directory()->Entries());
+  std::vector<Piece> units;
+  for (const File::Entry& entry : entries) {
+    if (const std::optional<Piece> unit = ParseUnitName(cluster_, entry.name)) {
+      units.push_back(*unit);
+    } else if (entry.name.ends_with(kUnitSuffix)) {
+      unlinkat(directory()->fd(), entry.name.c_str(), 0);
+    }
+  }
+  return units;
+}
+
+std::optional<Bytes> UnitDirectory::Read(const Piece& unit, Span wanted) {
+  const std::string name = UnitName(cluster_, unit);
+  const auto file = open_files_.Open(*directory(), name);
+  if (!file.ok()) return std::nullopt;
+  const Span span = PagesOf(unit, wanted);
+  const Result<Bytes> pages = (*file)->Read(span.offset, span.size);
+  return pages.ok() ? FromPages(name, pages->view(), wanted) : std::nullopt;
+}
+
+std::optional<Bytes> UnitDirectory::ReadIfResident(const Piece& unit, Span wanted) {
+  const std::string name = UnitName(cluster_, unit);
+  const Span span = PagesOf(unit, wanted);
+  const std::optional<Bytes> pages = open_files_.ReadIfResident(name, span.offset, span.size);
+  return pages ? FromPages(name, pages->view(), wanted) : std::nullopt;
+}
+
+Status UnitDirectory::Write(const Piece& unit, std::string_view bytes) {
+  const std::string name = UnitName(cluster_, unit);
+  ASSIGN_OR_RETURN(const File file, directory()->Open(name, O_WRONLY | O_CREAT | O_TRUNC));
+  return file.Write(0, ToPages(name, bytes));
+}
+
+void UnitDirectory::Remove(const Piece& unit) {
+  const std::string name = UnitName(cluster_, unit);
+  unlinkat(directory()->fd(), name.c_str(), 0);
+  open_files_.Forget(name);
+}
+
+std::shared_ptr<const File> UnitDirectory::directory() const {
+  const std::lock_guard lock(mutex_);
+  return directory_;
+}
+
+}  // namespace varve

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cache/disk/unit_file.h"
+#include "store/file.h"
+#include "store/open_files.h"
+
+namespace varve {
+
+// The disk cache's files. Anyone may damage or delete them, or the directory, at any time. Any
+// thread may read, and one at a time may do the rest. Calls block unless they say otherwise.
+class UnitDirectory {
+ public:
+  UnitDirectory(std::string path, ClusterId cluster);
+
+  // Makes the directory if it is missing, and locks it. Fails if another node holds it.
+  Status Claim();
+  // Whether the claimed directory has been deleted.
+  bool Vanished() const;
+  // Also deletes other clusters' units.
+  Result<std::vector<Piece>> ListUnits();
+
+  // Nothing if the file is missing or damaged.
+  std::optional<Bytes> Read(const Piece& unit, Span wanted);
+  // Never blocks: also gives nothing unless the file is open and the range is in the page cache.
+  std::optional<Bytes> ReadIfResident(const Piece& unit, Span wanted);
+
+  Status Write(const Piece& unit, std::string_view bytes);
+  void Remove(const Piece& unit);
+  void CloseDeleted() { open_files_.CloseDeleted(); }
+
+ private:
+  std::shared_ptr<const File> directory() const;
+
+  const std::string path_;
+  const ClusterId cluster_;
+  OpenFiles open_files_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const File> directory_;
+};
+
+}  // namespace varve

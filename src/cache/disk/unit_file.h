@@ -1,0 +1,31 @@
+// A unit is the range of an object that the disk cache keeps as one file. The file is a run of 4
+// KiB pages, each with a checksum that covers the file's name and the page's place. Every read
+// checks the pages that it uses, so files are never synced and nothing in the directory is trusted.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cache/cache.h"
+
+namespace varve {
+
+struct Span {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+inline constexpr std::string_view kUnitSuffix = ".unit";
+
+std::string UnitName(ClusterId cluster, const Piece& unit);
+// Nothing if it is not the name of one of this cluster's units.
+std::optional<Piece> ParseUnitName(ClusterId cluster, std::string_view name);
+
+std::string ToPages(std::string_view name, std::string_view bytes);
+// The part of a unit's file that holds `wanted`.
+Span PagesOf(const Piece& unit, Span wanted);
+// The wanted bytes, out of that part. Nothing if it is short or damaged.
+std::optional<Bytes> FromPages(std::string_view name, std::string_view pages, Span wanted);
+
+}  // namespace varve
