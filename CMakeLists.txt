@@ -34,7 +34,7 @@ varve_library(leader varve_log)
 varve_library(cluster varve_leader)
 varve_library(server varve_cluster varve_net nlohmann_json::nlohmann_json)
 varve_library(client varve_net)
-varve_library(bench varve_client varve_store nlohmann_json::nlohmann_json)
+varve_library(bench varve_client nlohmann_json::nlohmann_json)
 varve_library(cli varve_server varve_bench CLI11::CLI11 csv)
 
 add_executable(varve src/cli/main.cc)

@@ -26,6 +26,8 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"serve", DefineServe, "Run one node"},
     {"up", DefineUp, "Run a whole cluster on this machine"},
     {"status", DefineStatus, "Show how every node is doing"},
+    {"bench", DefineBench, "Load a cluster, time its answers and check them all"},
+    {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},
 });
 
 int Main(int argc, char** argv) {

@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <csignal>
 #include <memory>
 
@@ -16,14 +14,11 @@ namespace {
 
 // Clients must never take the descriptors that the log, the caches and the peers need.
 size_t FitConnections(size_t wanted) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  const size_t room = limit.rlim_cur - std::min<size_t>(limit.rlim_cur / 2, 2048);
+  const size_t limit = RaiseOpenFileLimit();
+  const size_t room = limit - std::min<size_t>(limit / 2, 2048);
   if (room >= wanted) return wanted;
-  spdlog::warn("the limit of {} open files leaves room for {} clients, not {}", limit.rlim_cur,
-               room, wanted);
+  spdlog::warn("the limit of {} open files leaves room for {} clients, not {}", limit, room,
+               wanted);
   return room;
 }
 

@@ -1,7 +1,5 @@
 #include "cli/serve_options.h"
 
-#include <sched.h>
-
 #include "cli/options.h"
 
 namespace varve {
@@ -21,12 +19,6 @@ void AddTlsOptions(CLI::App& command, TlsOptions& tls) {
 }
 
 }  // namespace
-
-size_t UsableCores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return std::max(CPU_COUNT(&cores), 1);
-}
 
 void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
   const auto add = [&command](const char* flag, auto& value, const char* help) {

@@ -7,14 +7,12 @@
 #include "cache/cache.h"
 #include "net/address.h"
 #include "net/ports.h"
+#include "net/resources.h"
 #include "net/tls.h"
 #include "server/options.h"
 #include "store/open_store.h"
 
 namespace varve {
-
-// The cores that this process may run on.
-size_t UsableCores();
 
 struct ServeOptions {
   StoreOptions store;

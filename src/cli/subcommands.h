@@ -19,5 +19,7 @@ Action DefineInit(CLI::App& command);
 Action DefineServe(CLI::App& command);
 Action DefineUp(CLI::App& command);
 Action DefineStatus(CLI::App& command);
+Action DefineBench(CLI::App& command);
+Action DefineDemo(CLI::App& command);
 
 }  // namespace varve

@@ -59,26 +59,12 @@ Task<Status> Run(LocalClusterOptions options) {
   co_return Error{ErrorCode::kUnavailable, "every node has exited"};
 }
 
-Task<> RunAndEnd(LocalClusterOptions options, Promise<Status> end) {
-  end.Set(co_await Run(std::move(options)));
-}
-
-Task<> EndOnSignal(StopSignals& signals, Promise<Status> end) {
-  co_await signals.Next();
-  end.Set(kOk);
-}
-
 Task<Status> Up(UpOptions options) {
   options.cluster.password = options.serve.server.password;
   if (!options.serve.tls.certificate_file.empty()) {
     CO_ASSIGN_OR_RETURN(options.cluster.tls, TlsContext::Load(options.serve.tls));
   }
-  StopSignals signals;
-  const Promise<Status> end;
-  TaskScope running;
-  running.Spawn(EndOnSignal(signals, end));
-  running.Spawn(RunAndEnd(options.cluster, end));
-  co_return co_await end.future();
+  co_return co_await UntilStopped(Run(options.cluster), kOk);
 }
 
 }  // namespace

@@ -5,6 +5,16 @@
 #include <csignal>
 
 namespace varve {
+namespace {
+
+Task<> EndWithTask(Task<Status> task, Promise<Status> end) { end.Set(co_await task); }
+
+Task<> EndOnSignal(StopSignals& signals, Status status, Promise<Status> end) {
+  co_await signals.Next();
+  end.Set(std::move(status));
+}
+
+}  // namespace
 
 StopSignals::StopSignals() {
   sigset_t signals;
@@ -26,6 +36,15 @@ void StopSignals::OnReady(uint32_t /*events*/) {
   claims_.front().Set(static_cast<int>(signal.ssi_signo));
   claims_.pop_front();
   if (claims_.empty()) Await(0);
+}
+
+Task<Status> UntilStopped(Task<Status> task, Status if_stopped) {
+  StopSignals signals;
+  const Promise<Status> end;
+  TaskScope running;
+  running.Spawn(EndOnSignal(signals, std::move(if_stopped), end));
+  running.Spawn(EndWithTask(std::move(task), end));
+  co_return co_await end.future();
 }
 
 }  // namespace varve

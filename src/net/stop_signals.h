@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/future.h"
+#include "base/result.h"
 #include "net/event_loop.h"
 
 namespace varve {
@@ -21,5 +22,8 @@ class StopSignals final : private Pollable {
 
   std::deque<Promise<int>> claims_;
 };
+
+// The outcome of `task`, unless a stop signal cancels it first. `task` starts all other threads.
+Task<Status> UntilStopped(Task<Status> task, Status if_stopped);
 
 }  // namespace varve

@@ -1,0 +1,132 @@
+#include "bench/dataset.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+#include <fmt/compile.h>
+
+#include "bench/random.h"
+
+namespace varve::bench {
+namespace {
+
+// Every value starts {"etag":"<the seal, 16 hex digits>","rev":<its write>,
+constexpr std::string_view kBeforeSeal = R"({"etag":")";
+constexpr size_t kSealDigits = 16;
+constexpr size_t kSealEnd = kBeforeSeal.size() + kSealDigits;
+constexpr std::string_view kBeforeWrite = R"(","rev":)";
+constexpr size_t kWriteStart = kSealEnd + kBeforeWrite.size();
+constexpr size_t kKeyDigits = 9;
+
+constexpr auto kStatuses = std::to_array<std::string_view>(
+    {"booked", "collected", "loaded", "in_transit", "at_customs", "held", "released", "delivered"});
+constexpr auto kPorts = std::to_array<std::string_view>(
+    {"NLRTM", "DEHAM", "BEANR", "GBFXT", "ESVLC", "GRPIR", "CNSHA", "CNNGB", "SGSIN", "KRPUS",
+     "JPYOK", "INNSA", "AEJEA", "USLAX", "USNYC", "USSAV", "CAVAN", "BRSSZ", "ZADUR", "AUMEL"});
+constexpr auto kWords = std::to_array<std::string_view>(
+    {"fragile", "keep", "dry", "call", "before", "delivery", "gate", "pallets", "chilled", "dock",
+     "signature", "required", "tail", "lift", "weekdays", "only", "stack", "seal", "checked"});
+
+template <size_t kSize>
+std::string_view Pick(const std::array<std::string_view, kSize>& choices, Random& random) {
+  return choices[random.Below(kSize)];
+}
+
+template <typename Format, typename... Args>
+void Append(std::string& out, const Format& format, const Args&... args) {
+  std::array<char, 192> text;  // NOLINT(*-member-init)
+  out.append(text.data(), fmt::format_to(text.data(), format, args...));
+}
+
+void AppendShipment(std::string& out, Random& random) {
+  constexpr size_t kRoomForEvent = 110;
+  const auto size = static_cast<size_t>(200 + (1001 * std::pow(random.Fraction(), 1.5)));
+  out.reserve(size + kRoomForEvent);
+  Append(out, FMT_COMPILE(R"("status":"{}","from":"{}","to":"{}","customer":{},"weight_kg":{},)"),
+         Pick(kStatuses, random), Pick(kPorts, random), Pick(kPorts, random),
+         100'000 + random.Below(900'000), 20 + random.Below(26'000));
+  Append(out, FMT_COMPILE(R"("unit":"HGFU{}","events":[)"), 1'000'000 + random.Below(9'000'000));
+  for (uint64_t at = 1'790'000'000 + random.Below(9'000'000); out.size() + kRoomForEvent <= size;
+       at += random.Below(200'000)) {
+    if (out.back() == '}') out += ',';
+    Append(out, FMT_COMPILE(R"({{"at":{},"status":"{}","port":"{}","scanner":"{:x}"}})"), at,
+           Pick(kStatuses, random), Pick(kPorts, random), random.Next() >> 32U);
+  }
+  out += R"(],"note":")";
+  while (out.size() < size) out.append(Pick(kWords, random)).push_back(' ');
+  out.resize(size - 2);
+  out += "\"}";
+}
+
+// Sizes follow a power law, whose exponent makes their mean 75 KB.
+void AppendDocument(std::string& out, Random& random) {
+  constexpr double kSmallest = 4'000;
+  constexpr double kLargest = 1'000'000;
+  constexpr double kExponent = 0.425;
+  const double tail = 1 - (random.Fraction() * (1 - std::pow(kSmallest / kLargest, kExponent)));
+  const auto size = static_cast<size_t>(kSmallest * std::pow(tail, -1 / kExponent));
+  size_t filled = out.size();
+  out.resize(size + sizeof(uint64_t));
+  for (; filled < size; filled += sizeof(uint64_t)) {
+    const uint64_t noise = random.Next();
+    std::memcpy(&out[filled], &noise, sizeof(noise));
+  }
+  out.resize(size);
+}
+
+template <typename Number>
+std::optional<Number> Parse(std::string_view digits, int base) {
+  Number number = 0;
+  const char* end = digits.data() + digits.size();
+  const auto [stop, error] = std::from_chars(digits.data(), end, number, base);
+  return error == std::errc() && stop == end ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+std::string Dataset::Key(uint64_t number) const {
+  return fmt::format(FMT_COMPILE("{}/{:09}"), name(), number);
+}
+
+std::optional<uint64_t> Dataset::Number(std::string_view key) const {
+  const size_t slash = name().size();
+  if (key.size() != slash + 1 + kKeyDigits || !key.starts_with(name()) || key[slash] != '/') {
+    return std::nullopt;
+  }
+  const auto number = Parse<uint64_t>(key.substr(slash + 1), 10);
+  return number < size_ ? number : std::nullopt;
+}
+
+uint64_t Dataset::Seal(uint64_t key, std::string_view value) const {
+  const std::string_view sealed = value.substr(kSealEnd);
+  return XXH3_64bits(sealed.data(), sealed.size()) ^
+         Random(seed_ ^ Random((2 * key) + (documents() ? 1 : 0)).Next()).Next();
+}
+
+std::string Dataset::Value(uint64_t key, WriteId write) const {
+  std::string value;
+  Append(value, FMT_COMPILE("{}{:016x}{}{},"), kBeforeSeal, 0, kBeforeWrite, write);
+  Random random(Seal(key, value));
+  if (documents()) {
+    AppendDocument(value, random);
+  } else {
+    AppendShipment(value, random);
+  }
+  fmt::format_to(&value[kBeforeSeal.size()], FMT_COMPILE("{:016x}"), Seal(key, value));
+  return value;
+}
+
+std::optional<WriteId> Dataset::Identify(uint64_t key, std::string_view value) const {
+  if (value.size() <= kWriteStart || !value.starts_with(kBeforeSeal) ||
+      Parse<uint64_t>(value.substr(kBeforeSeal.size(), kSealDigits), 16) != Seal(key, value)) {
+    return std::nullopt;
+  }
+  const std::string_view rest = value.substr(kWriteStart);
+  return Parse<WriteId>(rest.substr(0, rest.find(',')), 10);
+}
+
+}  // namespace varve::bench

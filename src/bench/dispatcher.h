@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/narrator.h"
+#include "bench/requests.h"
+#include "bench/scenario.h"
+#include "bench/tally.h"
+#include "client/pin.h"
+
+namespace varve::bench {
+
+struct ScanRecord {
+  Timestamp ts;
+  uint64_t rows = 0;
+  uint64_t pickups = 0;  // Times that it went on over a newer checkpoint.
+  Duration took{};
+  Duration behind{};  // Its pace, when it ended.
+  bool finished = false;
+};
+
+// Runs one pinned scan of the shipments after another, each paced and checked.
+class Dispatcher {
+ public:
+  Dispatcher(Ledger& ledger, const Scenario& scenario, Schedule schedule, TallyBox& box,
+             Narrator narrator)
+      : ledger_(ledger), scenario_(scenario), schedule_(schedule), box_(box), narrator_(narrator) {}
+
+  // Scans until the schedule ends, starting at the `turn`th node.
+  Task<std::vector<ScanRecord>> Run(const Target& target, size_t turn);
+
+ private:
+  Task<Status> PinAndScan(client::Client& client, ScanRecord& record);
+  Task<Status> Scan(client::Client& client, uint64_t first, ScanRecord& record);
+  void Report(Tally tally);
+
+  Ledger& ledger_;
+  const Scenario& scenario_;
+  Schedule schedule_;
+  TallyBox& box_;
+  Narrator narrator_;
+};
+
+}  // namespace varve::bench

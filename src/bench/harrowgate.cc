@@ -1,0 +1,288 @@
+#include "bench/harrowgate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ctime>
+
+#include "base/units.h"
+#include "bench/fault.h"
+#include "bench/sweeps.h"
+#include "bench/traffic.h"
+#include "client/progress_bar.h"
+#include "net/resources.h"
+
+namespace varve::bench {
+namespace {
+
+// What one generator thread can send and check while keeping to its schedule.
+constexpr double kRowRequestsPerThread = 64'000;
+constexpr double kDocumentRequestsPerThread = 6'000;
+constexpr Duration kTimeToConnect = 500ms;
+constexpr Duration kOldestRead = 50s;
+
+size_t ThreadsFor(const Scenario& scenario, double share, double per_thread) {
+  const double per_s = (scenario.reads_per_s + scenario.writes_per_s) * share;
+  return std::ceil(per_s / static_cast<double>(scenario.share.count) / per_thread);
+}
+
+Task<Result<Duration>> FetchSetting(client::Client& client, std::string name) {
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", name}));
+  client::ReplyReader reader(reply.view());
+  reader.ExpectArray(2);
+  std::ignore = reader.Text();
+  const std::string_view value = reader.Text();
+  CO_RETURN_IF_ERROR(reader.Finish());
+  co_return ParseDuration(value);
+}
+
+// Says through the cluster that this driver has loaded its share, and waits for the others.
+Task<Status> MeetOtherDrivers(client::Client& client, const Scenario& scenario) {
+  const auto key_of = [](uint64_t driver) { return fmt::format("bench/driver/{}", driver); };
+  const std::string seed = fmt::to_string(scenario.seed);
+  CO_RETURN_IF_ERROR(co_await client.Commit({"PUT", key_of(scenario.share.index), seed}));
+  for (uint64_t driver = 0; driver < scenario.share.count;) {
+    CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"GET", key_of(driver)}));
+    if (client::ReplyReader(reply.view()).TextOrNil() == seed) {
+      ++driver;
+    } else {
+      co_await Sleep(50ms);
+    }
+  }
+  co_return kOk;
+}
+
+constexpr std::string_view kLine = "{:>7}{:>9}{:>8}{:>9}{:>8}{:>8}{:>10}{:>8}{:>7}{:>7}{:>6}";
+
+class Run {
+ public:
+  Run(const Scenario& scenario, Target target, Narrator narrator)
+      : results_{.scenario = scenario},
+        target_(std::move(target)),
+        narrator_(narrator),
+        rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share, evidence_),
+        documents_({Dataset::Kind::kDocuments, scenario.documents, scenario.seed}, scenario.share,
+                   evidence_),
+        row_threads_(
+            scenario.threads > 0 && scenario.document_share < 1
+                ? scenario.threads
+                : ThreadsFor(scenario, 1 - scenario.document_share, kRowRequestsPerThread)),
+        document_threads_(
+            ThreadsFor(scenario, scenario.document_share, kDocumentRequestsPerThread)),
+        crew_(row_threads_ + document_threads_ + scenario.scans + 1) {}
+
+  Task<Status> Prepare();
+  Task<> Offer(std::function<Task<>()> alongside);
+  Task<Results> Finish();
+
+ private:
+  const Scenario& scenario() const { return results_.scenario; }
+  void AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
+                  std::vector<Crew::Job>& jobs);
+  Task<Status> Drive(Ledger& ledger, Traffic::Options options);
+  Task<Status> Dispatch(size_t turn, std::vector<ScanRecord>& records);
+  Task<> StrikeLater(const Monitor& monitor);
+  Task<> ShowEachSecond(const Monitor& monitor);
+  // Adds what the threads have measured to the results, and gives all of it together.
+  Tally Collect();
+  void NoteBreakdown(std::string_view step, const Error& error);
+
+  Results results_;
+  Target target_;
+  Narrator narrator_;
+  Evidence evidence_;
+  Ledger rows_;
+  Ledger documents_;
+  Timestamp loaded_;
+  Schedule schedule_;
+  TallyBox box_;
+  std::deque<std::vector<ScanRecord>> scans_;  // By dispatcher.
+  size_t row_threads_;
+  size_t document_threads_;
+  Crew crew_;
+};
+
+Task<Status> Run::Prepare() {
+  client::Client client = ClientOf(target_, 0);
+  CO_ASSIGN_OR_RETURN(results_.retention, co_await FetchSetting(client, "retention"));
+  CO_ASSIGN_OR_RETURN(results_.checkpoint_interval,
+                      co_await FetchSetting(client, "checkpoint-interval"));
+  CO_ASSIGN_OR_RETURN(results_.lease, co_await FetchSetting(client, "lease"));
+  const Instant start = Now();
+  CO_RETURN_IF_ERROR(co_await Load(crew_, target_, rows_));
+  CO_RETURN_IF_ERROR(co_await Load(crew_, target_, documents_));
+  results_.load_took = Elapsed(start, Now());
+  if (scenario().share.count > 1) {
+    narrator_.Say("Waiting for the other drivers to load their shares.");
+    CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario()));
+  }
+  CO_ASSIGN_OR_RETURN(loaded_.value, co_await client.CallForInteger({"NOW"}));
+  CheckLatest(rows_, 0, loaded_, evidence_.acknowledged());
+  evidence_.NoteRead(loaded_);
+  co_return kOk;
+}
+
+Task<> Run::Offer(std::function<Task<>()> alongside) {
+  schedule_.start = Now() + kTimeToConnect;
+  schedule_.measured_from = schedule_.start + scenario().warm_up;
+  schedule_.end = schedule_.measured_from + scenario().length;
+  std::vector<Crew::Job> jobs;
+  const double share = scenario().document_share;
+  const uint64_t connections = scenario().connections;
+  AddTraffic(rows_, 1 - share, row_threads_, connections, jobs);
+  AddTraffic(documents_, share, document_threads_, share < 1 ? connections / 8 : connections, jobs);
+  for (uint64_t scan = 0; scan < scenario().share.Of(scenario().scans); ++scan) {
+    jobs.emplace_back([this, scan, &records = scans_.emplace_back()] {
+      return Dispatch(1 + scenario().share.Key(scan), records);
+    });
+  }
+
+  const Monitor monitor(target_, schedule_);
+  TaskScope scope;
+  scope.Spawn(ShowEachSecond(monitor));
+  if (alongside) scope.Spawn(alongside());
+  const std::clock_t cpu_before = std::clock();
+  const Future<Status> offered = Start(scope, crew_.Run(std::move(jobs)));
+  if (scenario().fault != Fault::kNone) co_await StrikeLater(monitor);
+  std::ignore = co_await offered;
+  co_await SleepUntil(schedule_.end + 100ms);  // For the last line.
+  results_.generator_cores = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC /
+                             ((Now() - schedule_.start) / 1.0s);
+  results_.nodes = monitor.nodes();
+  Collect();
+}
+
+void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
+                     std::vector<Crew::Job>& jobs) {
+  const uint64_t parts = threads * scenario().share.count;
+  for (size_t thread = 0; thread < threads; ++thread) {
+    const Traffic::Options options{
+        .reads_per_s = scenario().reads_per_s * share / static_cast<double>(parts),
+        .writes_per_s = scenario().writes_per_s * share / static_cast<double>(parts),
+        .read_connections = std::max<uint64_t>(1, read_connections / parts),
+        .write_connections = std::max<uint64_t>(1, scenario().connections / 8 / parts),
+        .mix = {.loaded = loaded_,
+                .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
+                .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share}};
+    jobs.emplace_back([this, &ledger, options] { return Drive(ledger, options); });
+  }
+}
+
+Task<Status> Run::Drive(Ledger& ledger, Traffic::Options options) {
+  Traffic traffic(ledger, target_, options, box_);
+  co_await traffic.Run(schedule_);
+  co_return kOk;
+}
+
+Task<Status> Run::Dispatch(size_t turn, std::vector<ScanRecord>& records) {
+  Dispatcher dispatcher(rows_, scenario(), schedule_, box_, narrator_);
+  records = co_await dispatcher.Run(target_, turn);
+  co_return kOk;
+}
+
+Task<> Run::StrikeLater(const Monitor& monitor) {
+  co_await SleepUntil(schedule_.measured_from + scenario().fault_at);
+  const Result<size_t> node = co_await Strike(scenario(), target_, monitor, narrator_);
+  if (node.ok()) {
+    results_.struck_node = *node;
+  } else {
+    NoteBreakdown("the fault", node.error());
+  }
+}
+
+Tally Run::Collect() {
+  Tally all;
+  for (const Tallies& tallies : box_.TakeAll()) {
+    results_.Add(tallies);
+    for (const auto& [second, tally] : tallies) all.Merge(tally);
+  }
+  return all;
+}
+
+// A line shows what was answered in that second, whenever it was due.
+Task<> Run::ShowEachSecond(const Monitor& monitor) {
+  constexpr int64_t kLinesPerHeading = 30;
+  const int64_t first = schedule_.SecondOf(schedule_.start);
+  for (int64_t second = first; second <= schedule_.SecondOf(schedule_.end - 1us); ++second) {
+    if ((second - first) % kLinesPerHeading == 0) {
+      narrator_.Say(fmt::format(kLine, "second", "reads", "p99 ms", "commits", "p99 ms", "doc p99",
+                                "scan rows", "pickups", "lag ms", "failed", "wrong"));
+    }
+    co_await SleepUntil(schedule_.measured_from + ((second + 1) * 1s) + 50ms);
+    const Tally tally = Collect();
+    double pickups = 0;
+    int64_t lag_ms = 0;
+    for (const NodeRecord& node : monitor.nodes()) {
+      pickups = std::max(pickups, node.Rise("varve_checkpoints_adopted"));
+      if (node.answering) lag_ms = std::max(lag_ms, node.info.Integer("varve_lag_ms"));
+    }
+    const auto p99 = [&](Kinds kinds) { return FormatWait(tally.Waits(kinds).PercentileMs(0.99)); };
+    narrator_.Say(fmt::format(kLine, second < 0 ? "warm-up" : fmt::to_string(second + 1),
+                              client::FormatCount(tally.Waits(kReads).count()), p99(kReads),
+                              client::FormatCount(tally.commits), p99({Kind::kWrite}),
+                              p99(kDocuments), client::FormatCount(tally.scan_rows), pickups,
+                              lag_ms, tally.failed(), evidence_.wrong_answers()));
+  }
+}
+
+void Run::NoteBreakdown(std::string_view step, const Error& error) {
+  results_.breakdowns.push_back(fmt::format("{} failed: {}", step, error));
+}
+
+Task<Results> Run::Finish() {
+  for (Ledger* ledger : {&rows_, &documents_}) {
+    const Status audited = co_await Audit(crew_, target_, *ledger);
+    if (!audited.ok()) NoteBreakdown("the final check", audited.error());
+    results_.answers_checked += ledger->claims_judged();
+  }
+  for (size_t node = 0; target_.own != nullptr && node < target_.addresses.size(); ++node) {
+    const Status alive = target_.own->CheckAlive(node);
+    if (!alive.ok()) results_.breakdowns.push_back(alive.error().message);
+  }
+  for (const auto& records : scans_) std::ranges::copy(records, std::back_inserter(results_.scans));
+  results_.wrong_answers = evidence_.wrong_answers();
+  results_.wrong_examples = evidence_.examples();
+  co_return results_;
+}
+
+}  // namespace
+
+Status Validate(const Scenario& scenario, bool own_cluster) {
+  const Share& share = scenario.share;
+  const std::initializer_list<std::pair<bool, const char*>> mistakes = {
+      {share.index >= share.count, "--driver must be less than --drivers"},
+      {share.count > 1 && own_cluster, "several drivers need a running cluster: give --node"},
+      {scenario.document_share < 1 && scenario.rows < share.count,
+       "--rows must give each driver a row"},
+      {scenario.document_share > 0 && scenario.documents < share.count,
+       "--documents must give each driver a document, unless --document-share is 0"},
+      {scenario.scans > 0 && (scenario.scan_rows == 0 || scenario.scan_rows > scenario.rows),
+       "--scan-rows must be from 1 to --rows"},
+      {scenario.length < 1s, "--length must be at least 1s"},
+      {scenario.fault_at >= scenario.length, "--fault-at must be within --length"},
+      {scenario.fault != Fault::kNone && scenario.fault != Fault::kStepDown && !own_cluster,
+       "only a cluster that the benchmark starts can be killed or paused: leave out --node"},
+  };
+  for (const auto& [made, message] : mistakes) {
+    if (made) return Error{ErrorCode::kInvalid, message};
+  }
+  return kOk;
+}
+
+Task<Result<Results>> RunHarrowgate(Scenario scenario, Target target, Narrator narrator,
+                                    std::function<Task<>()> alongside) {
+  RaiseOpenFileLimit();
+  Run run(scenario, std::move(target), narrator);
+  CO_RETURN_IF_ERROR(co_await run.Prepare());
+  co_await run.Offer(std::move(alongside));
+  co_return co_await run.Finish();
+}
+
+Status Judge(const Results& results) {
+  if (results.wrong_answers > 0) {
+    return MakeError(ErrorCode::kCorrupt, "{} answers were wrong", results.wrong_answers);
+  }
+  if (!results.breakdowns.empty()) return Error{ErrorCode::kUnavailable, results.breakdowns[0]};
+  return kOk;
+}
+
+}  // namespace varve::bench

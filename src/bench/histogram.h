@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/types.h"
+
+namespace varve::bench {
+
+// Waits, to the microsecond or to 1 part in 64, always rounded up. A failure is an infinite wait.
+class Histogram {
+ public:
+  void Add(Duration wait);
+  void AddFailure() { ++failures_; }
+  void Merge(const Histogram& other);
+
+  uint64_t count() const { return answers_ + failures_; }
+  uint64_t failures() const { return failures_; }
+
+  // The wait that `fraction` of all did not exceed: zero if there were none.
+  double PercentileMs(double fraction) const;
+  // Among those that did not fail.
+  double LongestMs() const { return static_cast<double>(longest_us_) / 1000; }
+
+ private:
+  std::vector<uint64_t> buckets_;
+  uint64_t answers_ = 0;
+  uint64_t failures_ = 0;
+  uint64_t longest_us_ = 0;
+};
+
+}  // namespace varve::bench

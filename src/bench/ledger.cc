@@ -1,0 +1,70 @@
+#include "bench/ledger.h"
+
+namespace varve::bench {
+namespace {
+
+constexpr size_t kStripes = 1024;
+
+}  // namespace
+
+Ledger::Ledger(Dataset dataset, Share share, Evidence& evidence)
+    : dataset_(dataset),
+      share_(share),
+      evidence_(evidence),
+      histories_(share.Of(dataset.size())),
+      loaded_((own_keys() / batch_keys()) + 1),
+      stripes_(kStripes) {}
+
+void Ledger::NoteLoaded(uint64_t batch, Timestamp ts) {
+  loaded_[batch] = ts;
+  evidence_.NoteCommit(ts);
+}
+
+KeyState Ledger::Newest(uint64_t key) {
+  const std::scoped_lock lock(StripeOf(key).mutex);
+  const auto& history = HistoryOf(key);
+  return history ? history->newest() : KeyState{.ts = LoadedAt(key)};
+}
+
+WriteId Ledger::Begin(uint64_t key, bool deletes) {
+  const std::scoped_lock lock(StripeOf(key).mutex);
+  auto& history = HistoryOf(key);
+  if (!history) history = std::make_unique<KeyHistory>(LoadedAt(key));
+  return history->Begin(deletes, evidence_.closed());
+}
+
+void Ledger::Settle(uint64_t key, WriteId write, const Result<Timestamp>& outcome) {
+  Objections objections;
+  const std::scoped_lock lock(StripeOf(key).mutex);
+  HistoryOf(key)->Settle(write, outcome, objections);
+  for (const std::string& objection : objections) NoteWrong(key, objection);
+}
+
+void Ledger::Judge(uint64_t key, const Claim& claim) {
+  if (!share_.Has(key)) return;
+  Objections objections;
+  Stripe& stripe = StripeOf(key);
+  const std::scoped_lock lock(stripe.mutex);
+  ++stripe.claims;
+  if (const auto& history = HistoryOf(key)) {
+    history->Judge(claim, objections);
+  } else {
+    KeyHistory(LoadedAt(key)).Judge(claim, objections);
+  }
+  for (const std::string& objection : objections) NoteWrong(key, objection);
+}
+
+void Ledger::NoteWrong(uint64_t key, std::string_view how) {
+  evidence_.NoteWrong(fmt::format("{}: {}", dataset_.Key(key), how));
+}
+
+uint64_t Ledger::claims_judged() {
+  uint64_t claims = 0;
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock(stripe.mutex);
+    claims += stripe.claims;
+  }
+  return claims;
+}
+
+}  // namespace varve::bench

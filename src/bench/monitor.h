@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/scenario.h"
+#include "bench/tally.h"
+#include "client/client.h"
+
+namespace varve::bench {
+
+// What one node said about itself.
+struct NodeRecord {
+  // How far a counter of INFO rose after the warm-up, across restarts too.
+  double Rise(const std::string& field) const;
+  bool leads() const { return answering && info.Text("varve_role") == "leader"; }
+
+  client::Info info;  // The newest.
+  bool answering = false;
+  std::map<std::string, double> rises;
+  Duration watched{};  // The time that the rises took.
+  int64_t peak_memory_bytes = 0;
+  Histogram lag;
+};
+
+// Asks every node for INFO a few times a second, for as long as it lives.
+class Monitor {
+ public:
+  Monitor(const Target& target, Schedule schedule);
+
+  // In the order of the target's addresses.
+  const std::vector<NodeRecord>& nodes() const { return nodes_; }
+
+ private:
+  Task<> Watch(std::string address, client::Credentials credentials, NodeRecord& node);
+
+  Schedule schedule_;
+  std::vector<NodeRecord> nodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve::bench

@@ -1,0 +1,166 @@
+#include <algorithm>
+#include <cmath>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "base/units.h"
+#include "bench/report.h"
+#include "client/progress_bar.h"
+
+namespace varve::bench {
+namespace {
+
+std::string Count(const Json& number) { return client::FormatCount(number.get<uint64_t>()); }
+std::string Size(const Json& bytes) { return FormatSize(bytes.get<uint64_t>()); }
+std::string Wait(const Json& ms) { return FormatWait(ms.get<double>()); }
+std::string Text(const Json& text) { return text.get<std::string>(); }
+
+std::string WithUnit(const Json& ms) {
+  return std::isinf(ms.get<double>()) ? "a failure" : Wait(ms) + " ms";
+}
+
+std::string Line(std::string_view label, std::string_view text) {
+  return fmt::format("{:<14}{}\n", label, text);
+}
+
+std::string WaitsTable(std::string_view title, const Json& kinds) {
+  constexpr std::string_view kRow = "{:<22}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}\n";
+  std::string table =
+      fmt::format(kRow, title, "a second", "p50", "p99", "p99.9", "longest", "failed");
+  for (const auto& [kind, waits] : kinds.items()) {
+    if (waits["per_s"] == 0) continue;
+    const std::string label = absl::StrReplaceAll(kind, {{"_", " "}});
+    table += fmt::format(kRow, (label == kind ? "" : "  ") + label, Count(waits["per_s"]),
+                         Wait(waits["p50_ms"]), Wait(waits["p99_ms"]), Wait(waits["p99_9_ms"]),
+                         Wait(waits["longest_ms"]), Count(waits["failed"]));
+  }
+  return table + "\n";
+}
+
+std::string NodesTable(const Json& nodes) {
+  constexpr std::string_view kRow = "{:<12}{:<9}{:>6}{:>11}{:>9}{:>10}{:>9}{:>9}{:>9}\n";
+  std::string table = fmt::format(kRow, "Node", "role", "cores", "memory", "pickups", "read p99",
+                                  "longest", "lag ms", "failed");
+  for (const Json& node : nodes) {
+    table += fmt::format(kRow, Text(node["name"]), Text(node["role"]),
+                         fmt::format("{:.2f}", node["cores"].get<double>()),
+                         Size(node["peak_memory_bytes"]), Count(node["pickups"]),
+                         Wait(node["read_p99_ms"]), Wait(node["longest_wait_ms"]),
+                         Count(node["longest_lag_ms"]), Count(node["failed"]));
+  }
+  return table + "\n";
+}
+
+std::string WorstSeconds(const Json& summary) {
+  const Json& all = summary["worst_second"];
+  const Json& one = summary["worst_second_on_a_node"];
+  if (all["second"] == 0) return "";
+  return Line("Worst second", fmt::format("the reads' p99 was {} in second {} (the generator's own "
+                                          "delay: {})",
+                                          WithUnit(all["p99_ms"]), Count(all["second"]),
+                                          WithUnit(all["send_delay_p99_ms"]))) +
+         Line("", fmt::format("on one node, {} in second {} on {}", WithUnit(one["p99_ms"]),
+                              Count(one["second"]), Text(one["node"])));
+}
+
+std::string Scans(const Json& summary) {
+  if (summary["scans"].empty()) return "";
+  uint64_t finished = 0;
+  uint64_t most_pickups = 0;
+  for (const Json& scan : summary["scans"]) {
+    if (scan["finished"].get<bool>()) ++finished;
+    most_pickups = std::max(most_pickups, scan["pickups"].get<uint64_t>());
+  }
+  return Line("Scans", fmt::format("{} finished, across up to {} pickups; {} rows a second",
+                                   finished, most_pickups, Count(summary["scan_rows_per_s"])));
+}
+
+std::string StoreRequests(const Json& requests) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : requests.items()) {
+    parts.push_back((name.ends_with("_bytes") ? Size(count) : Count(count)) + " " +
+                    absl::StrReplaceAll(name, {{"_bytes", ""}, {"_", " "}}));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string Work(const Json& summary) {
+  return Line("Commits", fmt::format("{} a second, {:.1f}% of writes; {} conflicts",
+                                     Count(summary["commits_per_s"]),
+                                     100 * summary["commit_share"].get<double>(),
+                                     Count(summary["conflicts"]))) +
+         Line("Documents", fmt::format("{} read and {} written a second",
+                                       Size(summary["document_bytes_read_per_s"]),
+                                       Size(summary["document_bytes_written_per_s"]))) +
+         Scans(summary) +
+         Line("Pickups",
+              fmt::format("at least {} on each node; {} pruned; the horizon moved {:.0f} s",
+                          Count(summary["pickups"]), Size(summary["pruned_bytes"]),
+                          summary["horizon_moved_s"].get<double>())) +
+         Line("Staleness", fmt::format("p99 {} ms, at most {} ms; {} leader changes",
+                                       Count(summary["staleness"]["p99_ms"]),
+                                       Count(summary["staleness"]["longest_ms"]),
+                                       Count(summary["leader_changes"])));
+}
+
+std::string Setting(const Json& summary) {
+  const Json& generator = summary["generator"];
+  const Json& scenario = summary["scenario"];
+  std::string text =
+      Line("Store work", StoreRequests(summary["store_requests"])) +
+      Line("Generator", fmt::format("{:.1f} cores; its own delay had a p99 of {}",
+                                    generator["cores"].get<double>(),
+                                    WithUnit(generator["send_delay_p99_ms"]))) +
+      Line("Data",
+           fmt::format("{} rows of 200 to 1,200 bytes, {} documents of 4 KB to 1 MB; seed {}",
+                       Count(scenario["rows"]), Count(scenario["documents"]),
+                       scenario["seed"].get<uint64_t>()));
+  const Json setting = summary.value("setting", Json::object());
+  for (const auto& [key, value] : setting.items()) {
+    text += Line(absl::AsciiStrToUpper(key.substr(0, 1)) + key.substr(1), Text(value));
+  }
+  return text;
+}
+
+std::string Checks(const Json& summary) {
+  std::string text =
+      Line("Answers", fmt::format("{} checked, {} wrong", Count(summary["answers_checked"]),
+                                  Count(summary["wrong_answers"])));
+  for (const Json& example : summary["wrong_examples"]) text += Line("  WRONG", Text(example));
+  for (const Json& breakdown : summary["breakdowns"]) text += Line("  BROKEN", Text(breakdown));
+  return text;
+}
+
+}  // namespace
+
+std::string FormatWait(double ms) {
+  return std::isinf(ms) ? "failed" : fmt::format("{:.{}f}", ms, ms < 100 ? 2 : 0);
+}
+
+std::string DescribeBriefly(const Json& summary) {
+  const auto waits = [&](const char* kind) {
+    const Json& of_kind = summary["waits"][kind];
+    return fmt::format("{} a second; half were answered within {}", Count(of_kind["per_s"]),
+                       WithUnit(of_kind["p50_ms"]));
+  };
+  return Line("Reads", waits("reads")) + Line("Writes", waits("writes")) + Work(summary) +
+         Checks(summary);
+}
+
+std::string Describe(const Json& summary) {
+  std::string text = WaitsTable("Waits in ms", summary["waits"]);
+  if (summary.contains("struck_node")) {
+    text += WaitsTable("Without " + Text(summary["struck_node"]), summary["waits_on_other_nodes"]);
+  }
+  text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Work(summary) + Setting(summary);
+  for (const auto& [word, failures] : summary["failures"].items()) {
+    text += Line("Failures", fmt::format("{} {}, such as: {}", Count(failures["count"]), word,
+                                         Text(failures["example"])));
+  }
+  text += Checks(summary) + "\n" + absl::AsciiStrToUpper(Text(summary["verdict"])) + "\n";
+  for (const Json& reason : summary["reasons"]) text += "  - " + Text(reason) + "\n";
+  return text;
+}
+
+}  // namespace varve::bench

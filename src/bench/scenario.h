@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/ledger.h"
+#include "client/connection.h"
+#include "client/local_cluster.h"
+
+namespace varve::bench {
+
+enum class Fault : uint8_t { kNone, kKillLeader, kKillFollower, kPauseFollower, kStepDown };
+
+// The load to offer. The defaults are Harrowgate's peak hour. Rates and counts are those of all
+// drivers together.
+struct Scenario {
+  uint64_t seed = 0;
+  uint64_t rows = 40'000'000;
+  uint64_t documents = 0;
+
+  double reads_per_s = 350'000;
+  double writes_per_s = 25'000;
+  double document_share = 0.01;
+  double hot_key_share = 0;
+  uint64_t connections = 2'000;  // That read rows. Writes and documents have others.
+
+  uint64_t scans = 2;
+  uint64_t scan_rows = 10'000'000;
+  Duration scan_length = 90s;
+
+  Duration warm_up = 30s;
+  Duration length = 5min;
+
+  Fault fault = Fault::kNone;
+  Duration fault_at{};  // After the warm-up.
+  Duration pause_length = 5s;
+
+  // Added to the limits on waits: the first to all, and the second to writes and documents.
+  Duration network_round_trip{};
+  Duration store_round_trip{};
+
+  Share share;
+  uint64_t threads = 0;  // For rows. Zero for as many as the rate needs.
+};
+
+// The cluster to load.
+struct Target {
+  std::vector<std::string> addresses;
+  client::Credentials credentials;
+  LocalCluster* own = nullptr;  // Null if the benchmark did not start it.
+};
+
+}  // namespace varve::bench

@@ -1,0 +1,19 @@
+// The passes over a whole dataset, before and after the run. Each shows a progress bar.
+#pragma once
+
+#include "bench/crew.h"
+#include "bench/scenario.h"
+#include "client/client.h"
+
+namespace varve::bench {
+
+// A client that starts at the `turn`th node, so that several spread over the cluster.
+client::Client ClientOf(const Target& target, size_t turn);
+
+// Writes the first value of each key in the ledger's share, through all nodes at once.
+Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger);
+
+// Reads every key under a pin at LATEST and checks it, which shows any write that was lost.
+Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger);
+
+}  // namespace varve::bench

@@ -1,0 +1,147 @@
+#include "bench/traffic.h"
+
+#include "base/async.h"
+
+namespace varve::bench {
+namespace {
+
+// Waking more often would cost more than the requests. The delay counts in their waits.
+constexpr Duration kTick = 100us;
+constexpr int kSendsPerTurn = 128;
+constexpr size_t kMaxUnansweredPerConnection = 1024;
+
+// Fails the request at once if the node has fallen so far behind that it would only fill memory.
+void Send(client::Connection& connection, std::span<const std::string_view> words,
+          client::Connection::ReplyHandler handler) {
+  if (connection.unanswered() < kMaxUnansweredPerConnection) {
+    connection.Send(words, std::move(handler));
+  } else {
+    handler(MakeError(ErrorCode::kOverloaded, "not sent: {} requests wait on one connection to {}",
+                      connection.unanswered(), connection.address()));
+  }
+}
+
+}  // namespace
+
+Instant Traffic::Lane::due() const {
+  if (connections.empty()) return Instant::max();
+  return start + std::chrono::duration_cast<Instant::duration>(interval * sent);
+}
+
+Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, TallyBox& box)
+    : ledger_(ledger),
+      box_(box),
+      mix_(ledger, options.mix, Executor::Current().Random()),
+      avoided_(target.addresses.size()) {
+  Open(reads_, options.reads_per_s, options.read_connections, target);
+  Open(writes_, options.writes_per_s, options.write_connections, target);
+}
+
+void Traffic::Open(Lane& lane, double per_s, uint64_t connections, const Target& target) {
+  if (per_s <= 0) return;
+  lane.interval = std::chrono::duration<double>(1 / per_s);
+  // Each node gets as many, so that each gets the same load.
+  while (lane.connections.size() < connections) {
+    for (const std::string& address : target.addresses) {
+      std::ignore = lane.connections.emplace_back(address, target.credentials).Call({"PING"});
+    }
+  }
+  lane.turn = Executor::Current().Random() % lane.connections.size();
+}
+
+Task<> Traffic::Run(Schedule schedule) {
+  schedule_ = schedule;
+  reads_.start = writes_.start = schedule.start;
+  Instant hand_over = schedule.start;
+  for (Instant due = schedule.start; due < schedule.end;
+       due = std::min(reads_.due(), writes_.due())) {
+    const Instant now = Now();
+    co_await SleepUntil(due <= now ? now : std::max(std::min(due, hand_over), now + kTick));
+    if (Now() >= hand_over) {
+      box_.Put(std::exchange(tallies_, {}));
+      hand_over = schedule.measured_from + ((schedule.SecondOf(Now()) + 1) * 1s);
+    }
+    mix_.MoveTo(Executor::Current().WallTime());
+    SendDue(reads_, &Traffic::SendRead);
+    SendDue(writes_, &Traffic::SendWrite);
+    if (Now() > schedule.end + 1s) break;  // The send delays will make the run void.
+  }
+  while (unanswered_ > 0) co_await Sleep(1ms);
+  box_.Put(std::move(tallies_));
+}
+
+void Traffic::SendDue(Lane& lane, void (Traffic::*send)(client::Connection&, Sent)) {
+  const Instant now = Now();
+  const size_t nodes = avoided_.size();
+  for (int sends = 0; sends < kSendsPerTurn; ++sends, ++lane.sent) {
+    const Instant due = lane.due();
+    if (due > now || due >= schedule_.end) return;
+    tallies_[schedule_.SecondOf(due)].send_delay.Add(Elapsed(due, now));
+    ++lane.turn;
+    for (size_t skipped = 0; skipped < nodes && avoided_[lane.turn % nodes]; ++skipped) ++lane.turn;
+    ++unanswered_;
+    (this->*send)(lane.connections[lane.turn % lane.connections.size()],
+                  {.due = due, .node = lane.turn % nodes});
+  }
+}
+
+void Traffic::SendRead(client::Connection& connection, Sent sent) {
+  const Read read = mix_.NextRead();
+  sent.kind = read.at ? Kind::kPastRead : Kind::kLatestRead;
+  if (ledger_.dataset().documents()) sent.kind = Kind::kDocumentRead;
+  const fmt::format_int at(read.at.value_or(Timestamp{}).value);
+  const std::string key = ledger_.dataset().Key(read.key);
+  const std::array<std::string_view, 3> words{
+      "GETAT", read.at ? std::string_view(at.data(), at.size()) : "LATEST", key};
+  Send(connection, words, [this, sent, read](const Result<std::string_view>& reply) {
+    Tally& tally = Record(sent, reply);
+    if (!reply.ok()) return;
+    if (sent.kind == Kind::kDocumentRead) tally.document_bytes_read += reply->size();
+    CheckRead(ledger_, read, *reply);
+  });
+}
+
+void Traffic::SendWrite(client::Connection& connection, Sent sent) {
+  sent.kind = ledger_.dataset().documents() ? Kind::kDocumentWrite : Kind::kWrite;
+  Write write = mix_.NextWrite();
+  const client::Request request = BeginWrite(ledger_, write);
+  const absl::InlinedVector<std::string_view, 8> words(request.begin(), request.end());
+  uint64_t bytes = 0;
+  for (const std::string_view word : words) bytes += word.size();
+  Send(connection, words,
+       [this, sent, bytes, write = std::move(write)](const Result<std::string_view>& reply) {
+         Tally& tally = Record(sent, reply);
+         CheckWrite(ledger_, write, reply);
+         if (reply.Is(ErrorCode::kConflict)) ++tally.conflicts;
+         if (!reply.ok()) return;
+         ++tally.commits;
+         if (sent.kind == Kind::kDocumentWrite) tally.document_bytes_written += bytes;
+         mix_.NoteCommitted(write);
+       });
+}
+
+Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) {
+  --unanswered_;
+  Tally& tally = tallies_[schedule_.SecondOf(sent.due)];
+  Histogram& waits = tally.WaitsAt(sent.node, sent.kind);
+  if (reply.ok() || reply.Is(ErrorCode::kConflict)) {
+    waits.Add(Elapsed(sent.due, Now()));
+    return tally;
+  }
+  waits.AddFailure();
+  tally.NoteFailure(reply.error());
+  if ((reply.Is(ErrorCode::kUnknown) || reply.Is(ErrorCode::kUnavailable)) &&
+      !avoided_[sent.node]) {
+    tasks_.Spawn(Avoid(sent.node));
+  }
+  return tally;
+}
+
+Task<> Traffic::Avoid(size_t node) {
+  avoided_[node] = true;
+  client::Connection& probe = (reads_.connections.empty() ? writes_ : reads_).connections[node];
+  while (!(co_await probe.Call({"PING"})).ok()) co_await Sleep(200ms);
+  avoided_[node] = false;
+}
+
+}  // namespace varve::bench

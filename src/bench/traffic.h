@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "bench/mix.h"
+#include "bench/scenario.h"
+#include "bench/tally.h"
+
+namespace varve::bench {
+
+// One thread's reads and writes of one dataset. The loop is open: each request is due at a set
+// time, whatever became of those before it, and its wait runs from then.
+class Traffic {
+ public:
+  struct Options {
+    double reads_per_s = 0;
+    double writes_per_s = 0;
+    uint64_t read_connections = 1;
+    uint64_t write_connections = 1;
+    Mix::Options mix;
+  };
+
+  Traffic(Ledger& ledger, const Target& target, const Options& options, TallyBox& box);
+
+  // Returns once every request has been answered or has failed.
+  Task<> Run(Schedule schedule);
+
+ private:
+  // Requests at a steady rate, taking turns over connections that take turns over the nodes.
+  struct Lane {
+    Instant due() const;
+
+    std::chrono::duration<double> interval{};
+    Instant start;
+    uint64_t sent = 0;
+    std::deque<client::Connection> connections;
+    size_t turn = 0;
+  };
+  struct Sent {
+    Instant due;
+    size_t node;
+    Kind kind;
+  };
+
+  void Open(Lane& lane, double per_s, uint64_t connections, const Target& target);
+  // Sends what is due, up to a limit that leaves time for the replies.
+  void SendDue(Lane& lane, void (Traffic::*send)(client::Connection&, Sent));
+  void SendRead(client::Connection& connection, Sent sent);
+  void SendWrite(client::Connection& connection, Sent sent);
+  Tally& Record(const Sent& sent, const Result<std::string_view>& reply);
+  // Keeps requests from a node whose connection failed, until it answers again.
+  Task<> Avoid(size_t node);
+
+  Ledger& ledger_;
+  TallyBox& box_;
+  Mix mix_;
+  Schedule schedule_;
+  Tallies tallies_;
+  uint64_t unanswered_ = 0;
+  std::vector<bool> avoided_;
+  Lane reads_;
+  Lane writes_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve::bench
