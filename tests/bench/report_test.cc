@@ -1,0 +1,116 @@
+#include "bench/report.h"
+
+#include <cmath>
+
+#include <gmock/gmock.h>
+
+namespace varve::bench {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Histogram, RoundsUpByAtMostOnePartIn64) {
+  for (int64_t us = 1; us < 100'000'000; us += 1 + (us / 50)) {
+    Histogram waits;
+    waits.Add(Duration(us));
+    waits.Add(1h);
+    const double ms = static_cast<double>(us) / 1000;
+    ASSERT_GE(waits.PercentileMs(0.5), ms);
+    ASSERT_LE(waits.PercentileMs(0.5), ms * 65 / 64);
+  }
+}
+
+TEST(Histogram, CountsAFailureAsAnInfiniteWait) {
+  Histogram waits;
+  for (int answer = 0; answer < 99; ++answer) waits.Add(1ms);
+  waits.AddFailure();
+  EXPECT_EQ(waits.PercentileMs(0.99), 1);
+  EXPECT_TRUE(std::isinf(waits.PercentileMs(0.999)));
+}
+
+// A run of 300 seconds on two nodes, which is held until a test spoils it.
+class Verdict : public testing::Test {
+ protected:
+  Verdict() {
+    for (const char* name : {"node0", "node1"}) {
+      results_.nodes.push_back(
+          {.info = {.fields = {{"varve_name", name}}},
+           .answering = true,
+           .rises = {{"varve_checkpoints_adopted", 9}, {"varve_pruned_bytes", 1}}});
+    }
+    for (int second = 0; second < 300; ++second) {
+      Add(second, Kind::kLatestRead, 1000, 1ms);
+      Add(second, Kind::kWrite, 10, 9ms);
+      results_.total.commits += 10;
+    }
+  }
+
+  void Add(int64_t second, Kind kind, int count, Duration wait, size_t node = 0) {
+    Tallies tallies;
+    for (int request = 0; request < count; ++request) tallies[second].WaitsAt(node, kind).Add(wait);
+    results_.Add(tallies);
+  }
+
+  // The text's last lines: the verdict and its reasons.
+  std::string Ending() const {
+    const std::string text = Describe(Summarize(results_));
+    return text.substr(text.rfind("\n\n") + 2);
+  }
+
+  Results results_;
+};
+
+TEST_F(Verdict, StallInTheWarmUpDoesNotCount) {
+  Add(-1, Kind::kLatestRead, 1000, 250ms);
+  EXPECT_EQ(Ending(), "HELD\n");
+}
+
+TEST_F(Verdict, OneBadSecondIsEnoughThoughTheWholeRunHidesIt) {
+  Add(41, Kind::kPastRead, 250, 250ms, 1);
+  EXPECT_EQ(
+      Ending(),
+      "NOT HELD\n  - the reads' p99 in the worst second was 250 ms, over the limit of 5 ms\n");
+  const Json summary = Summarize(results_);
+  EXPECT_LT(summary["waits"]["reads"]["p99_9_ms"], 2);
+  EXPECT_EQ(summary["worst_second"]["second"], 42);
+  EXPECT_EQ(summary["worst_second_on_a_node"]["node"], "node1");
+}
+
+TEST_F(Verdict, SlowTailOfReadsIsNotHeld) {
+  for (int second = 0; second < 300; ++second) Add(second, Kind::kLatestRead, 5, 11ms);
+  EXPECT_THAT(Ending(), HasSubstr("NOT HELD\n  - the reads' p99.9 was 11.00 ms"));
+}
+
+TEST_F(Verdict, SlowWritesAndDocumentsAreAllowedOnlyTheStoresRoundTrip) {
+  Add(0, Kind::kWrite, 100, 60ms);
+  Add(0, Kind::kDocumentRead, 1, 70ms);
+  EXPECT_THAT(Ending(), AllOf(HasSubstr("writes' p99 was 60"), HasSubstr("documents' p99 was 70")));
+  results_.scenario.store_round_trip = 20ms;
+  EXPECT_EQ(Ending(), "HELD\n");
+}
+
+TEST_F(Verdict, OneFailureTooManyConflictsOrASlowScanIsNotHeld) {
+  results_.total.NoteFailure({ErrorCode::kLagging, "cut off"});
+  results_.total.commits = 2'670;
+  results_.scans.push_back({.behind = 10s});
+  EXPECT_EQ(Ending(),
+            "NOT HELD\n  - 1 requests failed\n  - only 89.0% of writes committed\n"
+            "  - a scan lost its pace\n");
+}
+
+TEST_F(Verdict, RunWithoutPickupsOrPruningIsVoid) {
+  results_.nodes[1].rises.clear();
+  EXPECT_EQ(Ending(), "VOID\n  - a node picked up no checkpoint\n");
+  results_.nodes[0].rises.clear();
+  EXPECT_THAT(Ending(), HasSubstr("nothing was pruned"));
+}
+
+TEST_F(Verdict, LateGeneratorMakesARunVoidUnlessAnAnswerWasWrong) {
+  results_.total.send_delay.Add(6ms);
+  EXPECT_THAT(Ending(), HasSubstr("VOID\n  - the generator fell behind"));
+  results_.wrong_answers = 2;
+  EXPECT_THAT(Ending(), HasSubstr("NOT HELD\n  - 2 answers were wrong"));
+}
+
+}  // namespace
+}  // namespace varve::bench

@@ -1,0 +1,185 @@
+#include "client/client.h"
+
+#include <list>
+
+#include <absl/strings/str_join.h>
+#include <gmock/gmock.h>
+
+#include "client/pin.h"
+#include "client/scan.h"
+#include "net/listener.h"
+
+namespace varve::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kHangUp = "hang up";
+constexpr const char* kStaySilent = "";
+
+// Answers each request with the next reply of its script, and notes what it was asked.
+class ScriptedNode {
+ public:
+  explicit ScriptedNode(std::deque<std::string> script)
+      : script_(std::move(script)), listener_(*Listener::Open({"127.0.0.1", 0})) {
+    listener_->Start([this](Descriptor socket) { peers_.emplace_back(*this, std::move(socket)); });
+  }
+
+  std::string address() const { return listener_->address().ToString(); }
+  const std::vector<std::string>& requests() const { return requests_; }
+
+ private:
+  struct Peer : Stream::Handler {
+    Peer(ScriptedNode& owner, Descriptor socket) : node(owner), stream(*this, std::move(socket)) {}
+
+    void OnClose(const Error& /*reason*/) override {}
+    void OnData(std::string_view bytes) override {
+      input += bytes;
+      while (const size_t size = *framer.Measure(input)) {
+        node.Answer(std::string_view(input).substr(0, size), stream);
+        input.erase(0, size);
+      }
+    }
+
+    ScriptedNode& node;
+    Stream stream;
+    ReplyFramer framer;
+    std::string input;
+  };
+
+  void Answer(std::string_view request, Stream& stream) {
+    ReplyReader reader(request);
+    std::vector<std::string> words(reader.Array());
+    for (std::string& word : words) word = reader.Text();
+    requests_.push_back(absl::StrJoin(words, " "));
+    ASSERT_FALSE(script_.empty()) << requests_.back();
+    if (script_.front() == kHangUp) {
+      stream.Close();
+    } else {
+      stream.Write(script_.front());
+    }
+    script_.pop_front();
+  }
+
+  std::deque<std::string> script_;
+  std::vector<std::string> requests_;
+  std::unique_ptr<Listener> listener_;
+  std::list<Peer> peers_;
+};
+
+class ClientTest : public testing::Test {
+ protected:
+  template <typename T>
+  T Await(Task<T> task) {
+    return loop_.Run(std::move(task));
+  }
+  template <typename T>
+  T Await(Future<T> future) {
+    return Await(
+        [](Future<T> awaited) -> Task<T> { co_return co_await awaited; }(std::move(future)));
+  }
+  static std::string ClosedAddress() { return ScriptedNode({}).address(); }
+
+  EventLoop loop_;
+  Executor::Enter enter_{loop_};
+};
+
+TEST_F(ClientTest, PipelinedRequestsAreAnsweredInOrderWhateverTheirSize) {
+  const std::string large(3 * kMiB, 'v');
+  const ScriptedNode node(
+      {":1\r\n", fmt::format("${}\r\n{}\r\n", large.size(), large), "-NOPIN 7\r\n"});
+  Connection connection(node.address(), {});
+  auto first = connection.Call({"NOW"});
+  auto second = connection.Call({"GET", "k"});
+  EXPECT_TRUE(Await(connection.Call({"REPIN", "7", "1"})).Is(ErrorCode::kNoPin));
+  EXPECT_EQ(*ParseInteger(first.Take()->view()), 1);
+  EXPECT_TRUE(*ParseText(second.Take()->view()) == large);
+}
+
+TEST_F(ClientTest, BrokenConnectionLeavesARequestInDoubtAndLogsInAgain) {
+  const ScriptedNode node({"+OK\r\n", kHangUp, "+OK\r\n", ":2\r\n"});
+  Connection connection(node.address(), {.password = "secret"});
+  EXPECT_TRUE(Await(connection.Call({"INCR", "k"})).Is(ErrorCode::kUnknown));
+  EXPECT_TRUE(Await(connection.Call({"NOW"})).ok());
+  EXPECT_THAT(node.requests(), ElementsAre("AUTH secret", "INCR k", "AUTH secret", "NOW"));
+}
+
+TEST_F(ClientTest, RequestThatNeverLeftIsNotInDoubt) {
+  const std::string address = ClosedAddress();
+  Connection connection(address, {});
+  const Error error = Await(connection.Call({"INCR", "k"})).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(error.message, HasSubstr(address));
+}
+
+TEST_F(ClientTest, SilentNodeTimesOut) {
+  const ScriptedNode node({kStaySilent});
+  Connection connection(node.address(), {});
+  EXPECT_THAT(Await(connection.Call({"NOW"}, 50ms)).error().message,
+              HasSubstr("no answer within 50ms"));
+}
+
+TEST_F(ClientTest, WrongPasswordOrAddressFailsWithoutRetrying) {
+  const ScriptedNode node({"-WRONGPASS try again\r\n", "-NOAUTH log in\r\n"});
+  Client client({node.address()}, {.password = "wrong"});
+  EXPECT_THAT(Await(client.Call({"NOW"})).error().message, HasSubstr("WRONGPASS"));
+  Client lost({"no port"}, {});
+  EXPECT_TRUE(Await(lost.Call({"NOW"})).Is(ErrorCode::kInvalid));
+}
+
+TEST_F(ClientTest, CommitIsResentWithTheSameTokenUntilItIsAnswered) {
+  const ScriptedNode first({kHangUp, ":42\r\n"});
+  const ScriptedNode second({"-OVERLOADED later\r\n"});
+  Client client({first.address(), ClosedAddress(), second.address()}, {});
+  EXPECT_EQ(*Await(client.Commit({"PUT", "k", "v"})), Timestamp{42});
+  const std::string sent = second.requests().at(0);
+  EXPECT_THAT(sent, testing::MatchesRegex("COMMIT TOKEN [0-9a-f]{32} PUT k v"));
+  EXPECT_THAT(first.requests(), ElementsAre(sent, sent));
+}
+
+TEST_F(ClientTest, RefusalOfOneCopyDoesNotClearTheDoubtAboutAnother) {
+  const ScriptedNode node({"-CONFLICT k\r\n", "-UNKNOWN perhaps\r\n", "-CONFLICT k\r\n"});
+  Client client({node.address()}, {});
+  EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kConflict));
+  EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kUnknown));
+}
+
+TEST_F(ClientTest, ScanGoesOnAtADiscoveredNodeFromWhereItWas) {
+  const ScriptedNode second({"*3\r\n:9\r\n$-1\r\n*1\r\n*3\r\n+a\r\n+2\r\n:4\r\n"});
+  const ScriptedNode first({fmt::format("*1\r\n*3\r\n+two\r\n+{}\r\n+leader\r\n", second.address()),
+                            "*3\r\n:9\r\n+b\r\n*1\r\n*3\r\n+c\r\n+1\r\n:3\r\n", kHangUp});
+  Client client({first.address()}, {});
+  EXPECT_TRUE(Await(client.Discover())->at(0).leader);
+  Scan scan(client, Timestamp{9}, {.from = "a", .to = "z", .reverse = true, .page_rows = 1});
+  std::string keys;
+  while (!scan.done()) keys += Await(scan.Next())->rows.at(0).key;
+  EXPECT_EQ(keys, "ca");
+  EXPECT_EQ(first.requests().at(1), "RANGE 9 FROM a TO z REV LIMIT 1");
+  EXPECT_THAT(second.requests(), ElementsAre("RANGE 9 FROM a BEFORE b REV LIMIT 1"));
+}
+
+TEST_F(ClientTest, PinIsHeldUntilItIsReleased) {
+  const ScriptedNode node({"*2\r\n:7\r\n:99\r\n", "+OK\r\n"});
+  Client client({node.address()}, {});
+  Pin pin(client);
+  EXPECT_EQ(*Await(pin.Take("-30s")), Timestamp{99});
+  EXPECT_TRUE(pin.held());
+  EXPECT_TRUE(Await(pin.Release()).ok());
+  EXPECT_FALSE(pin.held());
+  EXPECT_THAT(node.requests(), ElementsAre("PIN -30s 60", "UNPIN 7"));
+}
+
+TEST_F(ClientTest, InfoGivesFieldsByName) {
+  const std::string text = "# Varve\r\nvarve_role:leader\r\nvarve_lag_ms:3\r\nused_cpu_sys:1.5\r\n";
+  const ScriptedNode node({fmt::format("${}\r\n{}\r\n", text.size(), text)});
+  Connection connection(node.address(), {});
+  const Info info = *Await(FetchInfo(connection));
+  EXPECT_EQ(info.Text("varve_role"), "leader");
+  EXPECT_EQ(info.Integer("varve_lag_ms"), 3);
+  EXPECT_EQ(info.Real("used_cpu_sys"), 1.5);
+  EXPECT_EQ(info.Integer("missing"), 0);
+}
+
+}  // namespace
+}  // namespace varve::client
