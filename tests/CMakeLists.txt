@@ -26,3 +26,6 @@ varve_tests(server varve_server)
 varve_tests(client varve_client)
 varve_tests(bench varve_bench)
 varve_tests(cli varve_cli)
+
+add_executable(store_bench store/bench/store_bench.cc)
+target_link_libraries(store_bench PRIVATE varve_cache varve_net GTest::gmock)

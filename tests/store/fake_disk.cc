@@ -1,0 +1,100 @@
+// What was synced is noted beside the disk, by inode: a directory's entries, or a file's size and a
+// link that keeps its bytes. Files only grow, so the size says which bytes.
+#include "fake_disk.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDiskName = "/fake-disk";
+
+fs::path NotesOf(const std::string& disk) { return disk + ".synced"; }
+
+std::string InodeOf(const fs::path& path) {
+  struct stat status{};
+  stat(path.c_str(), &status);
+  return std::to_string(status.st_ino);
+}
+
+std::string Entries(const fs::path& directory) {
+  std::ostringstream entries;
+  DIR* stream = opendir(directory.c_str());
+  while (const dirent* entry = readdir(stream)) {  // NOLINT(concurrency-mt-unsafe): its own stream.
+    const std::string name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    entries << (entry->d_type == DT_DIR) << ' ' << entry->d_ino << ' ' << name << '\n';
+  }
+  closedir(stream);
+  return entries.str();
+}
+
+// The note appears in one step, so a process that is killed meanwhile has not synced.
+void NoteSynced(const fs::path& notes, const fs::path& path) {
+  fs::create_directory(notes);
+  const int lock = open(notes.c_str(), O_RDONLY | O_CLOEXEC);
+  flock(lock, LOCK_EX);
+  const std::string note = notes / InodeOf(path);
+  if (fs::is_directory(path)) {
+    std::ofstream(notes / "draft") << Entries(path);
+  } else {
+    linkat(AT_FDCWD, path.c_str(), AT_FDCWD, (note + ".bytes").c_str(), AT_SYMLINK_FOLLOW);
+    std::ofstream(notes / "draft") << fs::file_size(path);
+  }
+  fs::rename(notes / "draft", note);
+  close(lock);
+}
+
+void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& directory) {
+  fs::create_directory(directory);
+  std::ifstream entries(notes / inode);
+  bool is_directory = false;
+  for (std::string child, name; entries >> is_directory >> child >> name;) {
+    size_t size = 0;
+    if (is_directory) {
+      Rebuild(notes, child, directory / name);
+    } else if (std::ifstream(notes / child) >> size) {
+      fs::copy_file(notes / (child + ".bytes"), directory / name);
+      fs::resize_file(directory / name, size);
+    } else {
+      std::ofstream(directory / name).flush();
+    }
+  }
+}
+
+}  // namespace
+
+extern "C" int fsync(int fd) {
+  const fs::path handle = "/proc/self/fd/" + std::to_string(fd);
+  const std::string path = fs::read_symlink(handle).string() + '/';
+  const size_t disk = path.find(std::string(kDiskName) + '/');
+  if (disk == std::string::npos) return static_cast<int>(syscall(SYS_fsync, fd));
+  NoteSynced(NotesOf(path.substr(0, disk + kDiskName.size())), handle);
+  return 0;
+}
+
+extern "C" int fdatasync(int fildes) { return fsync(fildes); }
+
+extern "C" void CutPower(const char* fake_disk) {
+  const fs::path notes = NotesOf(fake_disk);
+  const std::string root = InodeOf(fake_disk);
+  fs::remove_all(fake_disk);
+  Rebuild(notes, root, fake_disk);
+
+  fs::remove_all(notes);
+  NoteSynced(notes, fake_disk);
+  for (const auto& survivor : fs::recursive_directory_iterator(fake_disk)) {
+    NoteSynced(notes, survivor);
+  }
+}
