@@ -1,6 +1,7 @@
 #include "leader/tree_edit.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/invariant.h"
@@ -9,7 +10,7 @@ namespace varve {
 namespace {
 
 template <typename Visit>
-void ForEachSample(std::vector<Run>& runs, Visit visit) {
+void ForEachSample(std::span<Run> runs, Visit visit) {
   for (Run& run : runs) {
     for (TableInfo& table : run.tables) std::ranges::for_each(table.samples, visit);
   }
@@ -30,7 +31,9 @@ void EditRowRuns(const TreeEdit& edit, std::vector<Run>& runs) {
     if (sample.dead_ts != Timestamp{}) dead[{sample.key_hash, sample.ts}] = sample.dead_ts;
   });
   EditRuns(edit.rows, runs);
-  ForEachSample(runs, [&](RowSample& sample) {
+  if (runs.empty()) return;
+  // Nothing is newer than the first run, so a false mark, from keys of equal hash, ends there.
+  ForEachSample(std::span(runs).subspan(1), [&](RowSample& sample) {
     if (sample.dead_ts != Timestamp{}) return;
     if (const auto known = dead.find({sample.key_hash, sample.ts}); known != dead.end()) {
       sample.dead_ts = known->second;
