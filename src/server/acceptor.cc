@@ -1,6 +1,5 @@
 #include "server/acceptor.h"
 
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "base/counter.h"
@@ -11,19 +10,10 @@ namespace {
 Counter accepted_connections("accepted_connections", "Client connections accepted");
 Counter refused_connections("refused_connections", "Client connections refused at the limit");
 
-// Clients must not take the descriptors that the store and the peers need.
-size_t DescriptorsForClients() {
-  constexpr rlim_t kReserved = 2048;
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  return files.rlim_cur - std::min(kReserved, files.rlim_cur / 2);
-}
-
 }  // namespace
 
 Acceptor::Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler handler)
     : service_(service),
-      limit_(std::min(service.options.max_connections, DescriptorsForClients())),
       listener_(std::move(listener)),
       handler_(std::move(handler)),
       pauses_([this] { stale_backlog_ = listener_->HasBacklog(); }) {
@@ -34,7 +24,7 @@ void Acceptor::OnSocket(Descriptor socket) {
   const Instant now = Now();
   const bool stale = pauses_.Check() || stale_backlog_;
   stale_backlog_ = stale && listener_->HasBacklog();
-  if (service_.connections < limit_) {
+  if (service_.connections < service_.options.max_connections) {
     accepted_connections.Add();
     ++service_.connections;
     handler_(std::move(socket), stale ? kLongAgo : now);

@@ -22,7 +22,6 @@ class Acceptor {
   void OnSocket(Descriptor socket);
 
   Service& service_;
-  const size_t limit_;
   std::unique_ptr<Listener> listener_;
   Handler handler_;
   bool stale_backlog_ = false;  // It has not been empty since a long pause.

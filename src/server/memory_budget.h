@@ -55,9 +55,9 @@ class MemoryBudget {
 
   Error Refusal() const {
     return MakeError(ErrorCode::kOverloaded,
-                     "the request or its reply is too large for now: this node's connections hold "
-                     "{} of their {} bytes; nothing was applied",
-                     used(), limit_);
+                     "there is no room now for so large a request or reply, in the {} bytes that "
+                     "this node's connections share; nothing was applied",
+                     limit_);
   }
 
   Status Admit(size_t bytes) const {

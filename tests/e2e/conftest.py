@@ -12,6 +12,7 @@ import uuid
 
 import pytest
 from harness import Cluster, Ports, fetch, flags, spawn, varve, wait_until
+from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
 BUCKET = "varve-test"
@@ -114,3 +115,29 @@ def free_port():
     """The first of four ports in a row that nodes can use."""
     with contextlib.closing(Ports()) as ports:
         yield ports.take()
+
+
+@pytest.fixture
+def connect():
+    """Call it with a node, or a port, for a Wire that closes after the test."""
+    with contextlib.ExitStack() as wires:
+        yield lambda node: wires.enter_context(
+            contextlib.closing(Wire(getattr(node, "port", node)))
+        )
+
+
+@pytest.fixture(params=["leader", "follower"])
+def node(request, shared_cluster):
+    """A test that uses this runs twice: on the shared cluster's leader, and on a follower."""
+    return getattr(shared_cluster, request.param)()
+
+
+@pytest.fixture
+def db(node, connect):
+    return connect(node)
+
+
+@pytest.fixture
+def key(request):
+    """A key, and a prefix, that no other test uses."""
+    return request.node.name.encode() + b"/"

@@ -214,7 +214,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"select", 2, RunSelect, kQueues},
     {"readonly", 1, SetFlag<&Client::read_only, true>},
     {"readwrite", 1, SetFlag<&Client::read_only, false>},
-    {"client", -2, RunClient, kQueues},
+    {"client", -2, RunClient},
     {"command", -1, RunCommand, kQueues},
 });
 

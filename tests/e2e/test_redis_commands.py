@@ -1,0 +1,182 @@
+"""Plain Redis commands: compared with redis-server, and where Varve's design could show through."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import random
+
+import pytest
+import redis
+from harness import Ports, spawn, wait_until
+
+VALUES = ["", "0", "7", "-7", "07", " 1", "text", "a\r\nb", 2**63 - 1, -(2**63), "9" * 5000]
+OFFSETS = [0, 1, 3, -1, -2, -9, 4999, 2**63 - 1, -(2**63), "x"]
+PATTERNS = ["*", "?", "[ab]", "[^a]", "[b-a]", "a*", "\\a", "[a", "*c"]
+TEMPLATES = """
+    GET K, GET K, MGET K K K, EXISTS K K, STRLEN K, TYPE K, GETRANGE K N N, GETRANGE K N N,
+    SET K V, SET K V, SET K V O, SET K V O O, SETNX K V, MSET K V K V, MSETNX K V K V, MSET K V K,
+    DEL K K, UNLINK K, GETDEL K, INCR K, DECR K, INCRBY K V, DECRBY K V,
+    MULTI, MULTI, MULTI, EXEC, EXEC, EXEC, DISCARD, WATCH K, WATCH K K, UNWATCH,
+    PING, PING V, ECHO V, SELECT 0, GET
+"""
+
+
+@pytest.fixture(scope="module")
+def redis_port(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("redis")
+    with contextlib.closing(Ports()) as ports:
+        port = ports.take()
+        command = ["redis-server", "--bind", "127.0.0.1", "--port", port, "--save", ""]
+        with spawn(command, directory / "redis.log", cwd=directory) as server:
+            try:
+                with redis.Redis("127.0.0.1", port) as client:
+                    wait_until(client.ping, "redis-server")
+                yield port
+            finally:
+                server.kill()
+
+
+def random_command(draw, key):
+    blanks = {
+        "K": [key + name for name in (b"a", b"b", b"c")],
+        "V": VALUES,
+        "N": OFFSETS,
+        "O": ["NX", "XX", "GET", "get", "KEEPTTL", "NONSENSE"],
+    }
+    template = draw.choice(TEMPLATES.split(",")).split()
+    return [draw.choice(blanks.get(word, [word])) for word in template]
+
+
+def scan(db, *options):
+    cursor, keys = 0, []
+    while cursor != b"0":
+        cursor, page = db("SCAN", cursor, *options)
+        keys += page
+    return keys
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize("seed", range(3))
+def test_random_commands_get_the_same_bytes_as_from_redis(
+    shared_cluster, redis_port, connect, key, protocol, seed
+):
+    draw = random.Random(f"{seed}/{protocol}")
+    pairs = [(connect(node), connect(redis_port)) for node in shared_cluster.nodes]
+    for wire in itertools.chain(*pairs):
+        wire("HELLO", protocol)
+    for _ in range(400):
+        ours, theirs = draw.choice(pairs)
+        commands = [random_command(draw, key) for _ in range(draw.randint(1, 6))]
+        ours.transcript, theirs.transcript = bytearray(), bytearray()
+        assert ours.pipeline(*commands) == theirs.pipeline(*commands), commands
+        assert ours.transcript == theirs.transcript, commands
+
+
+def test_scan_matches_the_same_keys_as_redis(db, redis_port, connect):
+    theirs = connect(redis_port)
+    for wire in (db, theirs):
+        wire("MSET", *[word for name in ("a", "b", "c", "ac", "[a") for word in (f"s:{name}", 1)])
+    for pattern in PATTERNS:
+        options = ["MATCH", f"s:{pattern}", "COUNT", 2]
+        assert scan(db, *options) == sorted(scan(theirs, *options)), pattern
+    assert scan(db, "TYPE", "hash") == []
+    for words in (["x"], [0, "COUNT", 0], [0, "COUNT", "x"], [0, "MATCH"]):
+        assert db("SCAN", *words) == theirs("SCAN", *words)
+
+
+def test_one_scan_sees_one_timestamp_on_any_connection_of_its_node(db, node, connect, key):
+    keys = [b"%b%02d" % (key, i) for i in range(30)]
+    db("MSET", *[word for k in keys for word in (k, 1)])
+    options = ["MATCH", key.replace(b"[", b"\\[") + b"*", "COUNT", 7]
+    cursor, found = db("SCAN", 0, *options)
+    db.pipeline(("DEL", *keys), ("SET", key + b"99", 1))
+    while cursor != b"0":
+        assert int(cursor) < 2**53
+        cursor, page = connect(node)("SCAN", cursor, *options)
+        found += page
+    assert found == keys
+    assert "invalid cursor" in db("SCAN", 12345).text
+
+
+def test_ifeq_and_delifeq_compare_the_whole_value(db, key):
+    assert db("SET", key, "a", "IFEQ", "") is None
+    assert db("DELIFEQ", key, "") == 0
+    db("SET", key, "ab")
+    assert db("SET", key, "c", "IFEQ", "a") is None
+    assert db("SET", key, "c", "IFEQ", "a", "GET") == b"ab"
+    assert db("SET", key, "c", "IFEQ", "ab") == "OK"
+    assert db("SET", key, "d", "IFEQ", "c", "NX").word == "ERR"
+    assert db.pipeline(("DELIFEQ", key, "d"), ("DELIFEQ", key, "c"), ("GET", key)) == [0, 1, None]
+
+
+def test_exec_writes_at_one_timestamp(db, key):
+    a, b = key + b"a", key + b"b"
+    replies = db.pipeline(["MULTI"], ("SET", a, 1), ("INCR", a), ("INCR", b), ("GET", a), ["EXEC"])
+    assert replies[-1] == ["OK", 2, 1, b"2"]
+    [[version, value]] = db("HISTORY", a)
+    assert (value, db("HISTORY", b)) == (b"2", [[version, b"1"]])
+
+
+def test_watch_sees_a_key_that_came_and_went(db, key, shared_cluster, connect):
+    other = connect(shared_cluster.followers()[1])
+    db("WATCH", key)
+    other.pipeline(("SET", key, 1), ("DEL", key))
+    assert db.pipeline(["MULTI"], ("SET", key + b"x", 1), ["EXEC"])[-1] is None
+    assert db("EXISTS", key + b"x") == 0
+
+
+def test_each_key_is_watched_from_its_own_time(db, node, key, connect):
+    early, late, unwatched = key + b"early", key + b"late", key + b"unwatched"
+    db("WATCH", early)
+    connect(node)("MSET", late, 1, unwatched, 1)
+    db("WATCH", late)
+    assert db.pipeline(["MULTI"], ("INCR", late), ("INCR", unwatched), ["EXEC"])[-1] == [2, 2]
+
+
+def test_racing_transactions_lose_no_update_and_show_no_half(shared_cluster, connect, key):
+    a, b = key + b"a", key + b"b"
+
+    def transfer(db):
+        totals = []
+        while len(totals) < 25:
+            outcome = db.pipeline(["MULTI"], ("INCR", a), ("DECR", b), ["EXEC"])[-1]
+            if isinstance(outcome, list):
+                assert sum(outcome) == 0
+                totals.append(outcome[0])
+            else:
+                assert outcome.word == "OVERLOADED"
+        return totals
+
+    wires = [connect(node) for node in shared_cluster.nodes * 2]
+    with concurrent.futures.ThreadPoolExecutor(len(wires)) as pool:
+        assert sorted(itertools.chain(*pool.map(transfer, wires))) == list(range(1, 151))
+
+
+def test_readonly_still_reads_its_own_writes(db, key):
+    replies = db.pipeline(["READONLY"], ("SET", key, 1), ("GET", key), ["READWRITE"], ("GET", key))
+    assert replies == ["OK", "OK", b"1", "OK", b"1"]
+
+
+def test_what_is_left_out_is_refused_by_name(db, key):
+    assert "expiry" in db("SET", key, 1, "EX", 10).text
+    assert "expiry" in db("EXPIRE", key, 10).text
+    assert "data types" in db("LPUSH", key, 1).text
+    assert db("SELECT", 1).word == "ERR"
+    replies = db.pipeline(["MULTI"], ("SET", key, 1), ("PUT", key, 1), ["EXEC"], ("GET", key))
+    assert "not allowed inside MULTI" in replies[2].text
+    assert (replies[3].word, replies[4]) == ("EXECABORT", None)
+
+
+def test_hello_switches_protocol_and_reset_undoes_everything(db):
+    assert db("HELLO", 4).word == "NOPROTO"
+    hello = db("HELLO", 3, "SETNAME", "dispatcher")
+    assert list(hello) == [b"server", b"version", b"proto", b"id", b"mode", b"role", b"modules"]
+    assert (hello[b"proto"], hello[b"id"]) == (3, db("CLIENT", "ID"))
+    assert db("CLIENT", "GETNAME") == b"dispatcher"
+    assert db.pipeline(["MULTI"], ["RESET"], ("CLIENT", "GETNAME")) == ["OK", "RESET", None]
+    assert db("HELLO")[4:6] == [b"proto", 2]
+
+
+def test_command_describes_the_commands(db):
+    assert len(db("COMMAND")) == db("COMMAND", "COUNT")
+    assert db("COMMAND", "INFO", "mset", "nonsense") == [[b"mset", -3, ["write"], 1, -1, 2], None]
