@@ -7,7 +7,7 @@
 namespace varve {
 
 bool IsPlanted(std::string_view bug) {
-  static const char* const planted = std::getenv("VARVE_PLANTED_BUG");
+  static const char* const planted = secure_getenv("VARVE_PLANTED_BUG");
   return planted != nullptr && bug == planted;
 }
 

@@ -62,6 +62,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_RETURN_IF_ERROR(co_await RunOn(protocol_, [this] { return node_->Start(); }));
 
   std::vector<EventLoop*> loops;
+  loops.reserve(serving_.size());
   for (EventLoop& loop : serving_) loops.push_back(&loop);
   server_ =
       std::make_unique<Server>(*node_, *cache_, loops, std::move(ports.client), options_.server);

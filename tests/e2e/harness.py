@@ -121,7 +121,7 @@ def spawn(command, log_file, **options):
 
 @contextlib.contextmanager
 def running_up(directory, port, *arguments, program=BINARY):
-    """Gives the process of a `varve up` that has announced its nodes, and the file of its output."""
+    """Gives a `varve up` that has announced its nodes, and the file of its output."""
     output = directory / "up.log"
     output.write_text("")
     command = [program, "up", "--dir=cluster", f"--port={port}", "--threads=1", *arguments]
