@@ -26,6 +26,9 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"serve", DefineServe, "Run one node"},
     {"up", DefineUp, "Run a whole cluster on this machine"},
     {"status", DefineStatus, "Show how every node is doing"},
+    {"backup", DefineBackup, "Copy the state at one timestamp to another store"},
+    {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},
+    {"verify", DefineVerify, "Check a store offline, and name what is damaged"},
     {"bench", DefineBench, "Load a cluster, time its answers and check them all"},
     {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},
 });

@@ -19,6 +19,9 @@ Action DefineInit(CLI::App& command);
 Action DefineServe(CLI::App& command);
 Action DefineUp(CLI::App& command);
 Action DefineStatus(CLI::App& command);
+Action DefineBackup(CLI::App& command);
+Action DefineRestore(CLI::App& command);
+Action DefineVerify(CLI::App& command);
 Action DefineBench(CLI::App& command);
 Action DefineDemo(CLI::App& command);
 

@@ -1,0 +1,85 @@
+#include "admin/backup.h"
+
+#include "admin/backup_store.h"
+#include "base/units.h"
+#include "client/pin.h"
+#include "leader/jobs.h"
+#include "log/roots.h"
+
+namespace varve {
+namespace {
+
+Task<Result<Settings>> FetchSettings(client::Client& client) {
+  Settings settings;
+  for (const SettingSpec& spec : kSettingSpecs) {
+    CO_ASSIGN_OR_RETURN(const Bytes reply,
+                        co_await client.Call({"CONFIG", "GET", std::string(spec.name)}));
+    client::ReplyReader reader(reply.view());
+    reader.ExpectArray(2);
+    reader.Text();
+    const std::string_view value = reader.Text();
+    CO_RETURN_IF_ERROR(reader.Finish());
+    CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(value));
+  }
+  co_return settings;
+}
+
+// Every attempt at one backup has the same ticket, so the one that succeeds sweeps up after the
+// others.
+Manifest NextManifest(Manifest manifest, Timestamp ts, Settings settings, size_t keep) {
+  manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
+  manifest.closed_job_ticket = manifest.closed_job_ticket + 1us;
+  manifest.cut.time = {ts};
+  ClusterState& state = manifest.cut.state;
+  state.settings = settings;
+  state.closed_blob_ticket = manifest.closed_job_ticket;
+  state.pins.push_back({.id = manifest.ref.id.value, .ts = ts});
+  while (state.pins.size() > keep) state.pins.erase(state.pins.begin());
+  state.horizon = state.pins.front().ts;
+  return manifest;
+}
+
+Task<Status> Commit(std::shared_ptr<const Checkpoint> backups) {
+  const Storage& storage = backups->storage();
+  const CheckpointRef ref = backups->manifest().ref;
+  CO_RETURN_IF_ERROR(co_await SaveManifest(storage, backups->manifest()));
+  Roots roots(*storage.store, storage.cluster);
+  CO_ASSIGN_OR_RETURN(const Root standing, co_await roots.Publish({.checkpoint = ref}));
+  if (standing.checkpoint != ref) {
+    co_return Error{ErrorCode::kConflict, "another backup to this store finished first; try again"};
+  }
+  co_return co_await Sweep(backups);
+}
+
+Task<Result<BackupReport>> BackupPinned(client::Client& client, Timestamp ts,
+                                        std::shared_ptr<const Checkpoint> last, size_t keep) {
+  if (ts <= last->cut_ts()) {
+    co_return MakeError(ErrorCode::kInvalid,
+                        "timestamp {} is not after this store's last backup, which is at {}", ts,
+                        last->cut_ts());
+  }
+  CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
+  TreeWriter writer(last->storage(), NextManifest(last->manifest(), ts, settings, keep));
+  ChangeCopier copier(client, ts, last, writer);
+  CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
+  CO_ASSIGN_OR_RETURN(auto backups, co_await writer.Finish());
+  CO_RETURN_IF_ERROR(co_await Commit(std::move(backups)));
+  co_return BackupReport{ts, counts};
+}
+
+}  // namespace
+
+Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options) {
+  CO_RETURN_IF_ERROR(co_await client.Discover());
+  CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ClaimBackupStore(store));
+  const OfflineStorage storage(store, id);
+  CO_ASSIGN_OR_RETURN(auto last, co_await LoadBackups(storage.get()));
+
+  client::Pin pin(client);
+  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
+  Result<BackupReport> report = co_await BackupPinned(client, ts, std::move(last), options.keep);
+  std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
+  co_return report;
+}
+
+}  // namespace varve

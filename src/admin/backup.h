@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "admin/change_copier.h"
+#include "client/client.h"
+#include "store/store.h"
+
+namespace varve {
+
+struct BackupOptions {
+  // As PIN takes it.
+  std::string when = "LATEST";
+  // How many backups the store is to keep, this one included.
+  size_t keep = 7;
+};
+
+struct BackupReport {
+  Timestamp ts;
+  CopyCounts counts;
+};
+
+// Adds a running cluster's state at one timestamp to an empty store or a backup store, under a pin
+// (G3). The root is written last, so a backup that fails leaves the earlier ones as they were.
+Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options);
+
+}  // namespace varve

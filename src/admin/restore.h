@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "log/identity.h"
+
+namespace varve {
+
+struct RestoreReport {
+  Timestamp ts;
+  uint64_t rows = 0;
+};
+
+// The timestamps of the backups that a store keeps, oldest first. Fails with kInvalid if there are
+// none.
+Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups);
+
+// Makes a new cluster in an empty store, from the backup at `ts` or else the newest (G3). Rows keep
+// their versions, the horizon is the backup's timestamp, and the root is written last.
+Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts, Store& store,
+                                    Identity identity);
+
+}  // namespace varve

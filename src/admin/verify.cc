@@ -1,0 +1,190 @@
+#include "admin/verify.h"
+
+#include <deque>
+#include <optional>
+
+#include "admin/backup_store.h"
+#include "admin/offline_tree.h"
+#include "admin/tree_verifier.h"
+#include "base/envelope.h"
+#include "log/batch.h"
+#include "log/identity.h"
+#include "log/tailer.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kReadsInFlight = 32;
+// The widest gap whose objects are named. A stray name may have any number.
+constexpr int64_t kMostMissing = 100'000;
+
+template <typename T>
+Status StatusOf(const Result<T>& result) {
+  RETURN_IF_ERROR(result);
+  return kOk;
+}
+
+class Verifier {
+ public:
+  Verifier(Store& store, ClusterId cluster)
+      : store_(store), cluster_(cluster), storage_(store, cluster) {}
+
+  Task<Result<VerifyReport>> Run(bool has_log) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Root> root, co_await CheckRoots());
+    if (!root) co_return report_;
+    CO_ASSIGN_OR_RETURN(const std::optional<Cut> cut, co_await CheckCheckpoint(root->checkpoint));
+    if (!cut || !has_log) co_return report_;
+
+    CO_RETURN_IF_ERROR(co_await CheckLog(*root, cut->leadership.epoch));
+    if (committed_ && committed_->id > root->checkpoint.id) {
+      CO_RETURN_IF_ERROR(co_await CheckCheckpoint(*committed_));
+    }
+    co_return report_;
+  }
+
+ private:
+  // Gives the newest root, if it is sound. What an older one names may rightly be gone.
+  Task<Result<std::optional<Root>>> CheckRoots() {
+    constexpr std::string_view kPrefix = "roots/";
+    CO_ASSIGN_OR_RETURN(const auto listed, co_await store_.List(std::string(kPrefix), "", {}));
+    int64_t count = 1;
+    for (const ObjectInfo& object : listed) {
+      const uint64_t number = HexField(object.name, kPrefix.size()).value_or(0);
+      if (number <= listed.size() + kMostMissing) {
+        count = std::max(count, static_cast<int64_t>(number));
+      }
+    }
+
+    std::optional<Root> newest;
+    std::deque<Future<Result<Bytes>>> reads;
+    for (int64_t number = 1; number <= count; ++number, reads.pop_front()) {
+      while (reads.size() < kReadsInFlight && number + std::ssize(reads) <= count) {
+        reads.push_back(store_.Get(RootName(number + std::ssize(reads)), {}));
+      }
+      const Result<Bytes> object = co_await reads.front();
+      const Result<Root> root =
+          object.ok() ? Unseal<Root>(cluster_, RootName(number), *object) : object.error();
+      CO_RETURN_IF_ERROR(report_.Note(RootName(number), StatusOf(root)));
+      newest = root.ok() ? std::optional(*root) : std::nullopt;
+    }
+    report_.roots = count;
+    co_return newest;
+  }
+
+  // Gives the manifest's cut, if it is sound.
+  Task<Result<std::optional<Cut>>> CheckCheckpoint(CheckpointRef ref) {
+    const Result<Manifest> manifest = co_await LoadManifest(storage_.get(), ref);
+    CO_RETURN_IF_ERROR(report_.Note(ManifestName(ref), StatusOf(manifest)));
+    if (!manifest.ok()) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(co_await trees_.CheckTree(manifest->tree, ManifestName(ref)));
+    co_return manifest->cut;
+  }
+
+  // Follows the log as a node does, and after a bad record goes on from the next that there is.
+  Task<Status> CheckLog(Root root, Epoch epoch) {
+    Roots roots(store_, cluster_);
+    for (;;) {
+      Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record) {
+        Inspect(record);
+        return kOk;
+      });
+      tailer.Restart(root, epoch);
+      const Status followed = co_await Follow(tailer);
+      const LogPosition bad = tailer.next();
+      CO_RETURN_IF_ERROR(report_.Note(RecordName(bad), followed));
+      if (followed.ok()) break;
+
+      assembler_.reset();
+      CO_ASSIGN_OR_RETURN(const auto later,
+                          co_await store_.List(std::string(kLogPrefix), RecordName(bad), {}));
+      const auto next = later.empty() ? std::nullopt : ParseRecordName(later.front().name);
+      if (!next) break;
+      epoch = next->epoch;
+      root.cut_slot = next->slot - 1;
+      if (epoch == bad.epoch) NoteMissing(bad, std::min(next->slot, bad.slot + kMostMissing));
+    }
+    co_return co_await trees_.CheckQueuedValues(true);
+  }
+
+  void NoteMissing(LogPosition after, Slot before) {
+    for (Slot slot = after.slot + 1; slot < before; slot = slot + 1) {
+      const std::string name = RecordName({after.epoch, slot});
+      report_.damaged[name] = name + " is missing from the store";
+    }
+  }
+
+  Task<Status> Follow(Tailer& tailer) {
+    for (bool looked_beyond = false;;) {
+      CO_ASSIGN_OR_RETURN(const Tailer::Found found, co_await tailer.Poll());
+      CO_RETURN_IF_ERROR(co_await trees_.CheckQueuedValues(false));
+      if (found == Tailer::Found::kCollected) {
+        co_return Error{ErrorCode::kUnavailable, "the store is changing; stop its nodes first"};
+      }
+      if (found == Tailer::Found::kMore) continue;
+      if (std::exchange(looked_beyond, true)) co_return kOk;
+      CO_RETURN_IF_ERROR(co_await tailer.LookBeyond());
+    }
+  }
+
+  void Inspect(const Record& record) {
+    ++report_.records;
+    if (assembler_)
+      std::ignore = report_.Note(RecordName(record.position), InspectBatch(record, *assembler_));
+  }
+
+  Status InspectBatch(const Record& record, BatchAssembler& assembler) {
+    ASSIGN_OR_RETURN(const std::optional<Batch> batch, assembler.Add(record));
+    if (!batch) return kOk;
+    if (batch->checkpoint) committed_ = batch->checkpoint;
+    for (const Verdict& verdict : batch->verdicts) {
+      for (const Mutation& mutation : verdict.mutations) {
+        if (mutation.kind != RowKind::kPointer) continue;
+        RETURN_IF_ERROR(trees_.QueueValue(mutation.payload.view()));
+      }
+    }
+    return kOk;
+  }
+
+  Store& store_;
+  ClusterId cluster_;
+  OfflineStorage storage_;
+  VerifyReport report_;
+  TreeVerifier trees_{storage_.get(), report_};
+  // Unset after a bad record, which may have been part of a batch.
+  std::optional<BatchAssembler> assembler_ = BatchAssembler();
+  std::optional<CheckpointRef> committed_;
+};
+
+}  // namespace
+
+Status VerifyReport::Note(const std::string& name, const Status& status) {
+  if (!status.Is(ErrorCode::kCorrupt) && !status.Is(ErrorCode::kNotFound)) return status;
+  const std::string& message = status.error().message;
+  damaged.try_emplace(name,
+                      message.find(name) == std::string::npos ? name + ": " + message : message);
+  return kOk;
+}
+
+Task<Result<VerifyReport>> Verify(Store& store) {
+  Result<ClusterId> id = co_await LoadBackupId(store);
+  const bool is_cluster = id.Is(ErrorCode::kNotFound);
+  if (is_cluster) {
+    const Result<Identity> identity = co_await LoadIdentity(store);
+    if (identity.Is(ErrorCode::kNotFound)) {
+      co_return Error{ErrorCode::kInvalid, identity.error().message};
+    }
+    if (identity.Is(ErrorCode::kInvalid) && (co_await store.Get(RootName(1), {})).ok()) {
+      co_return VerifyReport{.damaged = {{"cluster", "cluster is missing from the store"}}};
+    }
+    id = identity.ok() ? Result<ClusterId>(identity->id) : identity.error();
+  }
+  if (!id.ok()) {  // Every other checksum covers the id.
+    VerifyReport report;
+    CO_RETURN_IF_ERROR(report.Note(is_cluster ? "cluster" : "backup", id.error()));
+    co_return report;
+  }
+  Verifier verifier(store, *id);
+  co_return co_await verifier.Run(is_cluster);
+}
+
+}  // namespace varve

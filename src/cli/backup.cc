@@ -1,0 +1,55 @@
+#include "admin/backup.h"
+
+#include <memory>
+
+#include "base/units.h"
+#include "cli/client_options.h"
+#include "cli/options.h"
+#include "cli/subcommands.h"
+#include "client/progress_bar.h"
+#include "net/event_loop.h"
+#include "store/open_store.h"
+
+namespace varve {
+namespace {
+
+struct Options {
+  ClientOptions cluster;
+  StoreOptions to{.create_directory = true};
+  BackupOptions backup;
+};
+
+Task<Status> BackUpAndReport(Store& store, Options options) {
+  CO_ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
+  client::Client client(options.cluster.nodes, std::move(credentials));
+  CO_ASSIGN_OR_RETURN(const BackupReport report, co_await Backup(client, store, options.backup));
+  const CopyCounts& counts = report.counts;
+  fmt::print("Backed up {} rows at timestamp {} to {}: {} copied ({}), {} deleted.\n",
+             client::FormatCount(counts.rows), report.ts, options.to.url,
+             client::FormatCount(counts.copied_rows), FormatSize(counts.copied_bytes),
+             client::FormatCount(counts.deleted_rows));
+  co_return kOk;
+}
+
+}  // namespace
+
+Action DefineBackup(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  AddClientOptions(command, options->cluster);
+  command.add_option("--to", options->to.url, "An empty store, or one of this cluster's backups")
+      ->type_name("URL")
+      ->required();
+  command.add_option("--at", options->backup.when, "LATEST, a timestamp, a date or -30s")
+      ->type_name("WHEN")
+      ->capture_default_str();
+  command.add_option("--keep", options->backup.keep, "How many backups the store keeps")
+      ->check(CLI::Range(size_t{1}, kMaxPins))
+      ->capture_default_str();
+  return [options]() -> Status {
+    EventLoop loop;
+    ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));
+    return loop.Run(BackUpAndReport(*store, *options));
+  };
+}
+
+}  // namespace varve

@@ -1,0 +1,62 @@
+#include "admin/restore.h"
+
+#include <memory>
+
+#include <absl/time/time.h>
+
+#include "cli/options.h"
+#include "cli/subcommands.h"
+#include "client/progress_bar.h"
+#include "net/event_loop.h"
+#include "net/proof.h"
+#include "store/open_store.h"
+
+namespace varve {
+namespace {
+
+struct Options {
+  StoreOptions from;
+  StoreOptions store{.create_directory = true};
+  std::optional<int64_t> at;
+  bool list = false;
+};
+
+Status List(EventLoop& loop, Store& backups) {
+  ASSIGN_OR_RETURN(const std::vector<Timestamp> timestamps, loop.Run(ListBackups(backups)));
+  for (const Timestamp ts : timestamps) {
+    fmt::print("{} {}\n", ts,
+               absl::FormatTime("%FT%TZ", absl::FromUnixMicros(ts.value), absl::UTCTimeZone()));
+  }
+  return kOk;
+}
+
+Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options) {
+  if (options.store.url.empty()) return Error{ErrorCode::kInvalid, "--store is required"};
+  ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
+  const Identity identity{.id = {loop.Random()}, .secret = NewSecret()};
+  const auto at = options.at ? std::optional(Timestamp{*options.at}) : std::nullopt;
+  ASSIGN_OR_RETURN(const RestoreReport report, loop.Run(Restore(backups, at, *store, identity)));
+  fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
+             client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
+  return kOk;
+}
+
+}  // namespace
+
+Action DefineRestore(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("--from", options->from.url, "A store of backups")
+      ->type_name("URL")
+      ->required();
+  AddStoreOption(command, options->store.url);
+  command.add_option("--at", options->at, "Which backup; the newest by default")
+      ->type_name("TIMESTAMP");
+  command.add_flag("--list", options->list, "Only print the backups' timestamps");
+  return [options]() -> Status {
+    EventLoop loop;
+    ASSIGN_OR_RETURN(const auto backups, OpenStore(options->from));
+    return options->list ? List(loop, *backups) : RestoreAndReport(loop, *backups, *options);
+  };
+}
+
+}  // namespace varve

@@ -1,0 +1,139 @@
+"""`varve backup` and `varve restore`."""
+
+import contextlib
+import itertools
+import random
+import re
+import threading
+
+import pytest
+import redis
+from harness import varve, wait_until
+
+
+def back_up(cluster, store, *options):
+    """The backup's timestamp, and how many rows it copied and deleted."""
+    report = varve("backup", "--node", cluster.nodes[0].address, "--to", store, *options).stdout
+    found = re.search(r"timestamp (\d+) .*: ([\d,]+) copied .*, ([\d,]+) deleted", report)
+    return tuple(int(number.replace(",", "")) for number in found.groups())
+
+
+def fill(node, rows):
+    values = random.Random(1)
+    for first in range(0, rows, 1000):
+        keys = range(first, min(first + 1000, rows))
+        node.client().mset({f"row/{key:06}": values.randbytes(200) for key in keys})
+    for size in (0, 5000, 100_000, 3_000_000):
+        node.call("PUT", b"\xff\x00%d" % size, values.randbytes(size))
+
+
+@contextlib.contextmanager
+def writes_to(node, rows):
+    client, stop, choices = node.client(), threading.Event(), random.Random(2)
+
+    def write():
+        while not stop.is_set():
+            key = f"row/{choices.randrange(2 * rows):06}"
+            if choices.random() < 0.3:
+                client.delete(key)
+            else:
+                client.set(key, choices.randbytes(choices.choice([100, 100, 100, 9000])))
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    try:
+        yield
+        assert writer.is_alive()
+    finally:
+        stop.set()
+        writer.join()
+
+
+@pytest.fixture
+def restored(start_cluster, new_store):
+    """Call it with a backup store for a node that serves a restore of it."""
+
+    def restore(backups, *options):
+        store = new_store()
+        varve("restore", "--from", backups, "--store", store, *options)
+        varve("verify", "--store", store)
+        return start_cluster(nodes=1, store=store).nodes[0]
+
+    return restore
+
+
+def test_each_backup_under_load_restores_to_the_same_digest(start_cluster, new_store, restored):
+    cluster = start_cluster(nodes=2, retention="1s", checkpoint_interval="200ms")
+    node, backups, digests = cluster.nodes[1], new_store(), {}
+    fill(node, 30_000)
+    with writes_to(node, 30_000):
+        for _ in range(3):
+            pin, ts = node.call("PIN", "LATEST", 600)
+            digests[ts] = node.call("DIGEST", ts)[1:]
+            assert back_up(cluster, backups, "--at", ts)[0] == ts
+            node.call("UNPIN", pin)
+    assert node.call("PINS") == []
+    assert all(a != b for a, b in itertools.pairwise(digests.values()))
+
+    varve("verify", "--store", backups)
+    for ts, digest in digests.items():
+        assert restored(backups, "--at", ts).call("DIGEST", "LATEST")[1:] == digest
+
+
+def test_later_backup_copies_only_what_changed(cluster, new_store, restored):
+    node, backups = cluster.nodes[0], new_store()
+    fill(node, 5000)
+    assert back_up(cluster, backups)[1:] == (5004, 0)
+    assert back_up(cluster, backups)[1:] == (0, 0)
+
+    node.call("MSET", "a-first-key", "new", "row/000007", "changed")
+    for huge in range(5):
+        node.call("PUT", f"row/00400{huge}", bytes(30 << 20))
+    node.call("DEL", "row/000000", "row/002500", b"\xff\x005000")
+    assert back_up(cluster, backups)[1:] == (7, 3)
+    assert restored(backups).call("DIGEST", "LATEST")[1:] == node.call("DIGEST", "LATEST")[1:]
+
+
+def test_restore_keeps_versions_and_settings_but_no_history(start_cluster, new_store, restored):
+    cluster, backups = start_cluster(nodes=1, retention="2h"), new_store()
+    cluster.nodes[0].call("PUT", "key", "old")
+    version = cluster.nodes[0].call("PUT", "key", "new")
+    ts = back_up(cluster, backups)[0]
+
+    node = restored(backups)
+    assert node.call("GETAT", ts, "key") == [ts, [[b"new", version]]]
+    assert node.client().config_get("retention") == {"retention": "2h"}
+    with pytest.raises(redis.ResponseError, match="TOOOLD"):
+        node.call("GETAT", ts - 1, "key")
+    assert node.call("UPDATE", "key", "newer", "IFVERSION", version) > ts
+
+
+def test_only_the_newest_backups_are_kept(cluster, new_store):
+    backups, timestamps = new_store(), []
+    for value in range(3):
+        cluster.nodes[0].call("PUT", "key", value)
+        timestamps.append(back_up(cluster, backups, "--keep", 2)[0])
+
+    listed = varve("restore", "--from", backups, "--list").stdout.splitlines()
+    assert [int(line.split()[0]) for line in listed] == timestamps[1:]
+    oldest = ("--from", backups, "--store", new_store(), "--at", timestamps[0])
+    assert "no backup at" in varve("restore", *oldest, check=False).stderr
+
+
+def test_wrong_stores_are_refused(start_cluster, new_store):
+    cluster, other, backups = start_cluster(nodes=1), start_cluster(nodes=1), new_store()
+    other.nodes[0].call("PUT", "theirs", "value")
+    ts = back_up(cluster, backups)[0]
+    wait_until(lambda: other.nodes[0].call("NOW") > ts)
+
+    for cause, *command in [
+        ("holds a cluster", "backup", "--node", cluster.nodes[0].address, "--to", other.store),
+        ("another cluster", "backup", "--node", other.nodes[0].address, "--to", backups),
+        ("not after", "backup", "--node", cluster.nodes[0].address, "--to", backups, "--at", ts),
+        ("already holds", "restore", "--from", backups, "--store", cluster.store),
+        ("not empty", "restore", "--from", backups, "--store", backups),
+        ("no finished backup", "restore", "--from", cluster.store, "--store", new_store()),
+    ]:
+        result = varve(*command, check=False)
+        assert (result.returncode, cause in result.stderr) == (2, True), result.stderr
+    varve("verify", "--store", backups)

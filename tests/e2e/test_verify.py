@@ -1,0 +1,96 @@
+"""`varve verify`, on copies of one stopped cluster's directory."""
+
+import random
+import shutil
+
+import pytest
+from conftest import cluster_starter
+from harness import varve
+
+
+@pytest.fixture(scope="module")
+def sound_store(tmp_path_factory):
+    """Has a table and a blob in its checkpoint, and a second blob only in its log."""
+    store = tmp_path_factory.mktemp("verify") / "store"
+    with cluster_starter(tmp_path_factory, lambda: str(store)) as start:
+        cluster = start(nodes=1, checkpoint_interval="1h")
+        node, values = cluster.nodes[0], random.Random(1)
+        node.client().mset({f"row/{key}": values.randbytes(200) for key in range(1000)})
+        node.call("PUT", "checkpointed", values.randbytes(100_000))
+        cluster.checkpoint()
+        node.call("PUT", "logged", values.randbytes(100_000))
+        for key in range(20):
+            node.call("PUT", key, "value")
+    return store
+
+
+@pytest.fixture
+def store(sound_store, tmp_path):
+    return shutil.copytree(sound_store, tmp_path / "store")
+
+
+def objects(store, folder):
+    return sorted(path for path in (store / folder).rglob("[0-9a-f]*") if path.is_file())
+
+
+def flip(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.unlink()
+    path.write_bytes(data)
+
+
+def truncate(path):
+    data = path.read_bytes()
+    path.unlink()
+    path.write_bytes(data[:-1])
+
+
+def remove(path):
+    path.unlink()
+
+
+def expect_named(store, paths):
+    result = varve("verify", "--store", store, check=False)
+    assert result.returncode == 1, result.stdout + result.stderr
+    problems = result.stdout.splitlines()[:-1]
+    names = sorted(str(path.relative_to(store)) for path in paths)
+    assert len(problems) == len(names), result.stdout
+    assert all(name in problem for name, problem in zip(names, problems, strict=True)), problems
+
+
+def test_sound_store_passes(store):
+    assert "1,001 rows, and 2 large values" in varve("verify", "--store", store).stdout
+
+
+@pytest.mark.parametrize("damage", [flip, truncate, remove])
+@pytest.mark.parametrize(
+    ("folder", "index"),
+    [("roots", 0), ("manifests", -1), ("tables", 0), ("blobs", 0), ("blobs", 1), ("log", -10)],
+)
+def test_one_bad_object_is_named(store, folder, index, damage):
+    path = objects(store, folder)[index]
+    damage(path)
+    expect_named(store, [path])
+
+
+@pytest.mark.parametrize("damage", [flip, remove])
+def test_bad_identity_is_named(store, damage):
+    damage(store / "cluster")
+    expect_named(store, [store / "cluster"])
+
+
+def test_every_bad_object_is_named(store):
+    log = objects(store, "log")
+    flipped, removed = [objects(store, "blobs")[0], log[-6]], [log[-12], log[-11]]
+    for path in flipped:
+        flip(path)
+    for path in removed:
+        remove(path)
+    expect_named(store, flipped + removed)
+
+
+def test_store_with_no_cluster_is_a_usage_error(tmp_path):
+    result = varve("verify", "--store", tmp_path, check=False)
+    assert result.returncode == 2
+    assert "empty" in result.stderr
