@@ -7,7 +7,7 @@ add_library(varve_sim STATIC ${cluster_sources})
 target_link_libraries(varve_sim PUBLIC varve_sim_world varve_cluster)
 
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/* ${src}/table/*
+file(GLOB_RECURSE probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/* ${src}/table/*
      ${src}/layers/* ${src}/log/* ${src}/leader/* ${src}/cluster/*)
 add_custom_command(
   OUTPUT probes.inc

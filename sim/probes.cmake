@@ -2,10 +2,11 @@
 set(names "")
 foreach(source IN LISTS SOURCES)
   file(READ ${source} text)
-  string(REGEX MATCHALL "PROBE\\(\"[^\"]+\"" found "${text}")
+  string(REGEX MATCHALL "PROBE\\([^;]+" calls "${text}")
+  string(REGEX MATCHALL "\"[a-z_.]+\"" found "${calls}")
   list(APPEND names ${found})
 endforeach()
-list(TRANSFORM names REPLACE "PROBE\\(\"(.+)\"" "\\1")
+list(TRANSFORM names REPLACE "\"" "")
 list(REMOVE_DUPLICATES names)
 list(SORT names)
 

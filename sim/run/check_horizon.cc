@@ -21,8 +21,8 @@ struct GrantedPin {
   WorldTime until;
 };
 
-// One client holds each pin, and sends one command for it at a time.
-std::map<int64_t, GrantedPin> CheckPinLifetimes(History& history) {
+// One client holds each pin. It renews it one call at a time, and then may remove it.
+std::map<int64_t, GrantedPin> FindPins(History& history) {
   std::map<int64_t, GrantedPin> pins;
   for (const Operation& operation : history.operations) {
     if (const auto* add = CommandOf<AddPin>(operation); add != nullptr && operation.ok()) {
@@ -31,8 +31,6 @@ std::map<int64_t, GrantedPin> CheckPinLifetimes(History& history) {
                      "each pin has its own id");
     } else if (const auto* renew = CommandOf<RenewPin>(operation)) {
       WorldTime& until = pins.at(renew->id).until;
-      history.Expect(!operation.Is(ErrorCode::kNoPin) || operation.answered > until, operation,
-                     "a live pin can be renewed");
       const WorldTime renewed = operation.sent + Shrunk(renew->lifetime);
       if (!operation.refused()) until = operation.ok() ? renewed : std::min(until, renewed);
     } else if (const auto* remove = CommandOf<RemovePin>(operation)) {
@@ -54,7 +52,7 @@ void CheckPinList(History& history, const Operation& listing,
 }
 
 // The timestamp that a TOOOLD answer says is below the horizon.
-std::optional<Timestamp> RefusedTimestamp(const Operation& operation) {
+std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Truth& truth) {
   if (const auto* call = operation.As<CommitCall>()) {
     std::optional<Timestamp> oldest = call->write->commit.read_at;
     for (const Op& op : call->write->commit.ops) {
@@ -65,7 +63,10 @@ std::optional<Timestamp> RefusedTimestamp(const Operation& operation) {
   if (const auto* pin = CommandOf<AddPin>(operation)) return pin->ts;
   const When when = operation.when().value_or(When::Latest());
   if (when.kind == When::Kind::kAgo) return Timestamp{};
-  return when.kind == When::Kind::kAt ? std::optional(when.ts) : std::nullopt;
+  if (when.kind == When::Kind::kAt) return when.ts;
+  // A digest is a scan, so it can outlast the retention.
+  if (operation.As<HashCall>() == nullptr) return std::nullopt;
+  return truth.Floor(operation.sent - (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
 }
 
 // The shortest retention that may have been in force at any moment of the span.
@@ -86,17 +87,21 @@ Duration LeastRetention(const History& history, const std::vector<const Operatio
 }  // namespace
 
 void CheckHorizon(History& history, const Truth& truth) {
-  const std::map<int64_t, GrantedPin> pins = CheckPinLifetimes(history);
+  const std::map<int64_t, GrantedPin> pins = FindPins(history);
   std::vector<const Operation*> changes;
   for (const Operation& operation : history.operations) {
     if (operation.ok() && operation.As<PinsCall>() != nullptr)
       CheckPinList(history, operation, pins);
+    if (const auto* renew = CommandOf<RenewPin>(operation); operation.Is(ErrorCode::kNoPin)) {
+      history.Expect(renew != nullptr && operation.answered > pins.at(renew->id).until, operation,
+                     "a live pin can be renewed");
+    }
     const auto* setting = CommandOf<SetSetting>(operation);
     if (setting != nullptr && setting->name == "retention" && !operation.refused()) {
       changes.push_back(&operation);
     }
     if (!operation.Is(ErrorCode::kTooOld)) continue;
-    const std::optional<Timestamp> refused = RefusedTimestamp(operation);
+    const std::optional<Timestamp> refused = RefusedTimestamp(operation, truth);
     history.Expect(refused.has_value(), operation, "only a request for the past can be too old");
     if (refused) history.horizons.push_back({operation.answered, *refused + 1us});
   }

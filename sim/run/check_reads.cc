@@ -6,9 +6,6 @@
 namespace varve::sim {
 namespace {
 
-// Five seconds, as the slowest clock counts them.
-constexpr Duration kMostStaleness = 5051ms;
-
 class ReadChecker {
  public:
   ReadChecker(History& history, const Truth& truth)

@@ -6,6 +6,9 @@
 
 namespace varve::sim {
 
+// Five seconds, as the slowest clock counts them.
+inline constexpr Duration kMostStaleness = 5051ms;
+
 // Acknowledged writes survive, refused ones leave no trace, and a token applies once. Every commit
 // and every refusal is right for the newest state, in real time and in its connection's order.
 void CheckWrites(History& history, const Truth& truth);

@@ -110,6 +110,8 @@ Task<Status> Recover(Stage& stage, Client& client) {
   CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
+  const AdminCall outlast_digests{SetSetting{"retention", 1h}};
+  CO_RETURN_IF_ERROR(co_await Insist(client, stage.AnyMachine(), Call(outlast_digests)));
   // A new process has no cache, so it shows that collection spared all that is needed.
   Machine& restarted = stage.AnyMachine();
   restarted.Kill();

@@ -12,9 +12,6 @@
 namespace varve {
 namespace {
 
-// A value this short is no larger than a pointer to it, and the leader must be able to read
-// numbers.
-constexpr size_t kNeverSeparatedBytes = 48;
 // A write is given this much more time for each MiB that it carries.
 constexpr Duration kTimePerMiB = 500ms;
 // After this, the leader does the lookup.

@@ -50,8 +50,14 @@ Task<> Admission::LookAgain(Connection connection) {
   for (size_t i = 0; i < parked.size();) {
     Proposal& proposal = parked[i];
     if (!Judge::CanDecide(proposal, *views_.Load())) {
+      const CheckpointId tried = views_.Load()->checkpoint->id();
       Result<Evidence> evidence = co_await Within(
           Now() + kRequestTimeout / 2, Gather(views_.Load(), std::get<Commit>(proposal.command)));
+      if (evidence.Is(ErrorCode::kNotFound)) {
+        // V6: the lookup may have outlasted its checkpoint.
+        if (views_.Load()->checkpoint->id() > tried) continue;
+        evidence = Error{ErrorCode::kUnavailable, evidence.error().message};
+      }
       if (!evidence.ok()) {
         bytes_ -= proposal.bytes();
         handlers_.refuse(proposal.id, evidence.error());

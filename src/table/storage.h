@@ -6,6 +6,10 @@
 
 namespace varve {
 
+// A value this short is no larger than a pointer to it, and the leader must be able to read
+// numbers.
+inline constexpr size_t kNeverSeparatedBytes = 48;
+
 // Sizes that trade one cost for another. Any positive values are correct, and the simulator draws
 // extreme ones.
 struct StorageTuning {
@@ -23,6 +27,11 @@ struct StorageTuning {
   // A page of a scan ends once it holds this many bytes, or has stepped over this many rows.
   size_t page_bytes = 4 * kMiB;
   size_t page_steps = 200'000;
+
+  // Whether a value of this size belongs in a blob.
+  bool IsLarge(uint64_t size) const {
+    return size > kNeverSeparatedBytes && size >= large_value_bytes;
+  }
 };
 
 // What reading and writing tables and blobs needs. The store and the cache outlive every task.

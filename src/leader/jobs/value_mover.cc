@@ -30,14 +30,14 @@ Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
   if (row.kind == RowKind::kPointer) {
     ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
     size = pointer.value_size;
-    if (size < tuning_.large_value_bytes) {
+    if (!tuning_.IsLarge(size)) {
       move = Move::kIntoRow;
     } else if (!draining_.contains(pointer.blob)) {
       return Move::kNone;
     } else if (repacked_bytes_ >= tuning_.step_bytes) {
       return Move::kInLaterStep;
     }
-  } else if (size < tuning_.large_value_bytes) {
+  } else if (!tuning_.IsLarge(size)) {
     return Move::kNone;
   }
   moving_bytes_ += StoredValueSize(size);
