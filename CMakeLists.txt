@@ -45,6 +45,9 @@ if(NOT VARVE_SANITIZE)
 endif()
 add_subdirectory(packaging)
 
+add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
+target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)
+
 if(VARVE_TESTING)
   enable_testing()
   include_directories(.)

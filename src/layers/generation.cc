@@ -1,5 +1,6 @@
 #include "layers/generation.h"
 
+#include "base/prefetch.h"
 #include "table/filter.h"
 
 namespace varve {
@@ -7,43 +8,54 @@ namespace {
 
 class GenerationCursor final : public RowCursor {
  public:
-  GenerationCursor(const SkipList& keys, const CursorStart& start)
-      : keys_(keys), reverse_(start.reverse) {
-    const KeyNode* node = keys.FirstAtOrAfter(start.key.value_or(""));
-    if (node != nullptr && node->key() == start.key) {
-      node_ = node;
-      MoveWithinKey(node->newest()->AtOrBefore(start.ts));
-    } else {
-      MoveToKey(reverse_ ? keys.LastBefore(start.key) : node);
+  GenerationCursor(const KeyTree& tree, const CursorStart& start)
+      : tree_(tree), reverse_(start.reverse) {
+    Enter(reverse_ && !start.key ? tree.Before(std::nullopt) : tree.At(start.key.value_or("")));
+    while (start.key && next_ < stretch_.count &&
+           (reverse_ ? Upcoming().key() > *start.key : Upcoming().key() < *start.key)) {
+      ++next_;
     }
+    MoveToNextKey();
+    if (!done() && row_.key == start.key && row_.ts > start.ts) SkipTo(start.ts);
   }
 
   void SkipTo(Timestamp ts) override {
-    MoveWithinKey(ts > Timestamp{} ? row_node_->AtOrBefore(ts) : nullptr);
+    const RowNode* row = ts > Timestamp{} ? row_node_->AtOrBefore(ts) : nullptr;
+    row == nullptr ? MoveToNextKey() : LandOn(row_.key, row);
   }
 
  private:
-  // With no row, moves on to the next key.
-  void MoveWithinKey(const RowNode* row) {
-    if (row != nullptr) return LandOn(row);
-    MoveToKey(reverse_ ? keys_.LastBefore(node_->key()) : node_->next(0));
+  const KeyNode& Upcoming() const {
+    return *stretch_.keys[reverse_ ? stretch_.count - 1 - next_ : next_];
   }
 
-  void MoveToKey(const KeyNode* node) {
-    node_ = node;
-    state_ = State::kDone;
-    if (node != nullptr) LandOn(node->newest());
+  void Enter(const KeyTree::Stretch& stretch) {
+    stretch_ = stretch;
+    next_ = 0;
+    for (size_t i = 0; i < stretch.count; ++i) Prefetch(stretch.keys[i]->newest(), sizeof(RowNode));
   }
 
-  void LandOn(const RowNode* row) {
+  void MoveToNextKey() {
+    if (next_ == stretch_.count) {
+      const KeyNode* edge = reverse_ ? stretch_.lower : stretch_.upper;
+      state_ = State::kDone;
+      if (edge == nullptr) return;
+      Enter(reverse_ ? tree_.Before(edge->key()) : tree_.At(edge->key()));
+    }
+    LandOn(Upcoming().key(), Upcoming().newest());
+    ++next_;
+  }
+
+  void LandOn(std::string_view key, const RowNode* row) {
     row_node_ = row;
-    row_ = row->Row(node_->key());
+    row_ = row->Row(key);
     state_ = State::kOnRow;
   }
 
-  const SkipList& keys_;
+  const KeyTree& tree_;
   bool reverse_;
-  const KeyNode* node_ = nullptr;
+  KeyTree::Stretch stretch_;
+  size_t next_ = 0;  // How many of the stretch's keys the cursor has reached.
   const RowNode* row_node_ = nullptr;
 };
 
@@ -63,7 +75,9 @@ void Generation::Add(Space space, const RowView& row) {
   if (node != nullptr) {
     node->set_newest(added);
   } else {
-    keys.index.Insert(keys.sorted.Insert(row.key, hash, added), hash);
+    node = KeyNode::Create(key_arena_, row.key, added);
+    keys.index.Insert(node, hash);
+    keys.sorted.Insert(node);
   }
 }
 

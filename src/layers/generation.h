@@ -7,7 +7,7 @@
 
 #include "layers/arena.h"
 #include "layers/key_index.h"
-#include "layers/skip_list.h"
+#include "layers/key_tree.h"
 #include "layers/space.h"
 #include "table/row.h"
 #include "table/row_cursor.h"
@@ -40,7 +40,7 @@ class Generation {
   struct Keys {
     explicit Keys(Arena& arena) : sorted(arena), index(arena) {}
 
-    SkipList sorted;
+    KeyTree sorted;
     KeyIndex index;
   };
 

@@ -1,7 +1,6 @@
 #include "layers/key_node.h"
 
 #include <algorithm>
-#include <memory>
 #include <new>
 
 namespace varve {
@@ -26,10 +25,8 @@ const RowNode* RowNode::Create(Arena& arena, const RowView& row, const RowNode* 
   return node;
 }
 
-KeyNode* KeyNode::Create(Arena& arena, std::string_view key, size_t height, const RowNode* row) {
-  auto* links = reinterpret_cast<Link*>(
-      arena.Allocate((height * sizeof(Link)) + sizeof(KeyNode) + key.size()));
-  auto* node = new (std::uninitialized_value_construct_n(links, height)) KeyNode(key.size(), row);
+KeyNode* KeyNode::Create(Arena& arena, std::string_view key, const RowNode* row) {
+  auto* node = new (arena.Allocate(sizeof(KeyNode) + key.size())) KeyNode(key.size(), row);
   std::ranges::copy(key, reinterpret_cast<char*>(node + 1));
   return node;
 }

@@ -42,27 +42,17 @@ class RowNode {
   RowKind kind_;
 };
 
-// One key, between its links in the skip list and its bytes.
+// One key, followed in memory by its bytes.
 class KeyNode {
  public:
-  static KeyNode* Create(Arena& arena, std::string_view key, size_t height, const RowNode* row);
+  static KeyNode* Create(Arena& arena, std::string_view key, const RowNode* row);
 
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size_}; }
 
   const RowNode* newest() const { return newest_.load(std::memory_order_acquire); }
   void set_newest(const RowNode* row) { newest_.store(row, std::memory_order_release); }
 
-  // `level` must be below the node's height.
-  KeyNode* next(size_t level) const {
-    return (reinterpret_cast<const Link*>(this) - 1 - level)->load(std::memory_order_acquire);
-  }
-  void set_next(size_t level, KeyNode* node) {
-    (reinterpret_cast<Link*>(this) - 1 - level)->store(node, std::memory_order_release);
-  }
-
  private:
-  using Link = std::atomic<KeyNode*>;
-
   KeyNode(size_t key_size, const RowNode* row) : newest_(row), key_size_(key_size) {}
 
   std::atomic<const RowNode*> newest_;

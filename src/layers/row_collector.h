@@ -1,16 +1,18 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/task.h"
+#include "layers/arena.h"
 #include "layers/query.h"
 #include "table/row.h"
 #include "table/storage.h"
 
 namespace varve {
 
-// Gathers the rows of a reply. It copies them into a few shared buffers, so that a slow client
+// Gathers the rows of a reply. It copies them into one arena, so that a slow client
 // holds neither a View nor blocks that are mostly other rows.
 class RowCollector {
  public:
@@ -32,18 +34,15 @@ class RowCollector {
     BlobPointer pointer;
   };
 
-  Bytes Copy(std::string_view bytes);
-  Task<Status> FetchLargeValues(Storage storage);
+  std::string_view Copy(std::string_view bytes);
+  Task<Status> FetchLargeValues(Storage storage, std::span<PageRow> rows);
 
   bool keys_only_;
-  std::vector<PageRow> rows_;
+  std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
+  std::vector<RowView> rows_;
   uint64_t bytes_ = 0;
   std::vector<LargeValue> large_values_;
   size_t next_large_value_ = 0;
-
-  std::shared_ptr<char[]> buffer_;
-  size_t buffer_size_ = 0;
-  size_t buffer_used_ = 0;
 };
 
 }  // namespace varve

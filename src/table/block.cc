@@ -5,17 +5,18 @@
 #include <memory>
 
 #include <lz4.h>
-#include <boost/endian/arithmetic.hpp>
 
-#include "base/codec.h"
 #include "base/envelope.h"
 #include "base/limits.h"
+#include "base/prefetch.h"
 
 namespace varve {
 namespace {
 
 // No LZ4 stream grows by more, so a false size cannot allocate much.
 constexpr uint64_t kMaxInflation = 255;
+// Past this, a search touches too little of a block for fetching all of it to pay.
+constexpr size_t kMaxPrefetchBytes = 2 * kKiB;
 
 bool TakeBytes(std::string_view& in, uint64_t size, std::string_view& taken) {
   if (size > in.size()) return false;
@@ -39,25 +40,28 @@ size_t PartitionPoint(size_t count, Predicate is_before) {
 
 }  // namespace
 
-bool Block::Column::Parse(std::string_view& in, size_t count) {
+bool Block::Column::Parse(const BlockHeader::Column& header, std::string_view& in, size_t count) {
+  base_ = header.base;
+  width_ = header.width;
+  data_ = reinterpret_cast<const unsigned char*>(in.data());
   std::string_view data;
-  if (!GetVarint(in, base_) || !GetVarint(in, width_) || width_ > sizeof(uint64_t) ||
-      !TakeBytes(in, count * width_, data)) {
-    return false;
-  }
-  data_ = reinterpret_cast<const unsigned char*>(data.data());
-  return true;
+  return width_ <= sizeof(uint64_t) && TakeBytes(in, count * width_, data);
 }
 
 bool Block::Parse(std::string_view bytes) {
-  tail_ = bytes.substr(kBlockChecksumBytes + sizeof(kFormatVersion));
-  std::string_view& in = tail_;
-  uint64_t prefix_size = 0;
-  return GetVarint(in, count_) && count_ > 0 && count_ <= bytes.size() &&
-         GetVarint(in, tail_size_) && GetVarint(in, prefix_size) &&
-         TakeBytes(in, prefix_size, prefix_) && suffix_bounds_.Parse(in, count_ + 1) &&
-         timestamps_.Parse(in, count_) && kinds_.Parse(in, count_) &&
-         extent_bounds_.Parse(in, count_ + 1) && TakeBytes(in, suffix_bounds_[count_], suffixes_);
+  if (bytes.size() < sizeof(BlockHeader)) return false;
+  const auto& header = *reinterpret_cast<const BlockHeader*>(bytes.data());
+  count_ = header.count;
+  tail_size_ = header.tail_size;
+  std::string_view in = bytes.substr(sizeof(BlockHeader));
+  const bool parsed = count_ > 0 && TakeBytes(in, header.prefix_size, prefix_) &&
+                      suffix_bounds_.Parse(header.suffix_bounds, in, count_ + 1) &&
+                      timestamps_.Parse(header.timestamps, in, count_) &&
+                      kinds_.Parse(header.kinds, in, count_) &&
+                      extent_bounds_.Parse(header.extent_bounds, in, count_ + 1) &&
+                      TakeBytes(in, header.suffixes_size, suffixes_);
+  tail_ = in;
+  return parsed;
 }
 
 bool Block::IsWellFormed() const {
@@ -129,6 +133,10 @@ Status Block::InflateTo(const Piece& piece, char* out) const {
     return DamagedBlock(piece, "does not decompress");
   }
   return kOk;
+}
+
+void Block::PrefetchEntries() const {
+  Prefetch(prefix_.data(), std::min<size_t>(suffixes_.end() - prefix_.begin(), kMaxPrefetchBytes));
 }
 
 size_t Block::LowerBound(std::string_view key, Timestamp ts) const {

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 
+#include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "cache/cache.h"
@@ -16,6 +16,26 @@
 namespace varve {
 
 inline constexpr size_t kBlockChecksumBytes = 8;
+
+// How a block begins. It locates all the rest, so opening a block touches little memory.
+struct BlockHeader {
+  struct Column {
+    boost::endian::little_uint64_t base;
+    uint8_t width;
+  };
+
+  boost::endian::little_uint64_t checksum;
+  uint8_t version;
+  boost::endian::little_uint32_t count;
+  boost::endian::little_uint32_t prefix_size;
+  boost::endian::little_uint32_t suffixes_size;
+  boost::endian::little_uint32_t tail_size;  // When not compressed.
+  Column suffix_bounds;
+  Column timestamps;
+  Column kinds;
+  Column extent_bounds;
+};
+static_assert(sizeof(BlockHeader) == 61);
 
 // Sorted entries, and a tail, in memory that something else owns. An entry is a key, a timestamp, a
 // kind and an extent.
@@ -38,6 +58,8 @@ class Block {
   size_t count() const { return count_; }
   std::string_view tail() const { return tail_; }
 
+  // Brings the entries into the processor's cache, ahead of a search.
+  void PrefetchEntries() const;
   // The first entry at or after (key, ts), or count().
   size_t LowerBound(std::string_view key, Timestamp ts) const;
   // The first entry with the same key as this one.
@@ -66,9 +88,9 @@ class Block {
   class Column {
    public:
     // Consumes a column from the front of `in`. False if there is none.
-    bool Parse(std::string_view& in, size_t count);
+    bool Parse(const BlockHeader::Column& header, std::string_view& in, size_t count);
 
-    // Loads the 8 bytes that end with the number. The block's checksum makes room for that.
+    // Loads the 8 bytes that end with the number. The block's header makes room for that.
     uint64_t operator[](size_t index) const {
       if (width_ == 0) return base_;
       const uint64_t word = boost::endian::load_little_u64(data_ + ((index + 1) * width_) - 8);

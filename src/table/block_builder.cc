@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <span>
 
 #include <lz4.h>
 
-#include "base/codec.h"
 #include "base/envelope.h"
 #include "table/block.h"
 
@@ -16,16 +16,15 @@ namespace {
 // What an entry's four numbers usually take.
 constexpr size_t kEntryBytes = 8;
 
-void PutColumn(std::string& out, std::span<const uint64_t> numbers) {
+BlockHeader::Column PutColumn(std::string& out, std::span<const uint64_t> numbers) {
   const auto [base, greatest] = std::ranges::minmax(numbers);
   const size_t width = (std::bit_width(greatest - base) + 7) / 8;
-  PutVarint(out, base);
-  PutVarint(out, width);
   for (const uint64_t number : numbers) {
     for (size_t byte = 0; byte < width; ++byte) {
       out.push_back(static_cast<char>((number - base) >> (8 * byte)));
     }
   }
+  return {base, static_cast<uint8_t>(width)};
 }
 
 // Compressed only if that saves an eighth, since every read then pays for it.
@@ -71,17 +70,19 @@ std::string BlockBuilder::Finish(std::string_view tail) const {
   for (size_t entry = 0; entry <= count(); ++entry) suffix_bounds[entry] -= entry * prefix_size;
 
   std::string out;
-  out.reserve((2 * head_bytes()) + tail.size());
-  out.resize(kBlockChecksumBytes);
-  out.push_back(kFormatVersion);
-  PutVarint(out, count());
-  PutVarint(out, tail.size());
-  PutVarint(out, prefix_size);
+  out.reserve(sizeof(BlockHeader) + (2 * head_bytes()) + tail.size());
+  out.resize(sizeof(BlockHeader));
   out.append(first.substr(0, prefix_size));
-  PutColumn(out, suffix_bounds);
-  PutColumn(out, timestamps_);
-  PutColumn(out, kinds_);
-  PutColumn(out, extent_bounds_);
+  const BlockHeader header{.version = kFormatVersion,
+                           .count = count(),
+                           .prefix_size = prefix_size,
+                           .suffixes_size = suffix_bounds.back(),
+                           .tail_size = tail.size(),
+                           .suffix_bounds = PutColumn(out, suffix_bounds),
+                           .timestamps = PutColumn(out, timestamps_),
+                           .kinds = PutColumn(out, kinds_),
+                           .extent_bounds = PutColumn(out, extent_bounds_)};
+  std::memcpy(out.data(), &header, sizeof(header));
   for (size_t entry = 0; entry < count(); ++entry) out.append(Key(entry).substr(prefix_size));
   PutTail(out, tail);
   return out;

@@ -27,6 +27,7 @@ Status Lookup::Feed(const Bytes& decoded) {
   const Block block = Block::Of(decoded.view());
   if (level_ == Level::kIndex && !FilterMayContain(block.tail(), key_hash_)) return kOk;
 
+  if (level_ != Level::kRoot) block.PrefetchEntries();
   const size_t entry = block.LowerBound(key_, at_);
   if (entry == block.count()) {
     if (level_ == Level::kRoot) return kOk;

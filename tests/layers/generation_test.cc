@@ -55,7 +55,7 @@ TEST(Generation, HoldsLittleMoreThanItsRows) {
     generation.Add(Space::kRows, {row.key, row.ts, row.kind, value});
   }
   EXPECT_GT(generation.bytes(), 50'000 * value.size());
-  EXPECT_LT(generation.bytes(), 50'000 * (value.size() + 250));
+  EXPECT_LT(generation.bytes(), 50'000 * (value.size() + 300));
 }
 
 // Walking the chain for each read would take hours.

@@ -157,18 +157,27 @@ TEST(TableFormat, BytesAreAsDocumented) {
   const TableInfo& table = run.front();
 
   const std::string_view expected =
-      "30674afd9806f18001"  // The data block: checksum and version,
-      "030905736869702f"    // 3 entries, 9 bytes of tail, the prefix,
-      "000100010204"        // suffix bounds,
-      "c80101640032"        // timestamps,
-      "0001000102"          // kinds,
-      "000100000609"        // extent bounds,
-      "31313232"            // suffixes
-      "6c6f61646564707472"  // and payloads.
-      "6715d1f7a753bc4701014007736869702f32320000fa0100000000010035"  // The index block,
-      "70000400000001000100101005004120040002140001020071"            // and its filter.
+      "e79034f525a5d1ef01"                    // The data block: checksum and version,
+      "03000000050000000400000009000000"      // count and sizes,
+      "000000000000000001c80000000000000001"  // four columns' bases and widths,
+      "000000000000000001000000000000000001"
+      "736869702f"                                          // the prefix,
+      "00010204"                                            // suffix bounds,
+      "640032"                                              // timestamps,
+      "000102"                                              // kinds,
+      "00000609"                                            // extent bounds,
+      "31313232"                                            // suffixes
+      "6c6f61646564707472"                                  // and payloads.
+      "d4c0aacf701729f50101000000070000000000000040000000"  // The index block: header,
+      "000000000000000000fa0000000000000000"
+      "000000000000000000000000000000000001"
+      "736869702f3232005d"                                  // entries
+      "70000400000001000100101005004120040002140001020071"  // and filter.
       "200001800000020c0003020012200800802000000000000000"
-      "d07b8608d8f636f001010007736869702f32320000fa0100000035010050";  // The root.
+      "2cea88d420043fb70101000000070000000000000000000000"  // The root: header
+      "000000000000000000fa0000000000000000"
+      "0000000000000000005d0000000000000001"
+      "736869702f32320078";  // and entries.
   EXPECT_EQ(test.Hex(TestStorage::Name(table)), expected);
   EXPECT_EQ(table.first_key, "ship/1");
   EXPECT_EQ(table.last_key, "ship/22");

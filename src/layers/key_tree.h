@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "layers/key_node.h"
+
+namespace varve {
+
+// Keys in order, in a B+ tree. One thread inserts while any number read, without locks: a leaf only
+// gains keys at its end, and a split builds new nodes and publishes them with one store. Replaced
+// nodes stay in the arena for readers that are still in them.
+//
+// Leaves are not sorted, so an insert reads no other key. Whoever reads a leaf sorts a copy.
+class KeyTree {
+ public:
+  static constexpr size_t kLeafKeys = 31;
+
+  // The keys of one leaf, in order.
+  struct Stretch {
+    std::array<const KeyNode*, kLeafKeys> keys{};
+    size_t count = 0;
+    // The first key of this stretch if another comes before it, and that of the next if there is
+    // one.
+    const KeyNode* lower = nullptr;
+    const KeyNode* upper = nullptr;
+  };
+
+  explicit KeyTree(Arena& arena);
+
+  // The node's key must be new.
+  void Insert(const KeyNode* key);
+
+  // The stretch where `key` belongs.
+  Stretch At(std::string_view key) const { return Read(key, /*before=*/false); }
+  // The stretch where the key before `key` belongs. With no key, the last.
+  Stretch Before(std::optional<std::string_view> key) const { return Read(key, /*before=*/true); }
+
+ private:
+  struct Node;
+  struct Leaf;
+  class Branch;
+  struct Child;
+  using Link = std::atomic<Node*>;
+  using Halves = std::array<Child, 2>;
+
+  Stretch Read(std::optional<std::string_view> key, bool before) const;
+  // What is to replace the node at `link`, if that has to split.
+  std::optional<Halves> InsertUnder(Link& link, const KeyNode* key);
+  Halves SplitLeaf(const Leaf& leaf, const KeyNode* key);
+  Child NewLeaf(std::span<const KeyNode* const> keys);
+  Child NewBranch(std::span<const Child> children);
+
+  Arena& arena_;
+  Link root_;
+};
+
+}  // namespace varve
