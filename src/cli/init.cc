@@ -18,10 +18,13 @@ struct InitOptions {
 };
 
 Task<Status> Init(Store& store, InitOptions options) {
-  if (options.if_needed && (co_await LoadIdentity(store)).ok()) {
+  const Result<Identity> found = co_await LoadIdentity(store);
+  if (found.ok() && options.if_needed) {
     fmt::print("{} already holds a cluster, which keeps its settings.\n", options.store.url);
     co_return kOk;
   }
+  // The probe writes, so it must not run in a store that holds something else.
+  if (!found.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(found);
   CO_RETURN_IF_ERROR(co_await ProbeStore(store));
   const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
   const Settings& settings = options.settings;
