@@ -1,12 +1,13 @@
 """Judges a recorded history. Exits with 1 if a promise was broken, and with 2 if it is void."""
 
 import gc
+import itertools
 import multiprocessing
 import sys
 from pathlib import Path
 
 from .findings import PROMISES, Findings
-from .history import RECEIPTS, SECOND, SUFFIX, Audit, Event, Page, Write, events
+from .history import RECEIPTS, SECOND, SUFFIX, Audit, Event, Page, Pin, Unpin, Write, events
 from .judge_cluster import judge_cluster
 from .judge_replies import LatestReads, ReplyJudge
 from .judge_writes import judge_writes
@@ -70,7 +71,11 @@ def judge(directory: Path) -> Findings:
     global _known
     findings = Findings()
     harness = list(events(directory / ("harness" + SUFFIX)))
-    writers = [event for path in directory.glob("writers*") for event in events(path)]
+    writers: list[Event] = [
+        event
+        for event in itertools.chain(*map(events, directory.glob("writers*")))
+        if isinstance(event, (Write, Pin, Unpin))
+    ]
     oracle, timeline = _known = _rebuild(harness, writers), Timeline(harness + writers)
     with multiprocessing.get_context("fork").Pool(6) as pool:
         pending = pool.map_async(_judge_file, directory.glob("*" + SUFFIX), chunksize=1)

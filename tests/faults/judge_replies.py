@@ -20,7 +20,6 @@ from .history import (
     Read,
     Stall,
     Step,
-    Stepdown,
     Unpin,
     When,
     Write,
@@ -78,15 +77,17 @@ class ReplyJudge:
                 self.findings.counts["ms that clients were stalled"] += (
                     event.end - event.start
                 ) // 1000
-            elif isinstance(event, (Read, Write, Page, Step, Pin, Unpin, Info, Digest, Stepdown)):
-                self._judge_call(event.call, timed=not isinstance(event, (Digest, Stepdown)))
+            # STEPDOWN may take long, and is rightly refused if it names a node that is down.
+            elif isinstance(event, (Read, Write, Page, Step, Pin, Unpin, Info, Digest)):
+                self._judge_call(event.call, timed=not isinstance(event, Digest))
                 if self._oracle and isinstance(event, (Read, Write, Page, Step, Pin)):
                     self._judge_answer(self._oracle, event)
         for promise, limit, call in self._slow:
             # A paused node's turn starts when it wakes.
             outages = self._timeline.outages(call.node, call.turn, call.done)
             turn = max([call.turn, *(outage.end for outage in outages)])
-            if (wait := call.done - turn - stalled(stalls, turn, call.done)) > limit:
+            wait = call.done - turn
+            if wait > limit and wait - stalled(stalls, turn, call.done) > limit:
                 self.findings.violation(promise, f"the answer took {wait // 1000} ms", call)
 
     def _judge_call(self, call: Call, *, timed: bool) -> None:
@@ -118,7 +119,8 @@ class ReplyJudge:
     def _judge_when(self, oracle: Oracle, connection: _Connection, read: Read | Page | Pin) -> None:
         call, when, ts = read.call, read.when, read.ts
         self._judge_age(oracle, read, when)
-        if when == "LATEST" and (fault := self._timeline.cut_off(call)) and call.error != ABANDONED:
+        answered = call.error not in (LOST, ABANDONED)
+        if when == "LATEST" and answered and (fault := self._timeline.cut_off(call)):
             self.findings.counts["LATEST reads on cut-off followers"] += 1
             if call.error != "LAGGING":
                 self.findings.violation("cut-off", "it did not refuse", read, fault)

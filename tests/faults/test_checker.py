@@ -204,6 +204,9 @@ TRUTHS = [
          get(call(40, takes=8), "LATEST", 40)),
     case("slow while the client stalled", None, get(call(40, takes=4.5), "LATEST", 40),
          Stall(43 * SECOND, 44 * SECOND)),
+    case("dead connection to a cut-off follower", None, fault("cut-off-follower", 40, 48),
+         Outage("a", 38 * SECOND, 39 * SECOND, True),
+         Read(call(46, LOST)._replace(opened=37 * SECOND), "LATEST", 0, [])),
     case("dropped by a kill", None, Outage("a", 40 * SECOND, 41 * SECOND, True),
          Read(call(40, LOST), "LATEST", 0, [])),
 ]

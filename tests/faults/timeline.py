@@ -15,7 +15,8 @@ class Timeline:
         self.setup = next(event for event in history if isinstance(event, Setup))
         self.faults = [event for event in history if isinstance(event, Fault)]
         self.infos = [e for e in history if isinstance(e, Info) and not e.call.error]
-        self._outages = [event for event in history if isinstance(event, Outage)]
+        outages = [event for event in history if isinstance(event, Outage)]
+        self._outages = {node: [o for o in outages if o.node == node] for node in self.setup.nodes}
         self._reported = {node: self._reported_horizon(node) for node in self.setup.nodes}
         # The horizon moves only by log records, so it is at most this once a timestamp is applied.
         self.highest_horizon = Staircase(((i.applied_ts, i.horizon_ts) for i in self.infos), min)
@@ -40,7 +41,7 @@ class Timeline:
         return self.infos[-1].call.done - self.infos[0].call.sent if self.infos else 0
 
     def outages(self, node: str, start: int, end: int) -> list[Outage]:
-        return [o for o in self._outages if o.node == node and o.start < end and start < o.end]
+        return [o for o in self._outages[node] if start < o.end and o.start < end]
 
     def pin_on(self, ts: int, start: int, end: int) -> Pin | None:
         """A pin that held `ts` throughout."""
