@@ -82,7 +82,7 @@ class Verifier {
 
   // Follows the log as a node does, and after a bad record goes on from the next that there is.
   Task<Status> CheckLog(Root root, Epoch epoch) {
-    Roots roots(store_, cluster_);
+    Roots roots(store_, cluster_, root);
     for (;;) {
       Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record) {
         Inspect(record);

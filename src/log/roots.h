@@ -26,7 +26,9 @@ std::string RootName(int64_t number);
 // Finds and writes roots, for one thread.
 class Roots {
  public:
-  Roots(Store& store, ClusterId cluster) : store_(store), cluster_(cluster) {}
+  // The search starts from `known`, if given.
+  Roots(Store& store, ClusterId cluster, Root known = {})
+      : store_(store), cluster_(cluster), known_(known) {}
 
   // A root at least as new as any that existed when the call began. Fails with kNotFound if there
   // is none.

@@ -122,7 +122,8 @@ def test_only_the_newest_backups_are_kept(cluster, new_store):
 
 def test_wrong_stores_are_refused(start_cluster, new_store):
     cluster, other, backups = start_cluster(nodes=1), start_cluster(nodes=1), new_store()
-    other.nodes[0].call("PUT", "theirs", "value")
+    theirs = other.nodes[0].call("PUT", "theirs", "value")
+    wait_until(lambda: cluster.nodes[0].call("NOW") > theirs)
     ts = back_up(cluster, backups)[0]
     wait_until(lambda: other.nodes[0].call("NOW") > ts)
 
