@@ -9,7 +9,7 @@ namespace {
 // However many pages are open, the other nodes are asked at most this often.
 constexpr Duration kSurveySpacing = 200ms;
 
-HttpResponse Verdict(const Status& status) {
+HttpReply Verdict(const Status& status) {
   if (status.ok()) return {200, "ok\n"};
   return {503, status.error().message + "\n"};
 }
@@ -32,15 +32,15 @@ HttpRoutes Monitor::Routes() {
   };
 }
 
-Task<HttpResponse> Monitor::Page() {
-  co_return HttpResponse{200, std::string(StatusPage()), "text/html; charset=utf-8"};
+Task<HttpReply> Monitor::Page() {
+  co_return HttpReply{200, std::string(StatusPage()), "text/html; charset=utf-8"};
 }
 
-Task<HttpResponse> Monitor::ClusterStatus() {
+Task<HttpReply> Monitor::ClusterStatus() {
   Future<Unit> surveyed = surveyed_.Wait();
   if (surveying_.empty()) surveying_.Spawn(Survey());
   co_await surveyed;
-  co_return HttpResponse{200, report_, "application/json"};
+  co_return HttpReply{200, report_, "application/json"};
 }
 
 Task<> Monitor::Survey() {
@@ -54,12 +54,12 @@ Task<> Monitor::Survey() {
   surveyed_.Notify();
 }
 
-Task<HttpResponse> Monitor::Metrics() {
-  co_return HttpResponse{200, FormatMetrics(process_.Info()), "text/plain; version=0.0.4"};
+Task<HttpReply> Monitor::Metrics() {
+  co_return HttpReply{200, FormatMetrics(process_.Info()), "text/plain; version=0.0.4"};
 }
 
-Task<HttpResponse> Monitor::Live() { co_return Verdict(co_await process_.CheckLive()); }
+Task<HttpReply> Monitor::Live() { co_return Verdict(co_await process_.CheckLive()); }
 
-Task<HttpResponse> Monitor::Ready() { co_return Verdict(process_.CheckReady()); }
+Task<HttpReply> Monitor::Ready() { co_return Verdict(process_.CheckReady()); }
 
 }  // namespace varve

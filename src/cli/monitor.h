@@ -20,11 +20,11 @@ class Monitor {
 
  private:
   HttpRoutes Routes();
-  Task<HttpResponse> Page();
-  Task<HttpResponse> ClusterStatus();
-  Task<HttpResponse> Metrics();
-  Task<HttpResponse> Live();
-  Task<HttpResponse> Ready();
+  Task<HttpReply> Page();
+  Task<HttpReply> ClusterStatus();
+  Task<HttpReply> Metrics();
+  Task<HttpReply> Live();
+  Task<HttpReply> Ready();
   Task<> Survey();
 
   NodeProcess& process_;

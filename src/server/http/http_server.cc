@@ -18,7 +18,7 @@ namespace http = boost::beast::http;
 constexpr uint32_t kMaxRequestBytes = 16 * kKiB;
 constexpr Duration kExchangeTimeout = 30s;
 
-std::string Serialize(HttpResponse response, bool with_body) {
+std::string Serialize(HttpReply response, bool with_body) {
   http::response<http::string_body> message;
   message.result(response.status);
   message.keep_alive(false);
@@ -71,7 +71,7 @@ class HttpServer::Exchange : private Stream::Handler {
     Reply(co_await route->second());
   }
 
-  void Reply(HttpResponse response) {
+  void Reply(HttpReply response) {
     stream_.Write(Serialize(std::move(response), parser_.get().method() != http::verb::head));
     stream_.Close();
   }

@@ -11,14 +11,14 @@
 
 namespace varve {
 
-struct HttpResponse {
+struct HttpReply {
   unsigned status = 200;
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
 };
 
 // What each path answers.
-using HttpRoutes = std::map<std::string, std::function<Task<HttpResponse>()>, std::less<>>;
+using HttpRoutes = std::map<std::string, std::function<Task<HttpReply>()>, std::less<>>;
 
 // Answers one GET or HEAD on each connection. Create and use it on one loop.
 class HttpServer {
