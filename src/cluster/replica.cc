@@ -34,7 +34,7 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
       roots_(roots),
       handlers_(std::move(handlers)),
       tailer_(*environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
-              [this](const Record& record) { return Apply(record); }) {
+              [this](const Record& record, Instant read_at) { return Apply(record, read_at); }) {
   tasks_.Spawn(PickupLoop());
 }
 
@@ -62,7 +62,7 @@ void Replica::SetDamage(std::optional<Error> damage) {
 
 void Replica::Publish() { views_.Publish(std::make_shared<const View>(view_)); }
 
-Status Replica::Apply(const Record& record) {
+Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
   ASSIGN_OR_RETURN(std::optional<Batch> batch, assembler_.Add(record));
   applied_slot_ = record.position.slot;
@@ -73,6 +73,7 @@ Status Replica::Apply(const Record& record) {
     handlers_.on_fence();
   } else if (batch) {
     ApplyBatch(*batch);
+    view_.applied_by = read_at;
     Publish();
     handlers_.on_verdicts(batch->verdicts);
     if (batch->cut) handlers_.on_layers_changed();
@@ -175,6 +176,7 @@ void Replica::Jump(const std::shared_ptr<const Checkpoint>& checkpoint, const Ro
   assembler_ = {};
   tailer_.Restart(root, cut.leadership.epoch);
   view_.applied = cut.time;
+  view_.applied_by = Now();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon"))
     view_.state = std::make_shared<const ClusterState>(cut.state);
   view_.leadership = std::make_shared<const Leadership>(cut.leadership);

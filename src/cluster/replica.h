@@ -57,7 +57,7 @@ class Replica {
   void Publish();
 
  private:
-  Status Apply(const Record& record);
+  Status Apply(const Record& record, Instant read_at);
   void ApplyBatch(Batch& batch);
   void StartGeneration(std::shared_ptr<const Cut> cut);
 

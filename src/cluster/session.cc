@@ -164,8 +164,10 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
 
 Task<Result<std::vector<PinStatus>>> Session::Pins() {
   return Read<std::vector<PinStatus>>(
-      When::Latest(), [](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
-        const Timestamp now = snapshot.view().EstimateTime(Now()).steady();
+      When::Latest(),
+      [began = Now()](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
+        // At any later moment, a renewal that this View lacks may have saved a pin.
+        const Timestamp now = snapshot.view().EstimateTime(began).steady();
         std::vector<PinStatus> pins;
         for (const Pin& pin : snapshot.view().state->pins) {
           if (pin.steady_expiry > now) pins.push_back({pin.id, pin.ts, pin.steady_expiry - now});

@@ -11,6 +11,8 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
+// On a slow store, a page that went on until it was full could time out on every try.
+constexpr Duration kLongestPage = 1s;
 
 // A query's range, as the scan meets it.
 class Course {
@@ -104,13 +106,18 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   Page page{.ts = ts_};
   RowCollector rows(query.keys_only);
   std::string last_key;
+  const Instant began = Now();
+  bool slow = false;
   for (size_t steps = 0;; ++steps) {
-    if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
+    if (cursor->waiting()) {
+      CO_RETURN_IF_ERROR(co_await cursor->Load());
+      slow = Now() - began > kLongestPage;
+    }
     if (cursor->done() || course.EndsBefore(cursor->row().key)) break;
     const RowView& row = cursor->row();
 
     const bool full = rows.count() >= query.limit || rows.bytes() >= storage.tuning.page_bytes ||
-                      steps >= storage.tuning.page_steps;
+                      steps >= storage.tuning.page_steps || slow;
     // A page ends only between keys, and after at least one, so `next` always advances.
     if (full && steps > 0 && row.key != last_key) {
       if (rows.count() == 0) PROBE("scan.empty_page");

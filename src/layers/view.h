@@ -38,6 +38,8 @@ struct View {
   std::shared_ptr<const ClusterState> state;
   // No later commit, in any epoch, is at or below `applied.ts`.
   ClusterTime applied;
+  // The cluster's clock had reached `applied` by this moment.
+  Instant applied_by = kLongAgo;
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   bool leading = false;

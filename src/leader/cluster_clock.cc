@@ -13,10 +13,12 @@ constexpr Duration kStepThreshold = 1s;
 
 }  // namespace
 
+// Not from the View's estimate: that may follow an earlier leader's clock, which later epochs fell
+// behind, and jumping to it would age pins and history.
 ClusterClock::ClusterClock(const View& view)
-    : origin_(view.EstimateTime(Now())),
-      origin_at_(Now()),
-      followed_at_(origin_at_),
+    : origin_(view.applied),
+      origin_at_(view.applied_by),
+      followed_at_(Now()),
       last_(view.applied_ts()) {}
 
 ClusterTime ClusterClock::Read() const {

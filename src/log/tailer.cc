@@ -16,7 +16,7 @@ constexpr size_t kWitnesses = 4;
 }  // namespace
 
 Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes,
-               std::function<Status(const Record&)> deliver)
+               Deliverer deliver)
     : store_(store),
       cluster_(cluster),
       roots_(roots),
@@ -137,7 +137,7 @@ void Tailer::Append(Record record) {
                                ? record.position.slot
                                : record.confirmed);
   tail_ = {Now(), record.lease, record.handover};
-  unconfirmed_.push_back(std::move(record));
+  unconfirmed_.push_back({std::move(record), tail_.read_at});
 }
 
 void Tailer::Deliver() {
@@ -146,8 +146,10 @@ void Tailer::Deliver() {
     ahead_bytes_ -= record.bytes();
     if (record.position == next_) Append(std::move(record));
   }
-  while (!failure_ && !unconfirmed_.empty() && unconfirmed_.front().position.slot <= confirmed_) {
-    if (const Status delivered = deliver_(unconfirmed_.front()); !delivered.ok()) {
+  while (!failure_ && !unconfirmed_.empty() &&
+         unconfirmed_.front().record.position.slot <= confirmed_) {
+    const auto& [record, read_at] = unconfirmed_.front();
+    if (const Status delivered = deliver_(record, read_at); !delivered.ok()) {
       failure_ = delivered.error();
       return;
     }
@@ -155,7 +157,8 @@ void Tailer::Deliver() {
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no
   // leader.
-  const Slot undelivered = unconfirmed_.empty() ? next_.slot : unconfirmed_.front().position.slot;
+  const Slot undelivered =
+      unconfirmed_.empty() ? next_.slot : unconfirmed_.front().record.position.slot;
   while (!absences_.empty() && absences_.front().slot < next_.slot &&
          absences_.front().slot <= undelivered) {
     fresh_at_ = absences_.front().at;

@@ -30,10 +30,11 @@ class Tailer {
     std::optional<std::string> handover;
   };
 
+  using Deliverer = std::function<Status(const Record&, Instant read_at)>;
+
   // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
   // are kept, up to `buffer_bytes`.
-  Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes,
-         std::function<Status(const Record&)> deliver);
+  Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes, Deliverer deliver);
 
   // Goes on from just after a root's checkpoint, whose cut is in `epoch`.
   void Restart(const Root& root, Epoch epoch);
@@ -57,6 +58,11 @@ class Tailer {
   Instant fresh_at() const { return fresh_at_; }
 
  private:
+  struct Unconfirmed {
+    Record record;
+    Instant read_at;
+  };
+
   // A slot that was still unwritten at some moment.
   struct Absence {
     Slot slot;
@@ -72,12 +78,12 @@ class Tailer {
   ClusterId cluster_;
   Roots& roots_;
   size_t buffer_bytes_;
-  std::function<Status(const Record&)> deliver_;
+  Deliverer deliver_;
 
   LogPosition next_;
   Slot confirmed_;
   Tail tail_;
-  std::deque<Record> unconfirmed_;  // Contiguous, up to `next_`.
+  std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;
