@@ -41,6 +41,7 @@ int Main(int argc, char** argv) {
   std::map<const CLI::App*, Action> actions;
   for (const auto& [name, define, description] : kSubcommands) {
     CLI::App* command = app.add_subcommand(name, description)->fallthrough();
+    command->footer("Options can also come from a TOML file, with --config FILE.");
     actions[command] = define(*command);
   }
 
@@ -61,6 +62,7 @@ int Main(int argc, char** argv) {
   const bool invalid = status.Is(ErrorCode::kInvalid);
   fmt::print(stderr, "varve {}: {}\n", command->get_name(),
              invalid ? status.error().message : fmt::format("{}", status.error()));
+  if (status.error().message.starts_with("NOAUTH")) fmt::print(stderr, "Use --password-file.\n");
   return invalid ? kBadUsage : kFailure;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include "base/units.h"
 #include "net/descriptor.h"
@@ -88,7 +89,7 @@ CLI::Option* AddSize(CLI::App& command, const std::string& flag, uint64_t& value
                      const std::string& help) {
   return AddParsed(command, flag, value, help, ParseSize)
       ->type_name("SIZE")
-      ->default_str(FormatSize(value));
+      ->default_str(absl::StrReplaceAll(FormatSize(value), {{".00 ", ""}, {".0 ", ""}, {" ", ""}}));
 }
 
 CLI::Option* AddAddress(CLI::App& command, const std::string& flag, Address& value,

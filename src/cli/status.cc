@@ -27,31 +27,27 @@ std::string Ago(Timestamp ts, Timestamp now) {
   return fmt::format("{}h ago", seconds / 1h);
 }
 
-std::string OldestPin(const ClusterReport& report) {
-  if (!report.pins) return "?";
-  return report.pins->empty() ? "-" : Ago(report.pins->front().ts, report.now);
-}
-
-TableRow Describe(const NodeReport& node, const ClusterReport& report) {
+TableRow Describe(const NodeReport& node, Timestamp now) {
   if (!node.info.ok()) return {node.name, node.address, node.info.error().message};
   const client::Info& info = *node.info;
   const std::optional<double> hit_rate = node.cache_hit_rate();
+  const Timestamp oldest_pin{info.Integer("varve_oldest_pin_ts")};
   return {node.name,
           node.address,
           info.Text("varve_role"),
           info.Text("varve_lag_ms") + "ms",
           info.Text("varve_checkpoint_id"),
-          Ago({info.Integer("varve_horizon_ts")}, report.now),
+          Ago({info.Integer("varve_horizon_ts")}, now),
           FormatSize(info.Integer("varve_ingest_bytes")),
           hit_rate ? fmt::format("{:.1f}%", 100 * *hit_rate) : "-",
-          OldestPin(report)};
+          oldest_pin == Timestamp() ? "-" : Ago(oldest_pin, now)};
 }
 
 // A row's last cell may run past its column.
 void PrintTable(const ClusterReport& report) {
   std::vector<TableRow> rows = {{"NAME", "ADDRESS", "ROLE", "LAG", "CHECKPOINT", "HORIZON",
                                  "INGEST", "CACHE HITS", "OLDEST PIN"}};
-  for (const NodeReport& node : report.nodes) rows.push_back(Describe(node, report));
+  for (const NodeReport& node : report.nodes) rows.push_back(Describe(node, report.now));
   std::vector<size_t> widths(rows.front().size());
   for (const TableRow& row : rows) {
     for (size_t i = 0; i + 1 < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());

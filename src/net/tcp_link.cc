@@ -11,8 +11,8 @@ namespace {
 
 constexpr size_t kSizeBytes = 4;
 
-Counter sent_bytes("peer_sent_bytes", "Bytes of messages sent to other nodes");
-Counter received_bytes("peer_received_bytes", "Bytes of messages received from other nodes");
+Counter sent_bytes("link_sent_bytes", "Bytes of messages sent to other nodes");
+Counter received_bytes("link_received_bytes", "Bytes of messages received from other nodes");
 
 }  // namespace
 

@@ -27,6 +27,7 @@ def test_status_has_a_row_for_each_node(cluster):
     follower = cluster.follower()
     wait_for_members(follower, 3)
     follower.call("PIN", "LATEST", 600)
+    wait_until(lambda: all(node.info()["varve_pins"] == 1 for node in cluster.nodes))
     header, *rows = [line.split() for line in status(follower).stdout.splitlines()]
     assert header[:4] == ["NAME", "ADDRESS", "ROLE", "LAG"]
     assert [row[:2] for row in rows] == [[node.name, node.address] for node in cluster.nodes]
@@ -129,7 +130,7 @@ def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
     node = cluster.nodes[0]
     with pytest.raises(redis.AuthenticationError):
         node.client(password=None).get("shipment/7")
-    assert "password" in status(node).stderr.lower()
+    assert "--password-file" in status(node).stderr
     wait_for_members(node, 2, "--password-file", password_file)
     assert json.loads(fetch(node.url + "/status.json")[1])["healthy"]
     shown = [
@@ -159,7 +160,7 @@ def test_clients_and_peers_speak_tls(start_cluster, tmp_path):
     follower.call("PUT", "document/7", document)
     assert cluster.leader().call("GET", "document/7") == document
     wait_for_members(follower, 2, "--tls-ca", certificate)
-    assert follower.info()["varve_peer_received_bytes"] > 0
+    assert follower.info()["varve_link_received_bytes"] > 0
     assert "certificate" in status(follower, "--tls").stderr
     with pytest.raises(redis.ConnectionError):
         follower.client(ssl=False).ping()
