@@ -33,43 +33,64 @@ std::vector<const TableInfo*> NewTables(const Tree& tree, const Tree& previous) 
   return tables;
 }
 
-// Loads roots and index blocks. Every read passes through them, even of a key that is elsewhere.
-class IndexWarmer {
+class Warmer {
  public:
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
   // does little.
-  IndexWarmer(Cache& cache, std::span<const TableInfo* const> tables)
+  Warmer(Cache& cache, std::span<const TableInfo* const> tables)
       : cache_(cache),
         tables_(tables),
         budget_bytes_(std::max<uint64_t>(cache.memory_bytes() / 4, kLeastBudgetBytes)) {}
 
   Task<Status> WarmAll() {
+    CO_RETURN_IF_ERROR(co_await RunPass(Pass::kIndexes));
+    if (cache_.disk_bytes() == 0) co_return kOk;
+    co_return co_await RunPass(Pass::kData);
+  }
+
+ private:
+  enum class Pass : uint8_t {
+    // Roots and index blocks. Every read passes through them, even of a key that is elsewhere.
+    kIndexes,
+    // One data block under each index block. The disk cache fills in larger pieces than that, so
+    // this brings whole tables to the disk and little into memory.
+    kData,
+  };
+
+  Task<Status> RunPass(Pass pass) {
+    next_ = 0;
     TaskScope scope;
     std::vector<Future<Status>> workers;
-    while (workers.size() < kParallelTables) workers.push_back(Start(scope, Work()));
+    while (workers.size() < kParallelTables) workers.push_back(Start(scope, Work(pass)));
     for (const Future<Status>& worker : workers) CO_RETURN_IF_ERROR(co_await worker);
     co_return kOk;
   }
 
- private:
-  Task<Status> Work() {
+  Task<Status> Work(Pass pass) {
     while (next_ < tables_.size() && loaded_bytes_ < budget_bytes_) {
-      CO_RETURN_IF_ERROR(co_await WarmTable(*tables_[next_++]));
+      CO_RETURN_IF_ERROR(co_await WarmTable(*tables_[next_++], pass));
     }
     co_return kOk;
   }
 
-  Task<Status> WarmTable(const TableInfo& table) {
+  Task<Status> WarmTable(const TableInfo& table, Pass pass) {
     CO_ASSIGN_OR_RETURN(const Bytes decoded, co_await cache_.Load(RootPiece(table), Block::Decode));
     const Block root = Block::Of(decoded.view());
     for (size_t entry = 0; entry < root.count(); ++entry) {
-      CO_ASSIGN_OR_RETURN(const Piece index, ChildPiece(table, root, entry));
-      loaded_bytes_ += index.size;
-      CO_RETURN_IF_ERROR(co_await cache_.Load(index, Block::Decode));
+      CO_ASSIGN_OR_RETURN(Bytes block, co_await LoadChild(table, root, entry));
+      if (pass == Pass::kData) {
+        CO_ASSIGN_OR_RETURN(block, co_await LoadChild(table, Block::Of(block.view()), 0));
+      }
+      loaded_bytes_ += block.size();
       // A load may finish without waiting, and this executor has other work.
       co_await Yield();
     }
     co_return kOk;
+  }
+
+  Task<Result<Bytes>> LoadChild(const TableInfo& table, Block parent, size_t entry) {
+    CO_ASSIGN_OR_RETURN(const Piece child, ChildPiece(table, parent, entry));
+    co_return co_await cache_.Load(child, Block::Decode);
   }
 
   Cache& cache_;
@@ -83,7 +104,7 @@ class IndexWarmer {
 
 Task<> Checkpoint::Warm(const Checkpoint& previous) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
-  IndexWarmer warmer(*storage_.cache, tables);
+  Warmer warmer(*storage_.cache, tables);
   std::ignore = co_await Within(Now() + kWarmTime, warmer.WarmAll());
 }
 

@@ -1,5 +1,7 @@
 #include "layers/checkpoint.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -83,6 +85,41 @@ TEST(Warm, LeavesOnlyDataBlocksToFetch) {
   EXPECT_FALSE(test.Get(view, Timestamp{1}, "shipment/0070000x")->present());
   EXPECT_TRUE(test.Get(view, Timestamp{1}, "shipment/0070000")->present());
   EXPECT_EQ(test.gets(), gets + 1);
+}
+
+// Says that it has a disk, and notes where in the store each load begins.
+class CacheWithDisk : public Cache {
+ public:
+  explicit CacheWithDisk(Cache& inner) : inner_(inner) {}
+
+  std::optional<Bytes> Find(const Piece& piece) override { return inner_.Find(piece); }
+  Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) override {
+    mebibytes_touched.insert(piece.offset / kMiB);
+    return inner_.Load(piece, decoder);
+  }
+  Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) override {
+    return inner_.ReadStored(piece, lane);
+  }
+  void Discard(const Piece& piece) override { inner_.Discard(piece); }
+  size_t memory_bytes() const override { return inner_.memory_bytes(); }
+  uint64_t disk_bytes() const override { return 1; }
+
+  std::set<uint64_t> mebibytes_touched;
+
+ private:
+  Cache& inner_;
+};
+
+TEST(Warm, TouchesEveryPartOfANewTableIfThereIsADiskCache) {
+  TestLayers test;
+  CacheWithDisk cache(*test.storage().cache);
+  test.storage().cache = &cache;
+  const ViewPtr empty = test.MakeView({});
+  const ViewPtr view = test.MakeView({NumberedRows(400'000, Timestamp{1})});
+
+  test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
+  EXPECT_EQ(cache.mebibytes_touched.size(), (test.objects().TotalBytes() / kMiB) + 1);
+  EXPECT_LT(cache.memory_bytes(), test.objects().TotalBytes() / 4);
 }
 
 TEST(Warm, LeavesAloneTheTablesThatItHadBefore) {
