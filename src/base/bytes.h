@@ -20,7 +20,11 @@ class Bytes {
   Bytes(std::shared_ptr<const void> owner, std::string_view view)
       : owner_(std::move(owner)), view_(view) {}
 
-  static Bytes Copy(std::string_view bytes) { return Bytes(std::string(bytes)); }
+  static Bytes Copy(std::string_view bytes) {
+    auto owner = std::make_shared_for_overwrite<char[]>(bytes.size());  // NOLINT(*-c-arrays)
+    const std::string_view copy(owner.get(), bytes.copy(owner.get(), bytes.size()));
+    return {std::move(owner), copy};
+  }
 
   std::string_view view() const { return view_; }
   const char* data() const { return view_.data(); }

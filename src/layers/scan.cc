@@ -1,6 +1,7 @@
 // Snapshot::Range and Snapshot::History.
 #include <algorithm>
 
+#include "base/async.h"
 #include "base/hooks.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
 // On a slow store, a page that went on until it was full could time out on every try.
 constexpr Duration kLongestPage = 1s;
+// A millisecond or so of work. A longer page lets its thread serve others in between.
+constexpr size_t kStepsPerTurn = 2'000;
 
 // A query's range, as the scan meets it.
 class Course {
@@ -109,6 +112,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Instant began = Now();
   bool slow = false;
   for (size_t steps = 0;; ++steps) {
+    if (steps % kStepsPerTurn == kStepsPerTurn - 1) co_await Yield();
     if (cursor->waiting()) {
       CO_RETURN_IF_ERROR(co_await cursor->Load());
       slow = Now() - began > kLongestPage;

@@ -71,6 +71,29 @@ TEST(Snapshot, RunOfDeletesOrOfLaterKeysCostsABoundedPage) {
   EXPECT_EQ(test.Range(view, Timestamp{5}, {.reverse = true})->next, "shipment/0019000");
 }
 
+TEST(Snapshot, LongPageLetsItsThreadDoOtherWork) {
+  TestLayers test;
+  const ViewPtr view = test.MakeView({}, {NumberedRows(20'000, Timestamp{1})});
+  bool served = false;
+  test.box().executor().Post([&] { served = true; });
+
+  EXPECT_EQ(test.Range(view, Timestamp{1}, {.limit = kMaxPageRows})->rows.size(), 20'000);
+  EXPECT_TRUE(served);
+}
+
+TEST(Snapshot, HistoryTooLargeForOneReplySaysWhichLimitFits) {
+  TestLayers test;
+  const BlobPointer largest{.blob_size = kGiB, .value_size = kMaxValueBytes};
+  TestRows rows;
+  for (int64_t ts = 1; ts <= 6; ++ts) {
+    rows.push_back({"k", Timestamp{ts}, RowKind::kPointer, std::string(Encode(largest).view())});
+  }
+
+  const auto history = test.History(test.MakeView({rows}), "k", 10);
+  ASSERT_TRUE(history.Is(ErrorCode::kInvalid));
+  EXPECT_THAT(history.error().message, HasSubstr("at most 4 versions"));
+}
+
 TEST(Snapshot, KeyWithAMillionVersionsCostsASeek) {
   TestLayers test;
   TestRows rows = {Put("a", 1), Put("z", 2)};
