@@ -9,6 +9,9 @@
 
 namespace varve {
 
+// When a store stalls, a lane refuses requests once this many are waiting.
+inline constexpr size_t kMaxWaitingRequests = 8192;
+
 // Called at most once, on any thread, perhaps before the request's own call returns.
 template <typename T>
 using Reply = absl::AnyInvocable<void(Result<T>)>;

@@ -13,7 +13,7 @@ size_t MaxOpenFiles() {
   constexpr size_t kMost = 8192;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<size_t>(limit.rlim_cur / 4, kMost);
+  return std::min<size_t>(limit.rlim_cur / 8, kMost);
 }
 
 }  // namespace

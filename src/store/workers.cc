@@ -13,7 +13,13 @@ Workers::~Workers() {
   pool_->join();
 }
 
-void Workers::Post(Callback job) { boost::asio::post(*pool_, std::move(job)); }
+void Workers::Post(Callback job) {
+  ++waiting_;
+  boost::asio::post(*pool_, [this, job = std::move(job)]() mutable {
+    --waiting_;
+    job();
+  });
+}
 
 void Workers::PostAfter(Duration delay, Callback job) {
   const auto timer = std::make_shared<boost::asio::steady_timer>(*pool_, delay);

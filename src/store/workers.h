@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/executor.h"
@@ -20,7 +21,11 @@ class Workers {
   void Post(Callback job);
   void PostAfter(Duration delay, Callback job);
 
+  // The jobs from Post that have not begun.
+  size_t waiting() const { return waiting_; }
+
  private:
+  std::atomic<size_t> waiting_ = 0;
   std::unique_ptr<boost::asio::thread_pool> pool_;
 };
 

@@ -1,5 +1,6 @@
 #include <sys/sysmacros.h>
 
+#include "store/backend.h"
 #include "store/directory/mount.h"
 #include "tests/store/harness.h"
 
@@ -21,6 +22,7 @@ class DirectoryStore : public testing::Test {
   }
 
   TemporaryDirectory directory_;
+  std::fstream other_end_;  // Of a pipe, open until the store's threads have ended.
   BlockingStore store_{{.url = directory_.path()}};
 };
 
@@ -87,7 +89,7 @@ TEST_F(DirectoryStore, RecordThatAnotherNodeDeletesIsMissingAtOnce) {
   EXPECT_TRUE(store_.Get("log/1/1", {.size = 2}).Is(ErrorCode::kNotFound));
 }
 
-TEST_F(DirectoryStore, OpenTablesStayWithinAQuarterOfTheDescriptors) {
+TEST_F(DirectoryStore, OpenTablesStayWithinAnEighthOfTheDescriptors) {
   const Limit few(RLIMIT_NOFILE, 256);
   BlockingStore store({.url = directory_.path()});
   fs::create_directory(directory_ / "tables");
@@ -96,7 +98,20 @@ TEST_F(DirectoryStore, OpenTablesStayWithinAQuarterOfTheDescriptors) {
     std::ofstream(directory_ / name) << name;
     ASSERT_EQ(store.Text(name), name);
   }
-  EXPECT_TRUE(Eventually([&] { return OpenObjects() <= 64; }));
+  EXPECT_TRUE(Eventually([&] { return OpenObjects() <= 32; }));
+}
+
+TEST_F(DirectoryStore, StalledLaneRefusesRequestsAndSparesTheLog) {
+  // Opening a pipe waits for its other end.
+  ASSERT_EQ(mkfifo((directory_ / "pipe").c_str(), 0600), 0);
+  for (size_t i = 0; i < kMaxWaitingRequests; ++i) std::ignore = store_.async().Get("pipe", {});
+  EXPECT_TRUE(Eventually([&] {
+    auto refused = store_.async().Get("pipe", {});
+    return refused.ready() && refused.Take().Is(ErrorCode::kUnavailable);
+  }));
+  EXPECT_TRUE(store_.Create("log/1/1", "bytes").ok());
+  other_end_.open(directory_ / "pipe");
+  EXPECT_TRUE(Eventually([&] { return store_.Get("log/1/1").ok(); }));
 }
 
 TEST_F(DirectoryStore, RequestsAreDelayedAndCounted) {

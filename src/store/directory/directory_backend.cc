@@ -44,8 +44,13 @@ class DirectoryBackend : public Backend {
  private:
   template <typename T, typename Call>
   void Run(Lane lane, Reply<T> reply, Call call) {
-    lanes_[static_cast<size_t>(lane)].Post(
-        [reply = std::move(reply), call = std::move(call)]() mutable { reply(call()); });
+    Workers& workers = lanes_[static_cast<size_t>(lane)];
+    if (workers.waiting() >= kMaxWaitingRequests) {
+      return reply(MakeError(ErrorCode::kUnavailable,
+                             "the store has stalled, with {} requests waiting",
+                             kMaxWaitingRequests));
+    }
+    workers.Post([reply = std::move(reply), call = std::move(call)]() mutable { reply(call()); });
   }
 
   void TidyAfter(Duration delay) {

@@ -2,6 +2,7 @@
 
 #include "base/async.h"
 #include "base/counter.h"
+#include "store/backend.h"
 
 namespace varve {
 namespace {
@@ -9,7 +10,6 @@ namespace {
 Counter retries("store_retries", "S3 requests that were sent again after a failure.");
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 
-constexpr size_t kMaxWaiting = 4096;
 constexpr Duration kLongestRetrying = 20s;
 // A larger transfer's time is bandwidth, which a second copy would only take from it.
 constexpr size_t kMaxHedgedBytes = 2 * kMiB;
@@ -22,8 +22,9 @@ S3Channel::S3Channel(S3Settings settings, Options options)
       loop_(2 * options.concurrency, settings_.ca_file) {}
 
 Task<S3Answer> S3Channel::Call(const S3Request& request) {
-  if (waiting_.size() >= kMaxWaiting) {
-    co_return S3Answer{.message = fmt::format("{} requests are already waiting", kMaxWaiting)};
+  if (waiting_.size() >= kMaxWaitingRequests) {
+    co_return S3Answer{.message =
+                           fmt::format("{} requests are already waiting", kMaxWaitingRequests)};
   }
   if (active_ < options_.concurrency) {
     ++active_;

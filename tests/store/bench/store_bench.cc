@@ -1,10 +1,11 @@
 // Times a store and the caches over it. It writes about 2 GiB to an empty store, and deletes it.
 //
-//   store_bench STORE_URL CACHE_DIRECTORY [log|memory|units]...
+//   store_bench STORE_URL CACHE_DIRECTORY DELAY [log|memory|units]...
 #include <cmath>
 #include <random>
 
 #include "base/async.h"
+#include "base/units.h"
 #include "cache/cache.h"
 #include "tests/store/harness.h"
 
@@ -146,9 +147,10 @@ void Run(BlockingStore& blocking, const std::string& cache_directory, std::strin
 }  // namespace varve
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
-  INVARIANT(argc > 3, "usage: store_bench STORE_URL CACHE_DIRECTORY [log|memory|units]...");
-  varve::BlockingStore store({.url = argv[1], .create_directory = true});
+  INVARIANT(argc > 4, "usage: store_bench STORE_URL CACHE_DIRECTORY DELAY [log|memory|units]...");
+  varve::BlockingStore store(
+      {.url = argv[1], .create_directory = true, .delay = *varve::ParseDuration(argv[3])});
   INVARIANT(store.Names("").empty(), "the store must be empty");
-  for (int i = 3; i < argc; ++i) varve::Run(store, argv[2], argv[i]);
+  for (int i = 4; i < argc; ++i) varve::Run(store, argv[2], argv[i]);
   return store.Delete(store.Names("")).ok() ? 0 : 1;
 }
