@@ -24,6 +24,7 @@ std::byte* Arena::AllocateInNewChunk(size_t size) {
 
 std::byte* Arena::AddChunk(size_t size) {
   bytes_.fetch_add(size, std::memory_order_relaxed);
+  // NOLINTNEXTLINE(*-c-arrays)
   return chunks_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(size)).get();
 }
 

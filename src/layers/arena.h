@@ -28,7 +28,7 @@ class Arena {
   std::byte* AllocateInNewChunk(size_t size);
   std::byte* AddChunk(size_t size);
 
-  std::vector<std::unique_ptr<std::byte[]>> chunks_;
+  std::vector<std::unique_ptr<std::byte[]>> chunks_;  // NOLINT(*-c-arrays)
   std::byte* next_ = nullptr;
   size_t left_ = 0;
   std::atomic<size_t> bytes_ = 0;

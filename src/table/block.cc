@@ -103,7 +103,7 @@ Result<Bytes> Block::Decode(ClusterId cluster, const Piece& piece, const Bytes& 
   ASSIGN_OR_RETURN(const Block block, Check(cluster, piece, stored.view()));
   const size_t head_size = stored.size() - block.tail_.size();
   const size_t size = head_size + block.tail_size_;
-  auto decoded = std::make_shared_for_overwrite<char[]>(size);
+  auto decoded = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
   std::copy_n(stored.data(), head_size, decoded.get());
   RETURN_IF_ERROR(block.InflateTo(piece, decoded.get() + head_size));
   const std::string_view view(decoded.get(), size);

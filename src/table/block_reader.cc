@@ -23,8 +23,9 @@ bool BlockReader::MoveTo(const Piece& piece) {
   if (Covers(window_piece_, piece) && TakeFromWindow().ok()) return true;
   if (options_.lane == Lane::kBulk) return false;
   std::optional<Bytes> decoded = cache_.Find(piece);
-  if (decoded) TakeDecoded(*std::move(decoded));
-  return decoded.has_value();
+  if (!decoded) return false;
+  TakeDecoded(*std::move(decoded));
+  return true;
 }
 
 Task<Status> BlockReader::Fetch(uint64_t limit) {

@@ -61,7 +61,8 @@ class MergingCursor final : public RowCursor {
       sorted_.erase(sorted_.begin() + static_cast<ptrdiff_t>(index));
       return;
     }
-    while (++index < sorted_.size() && Precedes(sorted_[index]->row(), cursor->row())) {
+    for (++index; index < sorted_.size() && Precedes(sorted_[index]->row(), cursor->row());
+         ++index) {
       std::swap(sorted_[index - 1], sorted_[index]);
     }
   }

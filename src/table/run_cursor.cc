@@ -195,7 +195,7 @@ RunCursor::Descent RunCursor::Fail(Error error) {
 // Targets the key of the row before the path. Indexes hold each block's last key, so that takes no
 // other block. False at the start of the table.
 bool RunCursor::TargetPreviousKey() {
-  for (const Level level : {kData, kIndex, kRoot}) {
+  for (size_t level = kLevels; level-- > 0;) {
     if (entries_[level] == 0) continue;
     block(level).CopyKey(entries_[level] - 1, key_);
     ts_ = Timestamp::Max();
