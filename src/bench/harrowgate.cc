@@ -158,8 +158,8 @@ void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read
     const Traffic::Options options{
         .reads_per_s = scenario().reads_per_s * share / static_cast<double>(parts),
         .writes_per_s = scenario().writes_per_s * share / static_cast<double>(parts),
-        .read_connections = std::max<uint64_t>(1, read_connections / parts),
-        .write_connections = std::max<uint64_t>(1, scenario().connections / 8 / parts),
+        .read_connections = read_connections / parts,
+        .write_connections = scenario().connections / 8 / parts,
         .mix = {.loaded = loaded_,
                 .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
                 .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share}};

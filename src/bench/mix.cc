@@ -14,16 +14,16 @@ Mix::Mix(Ledger& ledger, Options options, uint64_t seed)
       read_ranks_(ledger.dataset().size(), 0.99),
       write_ranks_(ledger.dataset().size(), 0.7) {}
 
-Read Mix::NextRead() {
-  const Evidence& evidence = ledger_.evidence();
-  Read read{.acknowledged = evidence.acknowledged()};
+Read Mix::NextLatestRead() {
+  Read read{.acknowledged = ledger_.evidence().acknowledged()};
   if (!random_.Chance(options_.hot_key_share)) read.key = ranking_.Key(read_ranks_.Draw(random_));
-  if (random_.Chance(0.25)) {
-    const Timestamp now = evidence.closed();
-    const Duration oldest = std::min(options_.oldest_read, now - options_.loaded);
-    read.at = now - Duration(random_.Below(oldest.count()));
-  }
   return read;
+}
+
+Read Mix::NextPastRead() {
+  const Timestamp now = ledger_.evidence().closed();
+  const Duration oldest = std::min(options_.oldest_read, now - options_.loaded);
+  return {.key = NextLatestRead().key, .at = now - Duration(random_.Below(oldest.count()))};
 }
 
 Write Mix::NextWrite() {

@@ -23,8 +23,9 @@ class Mix {
 
   void MoveTo(Timestamp wall_time) { ranking_.MoveTo(wall_time); }
 
-  // 75% LATEST, and 25% at a past timestamp, of any driver's keys.
-  Read NextRead();
+  // Of any driver's keys.
+  Read NextLatestRead();
+  Read NextPastRead();
   // 60% UPDATE, 15% PUT, 10% INSERT, 10% DELETE and 5% COMMIT, of this driver's keys.
   Write NextWrite();
   // Lets the keys that this write deleted come back.

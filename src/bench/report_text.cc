@@ -98,7 +98,7 @@ std::string Work(const Json& summary) {
               fmt::format("at least {} on each node; {} pruned; the horizon moved {:.0f} s",
                           Count(summary["pickups"]), Size(summary["pruned_bytes"]),
                           summary["horizon_moved_s"].get<double>())) +
-         Line("Staleness", fmt::format("p99 {} ms, at most {} ms; {} leader changes",
+         Line("Staleness", fmt::format("p99 {} ms, at most {} ms; changes of leader: {}",
                                        Count(summary["staleness"]["p99_ms"]),
                                        Count(summary["staleness"]["longest_ms"]),
                                        Count(summary["leader_changes"])));

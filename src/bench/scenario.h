@@ -34,7 +34,7 @@ struct Scenario {
 
   Fault fault = Fault::kNone;
   Duration fault_at{};  // After the warm-up.
-  Duration pause_length = 5s;
+  Duration pause_length = 3s;
 
   // Added to the limits on waits: the first to all, and the second to writes and documents.
   Duration network_round_trip{};

@@ -13,11 +13,17 @@ namespace {
 // Shared with the jobs, which outlive a cancelled sweep.
 struct Sweep {
   Sweep(const std::string& label, const Ledger& ledger, uint64_t keys)
-      : progress(label, fmt::format("{}s", ledger.dataset().name()), keys) {}
+      : progress(std::in_place, label, fmt::format("{}s", ledger.dataset().name()), keys) {}
 
-  client::ProgressBar progress;
+  std::optional<client::ProgressBar> progress;
   std::atomic<uint64_t> next_batch = 0;
 };
+
+Task<Status> RunAll(Crew& crew, std::vector<Crew::Job> jobs, Sweep& sweep) {
+  const Status status = co_await crew.Run(std::move(jobs));
+  sweep.progress.reset();  // Now, not when the last thread lets go.
+  co_return status;
+}
 
 Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Sweep& sweep) {
   client::Client client = ClientOf(target, turn);
@@ -42,7 +48,7 @@ Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Swee
       co_return ts.error();
     }
     ledger.NoteLoaded(batch, *ts);
-    sweep.progress.Add(end - first);
+    sweep.progress->Add(end - first);
   }
 }
 
@@ -53,7 +59,7 @@ Task<Status> AuditPart(const Target& target, size_t turn, ScanCheck check, Times
     CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
     const uint64_t before = check.next();
     check.Check(page);
-    sweep.progress.Add(check.next() - before);
+    sweep.progress->Add(check.next() - before);
   }
   co_return kOk;
 }
@@ -73,7 +79,7 @@ Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger) {
   for (size_t turn = 0; turn < std::max<size_t>(16, 2 * target.addresses.size()); ++turn) {
     jobs.emplace_back([&, turn, sweep] { return LoadBatches(target, turn, ledger, *sweep); });
   }
-  co_return co_await crew.Run(std::move(jobs));
+  co_return co_await RunAll(crew, std::move(jobs), *sweep);
 }
 
 Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger) {
@@ -90,7 +96,7 @@ Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger) {
     const ScanCheck check(ledger, ts, keys * part / parts, keys * (part + 1) / parts);
     jobs.emplace_back([=, &target] { return AuditPart(target, part, check, ts, *sweep); });
   }
-  CO_RETURN_IF_ERROR(co_await crew.Run(std::move(jobs)));
+  CO_RETURN_IF_ERROR(co_await RunAll(crew, std::move(jobs), *sweep));
   co_return co_await pin.Release();
 }
 

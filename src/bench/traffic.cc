@@ -24,7 +24,6 @@ void Send(client::Connection& connection, std::span<const std::string_view> word
 }  // namespace
 
 Instant Traffic::Lane::due() const {
-  if (connections.empty()) return Instant::max();
   return start + std::chrono::duration_cast<Instant::duration>(interval * sent);
 }
 
@@ -33,15 +32,20 @@ Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, T
       box_(box),
       mix_(ledger, options.mix, Executor::Current().Random()),
       avoided_(target.addresses.size()) {
-  Open(reads_, options.reads_per_s, options.read_connections, target);
-  Open(writes_, options.writes_per_s, options.write_connections, target);
+  const uint64_t past_connections = (options.read_connections + 3) / 4;
+  Open(Kind::kLatestRead, options.reads_per_s * 0.75, options.read_connections - past_connections,
+       target);
+  Open(Kind::kPastRead, options.reads_per_s * 0.25, past_connections, target);
+  Open(Kind::kWrite, options.writes_per_s, options.write_connections, target);
 }
 
-void Traffic::Open(Lane& lane, double per_s, uint64_t connections, const Target& target) {
+void Traffic::Open(Kind kind, double per_s, uint64_t connections, const Target& target) {
   if (per_s <= 0) return;
+  Lane& lane = lanes_.emplace_back();
+  lane.kind = kind;
   lane.interval = std::chrono::duration<double>(1 / per_s);
   // Each node gets as many, so that each gets the same load.
-  while (lane.connections.size() < connections) {
+  while (lane.connections.size() < std::max<uint64_t>(connections, 1)) {
     for (const std::string& address : target.addresses) {
       std::ignore = lane.connections.emplace_back(address, target.credentials).Call({"PING"});
     }
@@ -49,12 +53,17 @@ void Traffic::Open(Lane& lane, double per_s, uint64_t connections, const Target&
   lane.turn = Executor::Current().Random() % lane.connections.size();
 }
 
+Instant Traffic::NextDue() const {
+  Instant due = schedule_.end;
+  for (const Lane& lane : lanes_) due = std::min(due, lane.due());
+  return due;
+}
+
 Task<> Traffic::Run(Schedule schedule) {
   schedule_ = schedule;
-  reads_.start = writes_.start = schedule.start;
+  for (Lane& lane : lanes_) lane.start = schedule.start;
   Instant hand_over = schedule.start;
-  for (Instant due = schedule.start; due < schedule.end;
-       due = std::min(reads_.due(), writes_.due())) {
+  for (Instant due = schedule.start; due < schedule.end; due = NextDue()) {
     const Instant now = Now();
     co_await SleepUntil(due <= now ? now : std::max(std::min(due, hand_over), now + kTick));
     if (Now() >= hand_over) {
@@ -62,15 +71,14 @@ Task<> Traffic::Run(Schedule schedule) {
       hand_over = schedule.measured_from + ((schedule.SecondOf(Now()) + 1) * 1s);
     }
     mix_.MoveTo(Executor::Current().WallTime());
-    SendDue(reads_, &Traffic::SendRead);
-    SendDue(writes_, &Traffic::SendWrite);
+    for (Lane& lane : lanes_) SendDue(lane);
     if (Now() > schedule.end + 1s) break;  // The send delays will make the run void.
   }
   while (unanswered_ > 0) co_await Sleep(1ms);
   box_.Put(std::move(tallies_));
 }
 
-void Traffic::SendDue(Lane& lane, void (Traffic::*send)(client::Connection&, Sent)) {
+void Traffic::SendDue(Lane& lane) {
   const Instant now = Now();
   const size_t nodes = avoided_.size();
   for (int sends = 0; sends < kSendsPerTurn; ++sends, ++lane.sent) {
@@ -80,14 +88,18 @@ void Traffic::SendDue(Lane& lane, void (Traffic::*send)(client::Connection&, Sen
     ++lane.turn;
     for (size_t skipped = 0; skipped < nodes && avoided_[lane.turn % nodes]; ++skipped) ++lane.turn;
     ++unanswered_;
-    (this->*send)(lane.connections[lane.turn % lane.connections.size()],
-                  {.due = due, .node = lane.turn % nodes});
+    client::Connection& connection = lane.connections[lane.turn % lane.connections.size()];
+    const Sent sent{.due = due, .node = lane.turn % nodes, .kind = lane.kind};
+    if (lane.kind == Kind::kWrite) {
+      SendWrite(connection, sent);
+    } else {
+      SendRead(connection, sent);
+    }
   }
 }
 
 void Traffic::SendRead(client::Connection& connection, Sent sent) {
-  const Read read = mix_.NextRead();
-  sent.kind = read.at ? Kind::kPastRead : Kind::kLatestRead;
+  const Read read = sent.kind == Kind::kPastRead ? mix_.NextPastRead() : mix_.NextLatestRead();
   if (ledger_.dataset().documents()) sent.kind = Kind::kDocumentRead;
   const fmt::format_int at(read.at.value_or(Timestamp{}).value);
   const std::string key = ledger_.dataset().Key(read.key);
@@ -102,7 +114,7 @@ void Traffic::SendRead(client::Connection& connection, Sent sent) {
 }
 
 void Traffic::SendWrite(client::Connection& connection, Sent sent) {
-  sent.kind = ledger_.dataset().documents() ? Kind::kDocumentWrite : Kind::kWrite;
+  if (ledger_.dataset().documents()) sent.kind = Kind::kDocumentWrite;
   Write write = mix_.NextWrite();
   const client::Request request = BeginWrite(ledger_, write);
   const absl::InlinedVector<std::string_view, 8> words(request.begin(), request.end());
@@ -139,7 +151,7 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
 
 Task<> Traffic::Avoid(size_t node) {
   avoided_[node] = true;
-  client::Connection& probe = (reads_.connections.empty() ? writes_ : reads_).connections[node];
+  client::Connection& probe = lanes_.back().connections[node];
   while (!(co_await probe.Call({"PING"})).ok()) co_await Sleep(200ms);
   avoided_[node] = false;
 }

@@ -27,10 +27,13 @@ class Traffic {
   Task<> Run(Schedule schedule);
 
  private:
-  // Requests at a steady rate, taking turns over connections that take turns over the nodes.
+  // Requests of one kind at a steady rate, taking turns over connections that take turns over the
+  // nodes. Kinds share no connection, or a read of the past would queue behind a LATEST read that
+  // waits for a leader.
   struct Lane {
     Instant due() const;
 
+    Kind kind = Kind::kWrite;
     std::chrono::duration<double> interval{};
     Instant start;
     uint64_t sent = 0;
@@ -43,9 +46,10 @@ class Traffic {
     Kind kind;
   };
 
-  void Open(Lane& lane, double per_s, uint64_t connections, const Target& target);
+  void Open(Kind kind, double per_s, uint64_t connections, const Target& target);
+  Instant NextDue() const;
   // Sends what is due, up to a limit that leaves time for the replies.
-  void SendDue(Lane& lane, void (Traffic::*send)(client::Connection&, Sent));
+  void SendDue(Lane& lane);
   void SendRead(client::Connection& connection, Sent sent);
   void SendWrite(client::Connection& connection, Sent sent);
   Tally& Record(const Sent& sent, const Result<std::string_view>& reply);
@@ -59,8 +63,7 @@ class Traffic {
   Tallies tallies_;
   uint64_t unanswered_ = 0;
   std::vector<bool> avoided_;
-  Lane reads_;
-  Lane writes_;
+  std::deque<Lane> lanes_;
   TaskScope tasks_;
 };
 

@@ -23,7 +23,7 @@ struct DemoOptions {
   bench::RigOptions rig{.cache_memory_bytes = 128 * kMiB};
 };
 
-// About a tenth of what the cores could serve, since the machine may have other work.
+// Far less than the cores could serve, since the machine may have other work.
 bench::Scenario SizeToMachine(DemoOptions& options) {
   const uint64_t cores =
       std::min({UsableCores(), (bench::MachineMemoryBytes() / kGiB) + 1, size_t{16}});
@@ -44,26 +44,44 @@ bench::Scenario SizeToMachine(DemoOptions& options) {
           .warm_up = 0s,
           .length = options.length,
           .fault = bench::Fault::kKillLeader,
-          .fault_at = options.length * 2 / 3};
+          .fault_at = (options.length * 2 / 3) + 500ms};
 }
 
-void Introduce(const bench::Scenario& scenario, const bench::Rig& rig, const DemoOptions& options) {
-  fmt::print(
-      "This is Harrowgate Freight's peak hour, scaled to this machine. For {length}, {nodes} nodes "
-      "serve\n{reads} reads and {writes} writes a second, and every answer is checked. The leader "
-      "publishes a\ncheckpoint every {interval}, and history older than {retention} is pruned. "
-      "Watch for:\n\n"
-      "  1. a read of pruned history, which is refused rather than guessed at;\n"
-      "  2. pinned scans, which stay exact while their nodes pick up newer checkpoints;\n"
-      "  3. the leader being killed, with no acknowledged write lost.\n\n"
-      "The files are in {directory} until the demo ends. Ctrl-C ends it early.\n\n",
-      fmt::arg("length", FormatDuration(options.length)), fmt::arg("nodes", options.rig.nodes),
-      fmt::arg("reads", FormatCount(static_cast<uint64_t>(scenario.reads_per_s))),
-      fmt::arg("writes", FormatCount(static_cast<uint64_t>(scenario.writes_per_s))),
-      fmt::arg("interval", FormatDuration(options.rig.checkpoint_interval)),
-      fmt::arg("retention", FormatDuration(options.rig.retention)),
-      fmt::arg("directory", rig.directory().native()));
-  std::ignore = std::fflush(stdout);
+constexpr std::string_view kIntroduction =
+    R"(This is the peak hour of Harrowgate Freight, a made-up firm, scaled to this machine.
+For {} seconds, {} nodes serve {} reads and {} writes a second, and every answer is checked.
+The leader publishes a checkpoint every {}, and history older than {} is pruned.
+
+Each second gets a line of figures. Between them, watch for:
+
+  1. a read of pruned history, which is refused rather than guessed at;
+  2. pinned scans, which stay exact while their nodes pick up newer checkpoints;
+  3. the leader being killed, with no acknowledged write lost.
+
+Its files are in {}, and are removed when it ends. Ctrl-C ends it early.
+)";
+
+constexpr std::string_view kInvitation = R"(
+Every answer was right, and every acknowledged write is still there.
+
+To start a cluster to play with:
+
+  {} up --dir /tmp/varve-play
+
+and then, in another terminal, write to one node and read from another:
+
+  redis-cli -p 7400 PUT shipment/1 loaded
+  redis-cli -p 7401 UPDATE shipment/1 delivered
+  redis-cli -p 7402 HISTORY shipment/1
+)";
+
+std::string Introduction(const bench::Scenario& scenario, const bench::RigOptions& options,
+                         const bench::Rig& rig) {
+  return fmt::format(kIntroduction, scenario.length / 1s, options.nodes,
+                     FormatCount(static_cast<uint64_t>(scenario.reads_per_s)),
+                     FormatCount(static_cast<uint64_t>(scenario.writes_per_s)),
+                     FormatDuration(options.checkpoint_interval), FormatDuration(options.retention),
+                     rig.directory().native());
 }
 
 // Reads at one timestamp, with no pin, until the horizon passes it.
@@ -75,8 +93,8 @@ Task<> ShowTooOld(const bench::Target& target, bench::Narrator narrator) {
   while (true) {
     const Result<Bytes> reply = co_await client.Call(request);
     if (reply.Is(ErrorCode::kTooOld)) {
-      narrator.Announce(fmt::format("The horizon has passed the demo's start: {}\n       {}",
-                                    fmt::join(request, " "), reply.error()));
+      narrator.Announce("A read at the time when the demo began worked until now, and is refused:");
+      narrator.Say(fmt::format("       {}\n       {}", fmt::join(request, " "), reply.error()));
       co_return;
     }
     co_await Sleep(250ms);
@@ -84,26 +102,12 @@ Task<> ShowTooOld(const bench::Target& target, bench::Narrator narrator) {
 }
 
 void Conclude(const bench::Results& results) {
-  const bench::Json summary = Summarize(results);
-  const uint64_t failed = summary["failed"];
-  fmt::print("\n{}", bench::DescribeBriefly(summary));
-  if (failed > 0) {
-    const uint64_t elsewhere =
-        failed -
-        results.total.Waits(results.struck_node.value_or(SIZE_MAX), bench::kAllKinds).failures();
-    fmt::print("Failed        {} requests that were on the killed node, and {} others\n",
-               FormatCount(failed - elsewhere), FormatCount(elsewhere));
-  }
-  if (!Judge(results).ok()) return;
-  fmt::print(
-      "\nEvery answer was right, and every acknowledged write is still there.\n\n"
-      "To start a cluster to play with:\n\n"
-      "  {} up --dir /tmp/varve-play\n\n"
-      "and then, in another terminal:\n\n"
-      "  redis-cli -p 7400 PUT shipment/1 loaded\n"
-      "  redis-cli -p 7401 UPDATE shipment/1 delivered\n"
-      "  redis-cli -p 7402 HISTORY shipment/1\n",
-      program_invocation_name);
+  const uint64_t cut_off =
+      results.total.Waits(results.struck_node.value_or(SIZE_MAX), bench::kAllKinds).failures();
+  fmt::print("\n{}Failed        {} requests on the node that was killed, and {} on the others\n",
+             bench::DescribeBriefly(Summarize(results)), FormatCount(cut_off),
+             FormatCount(results.total.failed() - cut_off));
+  if (Judge(results).ok()) fmt::print(kInvitation, program_invocation_name);
 }
 
 Task<Status> Demo(DemoOptions options) {
@@ -114,8 +118,8 @@ Task<Status> Demo(DemoOptions options) {
   const bench::Scenario scenario = SizeToMachine(options);
   bench::Rig rig(options.rig);
   CO_ASSIGN_OR_RETURN(const bench::Target target, co_await rig.Start());
-  Introduce(scenario, rig, options);
   const bench::Narrator narrator(stdout);
+  narrator.Say(Introduction(scenario, options.rig, rig));
   const auto alongside = [&] { return ShowTooOld(target, narrator); };
   CO_ASSIGN_OR_RETURN(const bench::Results results,
                       co_await RunHarrowgate(scenario, target, narrator, alongside));

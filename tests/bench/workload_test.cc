@@ -92,14 +92,12 @@ class MixTest : public testing::Test {
   Mix mix_{ledger_, {.loaded = kLoaded, .oldest_read = 50s}, 1};
 };
 
-TEST_F(MixTest, AQuarterOfReadsAreUpTo50SecondsOldButNeverBeforeTheLoad) {
+TEST_F(MixTest, PastReadsAreUpTo50SecondsOldButNeverBeforeTheLoad) {
   for (const Duration age : {10s, 100s}) {
     evidence_.NoteRead(kLoaded + age);
     std::set<Timestamp> times;
-    for (int read = 0; read < 40'000; ++read) {
-      if (const auto at = mix_.NextRead().at) times.insert(*at);
-    }
-    EXPECT_NEAR(times.size(), 10'000, 300);
+    for (int read = 0; read < 10'000; ++read)
+      times.insert(mix_.NextPastRead().at.value_or(Timestamp{}));
     const Duration oldest = kLoaded + age - *times.begin();
     EXPECT_LE(oldest, std::min<Duration>(age, 50s));
     EXPECT_GE(oldest, std::min<Duration>(age, 50s) - 1s);

@@ -1,0 +1,150 @@
+"""`varve bench harrowgate` and `varve demo`, at sizes that any machine can run.
+
+Whether a load is held depends on the machine, so nothing here asks for that.
+"""
+
+import concurrent.futures
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE, flags, spawn, varve, wait_until
+
+LOAD = {
+    "rows": 5000,
+    "documents": 20,
+    "reads": 1000,
+    "writes": 200,
+    "connections": 16,
+    "scan_length": "3s",
+    "warm_up": "1s",
+    "length": "5s",
+}
+OWN_CLUSTER = {"nodes": 3, "checkpoint_interval": "500ms", "retention": "4s", "node_threads": 1}
+
+
+def arguments(**options):
+    return ["bench", "harrowgate", "--json", *flags({**LOAD, **options})]
+
+
+def bench(**options):
+    result = varve(*arguments(**options), check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    summary = json.loads(result.stdout)
+    assert summary["wrong_answers"] == 0
+    return summary
+
+
+def processes_in(directory):
+    def mentions(process):
+        try:
+            return str(directory).encode() in (process / "cmdline").read_bytes()
+        except OSError:
+            return False
+
+    return [process.name for process in Path("/proc").glob("[0-9]*") if mentions(process)]
+
+
+def test_bench_checks_its_own_cluster_and_leaves_nothing_behind(tmp_path, new_store):
+    summary = bench(dir=tmp_path, store=new_store(), **OWN_CLUSTER)
+    assert summary["verdict"] in {"held", "not held", "void"}
+    assert summary["answers_checked"] > LOAD["rows"] + 5 * LOAD["reads"]
+    assert summary["waits"]["latest_reads"]["per_s"] == pytest.approx(742, abs=5)
+    assert summary["waits"]["past_reads"]["per_s"] == pytest.approx(248, abs=5)
+    assert summary["waits"]["documents"]["per_s"] == pytest.approx(12, abs=1)
+    assert summary["pickups"] > 0
+    assert summary["pruned_bytes"] > 0
+    assert summary["store_requests"]["written_bytes"] > 0
+    assert len(summary["read_p99_ms_by_second"]) == 5
+    assert any(scan["finished"] for scan in summary["scans"])
+    assert all(node["cores"] > 0 and node["peak_memory_bytes"] > 0 for node in summary["nodes"])
+    assert not list(tmp_path.iterdir())
+    assert not processes_in(tmp_path)
+
+
+@pytest.mark.parametrize("fault", ["kill-leader", "kill-follower", "pause-follower", "stepdown"])
+def test_no_answer_is_wrong_through_a_fault(tmp_path, fault):
+    summary = bench(dir=tmp_path, fault=fault, fault_at="1s", pause_length="2s", **OWN_CLUSTER)
+    struck = next(node for node in summary["nodes"] if node["name"] == summary["struck_node"])
+    if fault.startswith("kill"):
+        assert struck["role"] == "down"
+    elif fault == "stepdown":
+        assert summary["leader_changes"] > 0
+    else:
+        assert struck["longest_wait_ms"] > 1000
+
+
+def test_whole_records_moves_only_documents(tmp_path):
+    summary = bench(dir=tmp_path, profile="whole-records", rows=0, reads=100, writes=20, nodes=2)
+    assert summary["scenario"]["retention"] == "10s"
+    assert summary["scans"] == []
+    assert summary["waits"]["reads"]["per_s"] == 0
+    assert summary["waits"]["documents"]["per_s"] == pytest.approx(120, abs=1)
+
+
+def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(start_cluster):
+    cluster = start_cluster(checkpoint_interval="1h")
+    shared = {"node": cluster.nodes[0].address, "drivers": 2, "seed": 7}
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        summaries = list(pool.map(lambda driver: bench(driver=driver, **shared), range(2)))
+    for summary in summaries:
+        assert summary["verdict"] == "void"
+        assert "a node picked up no checkpoint" in summary["reasons"]
+        assert summary["waits"]["reads"]["per_s"] == pytest.approx(495, abs=5)
+        assert len(summary["nodes"]) == 3
+
+
+def test_a_write_behind_the_benchmarks_back_fails_the_run(cluster):
+    node = cluster.nodes[0]
+    command = [BINARY, *arguments(node=node.address, writes=0)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
+        wait_until(lambda: node.call("PINS"), "the scans to start")
+        node.call("DELETE", "shipment/000000042")
+        summary = json.loads(run.communicate(timeout=5 * PATIENCE)[0])
+    assert run.returncode == 1
+    assert summary["verdict"] == "not held"
+    assert re.match("shipment/000000042: a read at .* found nothing", summary["wrong_examples"][0])
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"),
+    [
+        ({"scan_rows": 5001}, "--scan-rows"),
+        ({"rows": 0}, "--rows"),
+        ({"length": "0s"}, "--length"),
+        ({"fault": "kill-leader", "fault_at": "1m"}, "--fault-at"),
+        ({"fault": "kill-leader", "nodes": 1}, "two nodes"),
+        ({"drivers": 2}, "--seed"),
+        ({"drivers": 2, "seed": 1}, "--node"),
+        ({"retention": "1ms"}, "retention"),
+    ],
+)
+def test_impossible_options_are_refused_by_name(tmp_path, options, complaint):
+    result = varve(*arguments(dir=tmp_path, **options), check=False)
+    assert result.returncode == 2
+    assert complaint in result.stderr
+
+
+def test_demo_shows_its_three_events_and_cleans_up(tmp_path):
+    shown = varve("demo", "--length=16s", "--dir", tmp_path).stdout
+    assert max(map(int, re.findall(r"A scan pinned .* across (\d+) pickups", shown))) >= 3
+    assert "TOOOLD" in shown
+    assert "Another node leads" in shown
+    assert "checked, 0 wrong" in shown
+    assert "up --dir" in shown
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("moment", ["Ctrl-C ends it early", "scan rows"])
+def test_demo_cleans_up_after_ctrl_c(tmp_path, moment):
+    directory, log = tmp_path / "demo", tmp_path / "log"
+    with spawn([BINARY, "demo", "--dir", directory], log) as demo:
+        wait_until(lambda: moment in log.read_text(), "the demo to start")
+        demo.send_signal(signal.SIGINT)
+        assert demo.wait(PATIENCE) == 2
+    assert log.read_text().endswith("interrupted\n")
+    assert not list(directory.iterdir())
+    assert not processes_in(directory)
