@@ -10,8 +10,8 @@ namespace {
 
 // Dead values are left until they are the first share of the store, and then cut to the second. The
 // later, the less is copied, but the store must stay within 1.5 times what is live.
-constexpr uint64_t kMostDeadPercent = 28;
-constexpr uint64_t kDeadPercentAfterDraining = 25;
+constexpr uint64_t kMostDeadPercent = 30;
+constexpr uint64_t kDeadPercentAfterDraining = 27;
 
 using Blobs = std::vector<const BlobInfo*>;
 
