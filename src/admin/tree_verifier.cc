@@ -90,7 +90,7 @@ Task<Status> TreeVerifier::CheckQueuedValues(bool all) {
   co_return kOk;
 }
 
-Task<Status> TreeVerifier::CheckBlobEnds(const BlobPointer& pointer) {
+Task<Status> TreeVerifier::CheckBlobEnds(const BlobPointer& pointer) const {
   const std::string name = ObjectName(ObjectKind::kBlob, pointer.blob);
   const auto first = storage_.store->Get(name, {Lane::kBulk, 0, kBlobHeaderBytes});
   const auto last = storage_.store->Get(name, {Lane::kBulk, pointer.blob_size - 1, 2});

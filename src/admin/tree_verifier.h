@@ -26,7 +26,7 @@ class TreeVerifier {
 
  private:
   Task<Status> CheckTable(const TableInfo& table);
-  Task<Status> CheckBlobEnds(const BlobPointer& pointer);
+  Task<Status> CheckBlobEnds(const BlobPointer& pointer) const;
 
   Storage storage_;
   VerifyReport& report_;

@@ -84,7 +84,7 @@ class Verifier {
   Task<Status> CheckLog(Root root, Epoch epoch) {
     Roots roots(store_, cluster_, root);
     for (;;) {
-      Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record) {
+      Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record, Instant) {
         Inspect(record);
         return kOk;
       });

@@ -17,7 +17,7 @@ using sim::StoreOp;
 
 class BlobTest : public testing::Test {
  protected:
-  ~BlobTest() override { box_.Stop(); }
+  void TearDown() override { box_.Stop(); }
 
   Bytes RandomValue(size_t size) {
     std::string value(size, '\0');
