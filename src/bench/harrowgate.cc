@@ -14,8 +14,8 @@
 namespace varve::bench {
 namespace {
 
-// What one generator thread can send and check while keeping to its schedule.
-constexpr double kRowRequestsPerThread = 64'000;
+// About half of what one generator thread can send and check, so that it keeps to its schedule.
+constexpr double kRowRequestsPerThread = 40'000;
 constexpr double kDocumentRequestsPerThread = 6'000;
 constexpr Duration kTimeToConnect = 500ms;
 constexpr Duration kOldestRead = 50s;
