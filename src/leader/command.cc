@@ -65,4 +65,15 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
   return number;
 }
 
+Result<int64_t> Incremented(bool present, std::optional<int64_t> number, int64_t delta) {
+  if (present && !number) {
+    return Error{ErrorCode::kInvalid, "value is not an integer or out of range"};
+  }
+  int64_t sum = 0;
+  if (__builtin_add_overflow(number.value_or(0), delta, &sum)) {
+    return Error{ErrorCode::kInvalid, "increment or decrement would overflow"};
+  }
+  return sum;
+}
+
 }  // namespace varve

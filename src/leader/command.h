@@ -77,4 +77,7 @@ Status Validate(const Command& command);
 // A decimal integer as Redis reads one: no spaces, plus sign or leading zeros.
 std::optional<int64_t> ParseInteger(std::string_view text);
 
+// What kIncrement makes of a key. `number` is its value, if it is present and that is an integer.
+Result<int64_t> Incremented(bool present, std::optional<int64_t> number, int64_t delta);
+
 }  // namespace varve

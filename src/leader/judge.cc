@@ -48,14 +48,11 @@ Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
       if (!key.present) break;
       verdict.mutations.push_back({.key = std::move(op.key), .kind = RowKind::kDelete});
       break;
-    case OpKind::kIncrement:
-      if (key.present && !key.number)
-        return Error{ErrorCode::kInvalid, "value is not an integer or out of range"};
-      if (__builtin_add_overflow(key.number.value_or(0), op.delta, &verdict.receipt.number)) {
-        return Error{ErrorCode::kInvalid, "increment or decrement would overflow"};
-      }
+    case OpKind::kIncrement: {
+      ASSIGN_OR_RETURN(verdict.receipt.number, Incremented(key.present, key.number, op.delta));
       op.value = Bytes(std::to_string(verdict.receipt.number));
       [[fallthrough]];
+    }
     case OpKind::kPut:
     case OpKind::kInsert:
     case OpKind::kUpdate:

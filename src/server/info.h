@@ -9,7 +9,7 @@ namespace varve {
 
 // One line of INFO. The status page and /metrics report the same fields.
 struct InfoField {
-  std::string_view section;  // "Server", "Clients", "Memory", "CPU", "Varve" or "Counters".
+  std::string_view section;  // "Server", "Memory", "Varve", "Counters" and so on.
   std::string name;          // "varve_lag_ms", "connected_clients".
   std::variant<std::string, int64_t, double> value;
   std::string_view help;

@@ -49,12 +49,13 @@ void AddProcess(const Service& service, std::vector<InfoField>& fields) {
   Section server(fields, "Server");
   server.Add("redis_version", kRedisVersion, "The Redis release that plain commands follow");
   server.Add("redis_mode", "standalone", "Every node takes every key");
-  server.Add("role", "master", "Every node takes writes");
-  server.Add("loading", 0, "A node listens only once it can serve");
   server.Add("process_id", getpid(), "The process's id");
   server.Add("tcp_port", service.port, "The port for clients");
   server.Add("uptime_in_seconds", (std::chrono::steady_clock::now() - service.started) / 1s,
              "Seconds since the node began to serve");
+
+  Section(fields, "Persistence").Add("loading", 0, "A node listens only once it can serve");
+  Section(fields, "Replication").Add("role", "master", "Every node takes writes");
 
   Section clients(fields, "Clients");
   clients.Add("connected_clients", service.connections.load(), "Open client connections");

@@ -3,7 +3,7 @@
 import datetime
 
 import pytest
-from harness import wait_until
+from harness import varve, wait_until
 
 MIB = 1 << 20
 
@@ -229,5 +229,35 @@ def test_a_node_with_no_leader_refuses_fresh_reads_but_serves_old_ones(start_clu
     wait_until(lambda: cluster.nodes[1].info()["varve_lag_ms"] > 5000)
     assert db("GETAT", "RECENT", "k").word == "LAGGING"
     assert db("GET", "k").word == "LAGGING"
-    assert db("PUT", "k", "w").word in ("NOLEADER", "LAGGING")
+    assert db("PUT", "k", "w").word == "NOLEADER"
     assert db("GETAT", written, "k") == [written, [[b"v", written]]]
+
+
+def test_a_write_with_no_verdict_is_unknown_and_its_token_settles_it(start_cluster, connect):
+    cluster = start_cluster(nodes=1)
+    db = connect(cluster.add_node(never_lead=True))
+    db("PUT", "k", "v")
+    cluster.nodes[0].pause()
+    assert db("PUT", "k", "w", "TOKEN", "t").word == "UNKNOWN"
+    cluster.nodes[0].resume()
+    written = wait_until(lambda: cluster.nodes[1].call("PUT", "k", "w", "TOKEN", "t"))
+    assert [row for row in db("HISTORY", "k") if row[1] == b"w"] == [[written, b"w"]]
+
+
+@pytest.mark.parametrize("word", ["CORRUPT", "UNAVAILABLE"])
+def test_a_damaged_or_missing_value_is_never_absent(start_cluster, connect, tmp_path, word):
+    store = tmp_path / "store"
+    varve("init", "--store", store)
+    node = start_cluster(nodes=1, store=store, cache_disk=0).nodes[0]
+    node.call("PUT", "k", bytes(range(256)) * 400)
+    node.interrupt()
+    [blob] = [path for path in (store / "blobs").rglob("*") if path.is_file()]
+    size = blob.stat().st_size
+    blob.unlink()
+    if word == "CORRUPT":
+        blob.write_bytes(bytes(size))
+    node.start()
+    db = connect(node)
+    assert db("GET", "k").word == word
+    assert db.pipeline(["MULTI"], ("SET", "other", 1), ("GET", "k"), ["EXEC"])[-1].word == word
+    assert db("EXISTS", "other") == 0

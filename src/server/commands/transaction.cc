@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/commands/arguments.h"
-
 namespace varve::resp {
 namespace {
 
@@ -14,14 +12,6 @@ Entry Uncommitted(const std::optional<Bytes>& value, ValueRange part) {
   if (!value) return {};
   return {Timestamp::Max(), value->Slice(std::min<size_t>(part.offset, value->size()), part.size),
           value->size()};
-}
-
-Result<int64_t> Incremented(const Entry& old, int64_t delta) {
-  ASSIGN_OR_RETURN(int64_t number, ParseNumber(old.present() ? old.value.view() : "0"));
-  if (__builtin_add_overflow(number, delta, &number)) {
-    return Invalid("increment or decrement would overflow");
-  }
-  return number;
 }
 
 }  // namespace
@@ -71,12 +61,14 @@ Task<Result<Receipt>> Transaction::Apply(Commit commit) {
   Receipt receipt;
   for (size_t i = 0; i < commit.ops.size(); ++i) {
     Op& op = commit.ops[i];
+    const Entry& entry = old.entries[i];
     if (kind == OpKind::kIncrement) {
-      CO_ASSIGN_OR_RETURN(receipt.number, Incremented(old.entries[i], op.delta));
+      CO_ASSIGN_OR_RETURN(receipt.number,
+                          Incremented(entry.present(), ParseInteger(entry.value.view()), op.delta));
       Set(op.key, Bytes(std::to_string(receipt.number)));
     } else if (kind != OpKind::kDel) {
       Set(op.key, std::move(op.value));
-    } else if (old.entries[i].present()) {
+    } else if (entry.present()) {
       ++receipt.number;
       Set(op.key, std::nullopt);
     }
