@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import os
 import random
 
 import pytest
@@ -133,23 +134,35 @@ def test_each_key_is_watched_from_its_own_time(db, node, key, connect):
     assert db.pipeline(["MULTI"], ("INCR", late), ("INCR", unwatched), ["EXEC"])[-1] == [2, 2]
 
 
-def test_racing_transactions_lose_no_update_and_show_no_half(shared_cluster, connect, key):
-    a, b = key + b"a", key + b"b"
-
-    def transfer(db):
-        totals = []
-        while len(totals) < 25:
-            outcome = db.pipeline(["MULTI"], ("INCR", a), ("DECR", b), ["EXEC"])[-1]
-            if isinstance(outcome, list):
-                assert sum(outcome) == 0
-                totals.append(outcome[0])
-            else:
-                assert outcome.word == "OVERLOADED"
-        return totals
-
-    wires = [connect(node) for node in shared_cluster.nodes * 2]
+def race(cluster, connect, client):
+    """Runs `client` on several connections to each node at once, and joins their lists."""
+    wires = [connect(node) for node in cluster.nodes * 4]
     with concurrent.futures.ThreadPoolExecutor(len(wires)) as pool:
-        assert sorted(itertools.chain(*pool.map(transfer, wires))) == list(range(1, 151))
+        return list(itertools.chain(*pool.map(client, wires)))
+
+
+def test_racing_transactions_on_hot_counters_all_commit_in_some_order(shared_cluster, connect, key):
+    a, b = key + b"a", key + b"b"
+    steps = [("INCR", a), ("GET", b), ("DECRBY", b, 2), ("INCR", a), ("DEL", key), ("SET", key, 1)]
+
+    def client(db):
+        return [db.pipeline(["MULTI"], *steps, ["EXEC"])[-1] for _ in range(20)]
+
+    assert sorted(race(shared_cluster, connect, client)) == [
+        [n + 1, b"%d" % -n if n else None, -n - 2, n + 2, min(n, 1), "OK"] for n in range(0, 480, 2)
+    ]
+
+
+def test_racing_swaps_pass_each_value_on_once(shared_cluster, connect, key):
+    def client(db):
+        swaps = [(db("SET", key, new, "GET"), new) for new in (os.urandom(8) for _ in range(10))]
+        return [(old, new) for old, new in swaps if getattr(old, "word", None) != "OVERLOADED"]
+
+    swaps = race(shared_cluster, connect, client)
+    successors, value = dict(swaps), None
+    for _ in swaps:
+        value = successors.pop(value)
+    assert value == connect(shared_cluster.leader())("GET", key) is not None
 
 
 def test_readonly_still_reads_its_own_writes(db, key):

@@ -19,8 +19,11 @@ constexpr size_t kSlowBytesPerSecond = 1 * kMiB;
 
 Counter transaction_retries("transaction_retries",
                             "Transactions that started again because a key they read had changed");
+Counter blind_transactions("blind_transactions",
+                           "Transactions that met a conflict, and then wrote before they read");
 
 Task<Status> RunStep(const CommandSpec& spec, Call call) {
+  if (spec.Has(kTransacts)) call.transaction->set_conditional();
   if (const auto* run = std::get_if<Immediate>(&spec.handler)) co_return (*run)(call);
   if (const auto* run = std::get_if<Waiting>(&spec.handler)) co_return co_await (*run)(call);
   CO_ASSIGN_OR_RETURN(Write write, std::get<Planner>(spec.handler)(call.request));
@@ -30,70 +33,112 @@ Task<Status> RunStep(const CommandSpec& spec, Call call) {
   co_return kOk;
 }
 
-Task<Result<Reply>> RunSteps(Client& client, std::span<const Step> steps,
-                             Transaction& transaction) {
-  Reply reply(client.reply.protocol());
+// A watch that the horizon has passed counts as broken.
+bool IsBroken(const Result<Receipt>& verdict) {
+  return verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld);
+}
+
+Error Contended() {
+  return {ErrorCode::kConflict,
+          "other writes kept changing the keys that this transaction reads; nothing was applied, "
+          "so send it again"};
+}
+
+// The attempts at one list of steps, under one deadline.
+class Attempts {
+ public:
+  // The replies, or nothing if a watch was broken. Fails with kConflict to ask for another attempt.
+  using Outcome = Result<std::optional<Reply>>;
+
+  Attempts(Client& client, std::span<const Step> steps, const Watches& watches)
+      : client_(client), steps_(steps), watches_(watches) {}
+
+  Task<Outcome> Try();
+
+ private:
+  Task<Result<Reply>> RunSteps(Transaction& transaction);
+  Task<Outcome> CommitBlindly(const Transaction& transaction);
+  Future<Result<Receipt>> Submit(Commit commit);
+
+  Client& client_;
+  std::span<const Step> steps_;
+  const Watches& watches_;
+  const Instant deadline_ = Now() + kAnswerTimeout;
+};
+
+Task<Attempts::Outcome> Attempts::Try() {
+  const bool changes = std::ranges::any_of(steps_, [](auto& step) { return step.spec->changes(); });
+  Transaction transaction(client_.session, changes ? When::Latest() : client_.plain_when());
+  CO_ASSIGN_OR_RETURN(Reply reply, co_await Within(deadline_, RunSteps(transaction)));
+  Commit commit = transaction.CheckedCommit(watches_);
+  const bool checks_reads =
+      std::ranges::any_of(commit.ops, [](const Op& op) { return op.if_version.has_value(); });
+  const Result<Receipt> verdict = co_await Submit(std::move(commit));
+  if (verdict.ok()) co_return std::move(reply);
+  if (!IsBroken(verdict)) co_return verdict.error();
+  if (!checks_reads) co_return std::nullopt;
+  if (!transaction.conditional()) co_return co_await CommitBlindly(transaction);
+
+  // Either a read or a watch was broken. A commit of the watches alone tells which.
+  Commit watches_alone = Transaction(client_.session, {}).CheckedCommit(watches_);
+  if (IsBroken(co_await Submit(std::move(watches_alone)))) co_return std::nullopt;
+  co_return Contended();
+}
+
+// A hot counter would starve some of its clients if they could only try again. So the writes go
+// first, and the replies come from running the steps on the state just before the commit.
+Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) {
+  blind_transactions.Add();
+  const Result<Receipt> verdict = co_await Submit(transaction.BlindCommit(watches_));
+  if (IsBroken(verdict)) co_return std::nullopt;
+  if (verdict.Is(ErrorCode::kInvalid)) co_return Contended();  // An increment no longer works.
+  CO_RETURN_IF_ERROR(verdict);
+  Transaction replay(client_.session, When::At(verdict->ts - 1us));
+  Result<Reply> reply = co_await Within(deadline_, RunSteps(replay));
+  if (reply.ok()) co_return *std::move(reply);
+  co_return MakeError(ErrorCode::kUnknown,
+                      "the transaction committed at {}, but its replies could not be read: {}",
+                      verdict->ts, reply.error());
+}
+
+Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
+  Reply reply(client_.reply.protocol());
   size_t done = 0;
-  for (const Step& step : steps) {
+  for (const Step& step : steps_) {
     const Status status =
-        co_await RunStep(*step.spec, {client, step.request, reply, {}, &transaction});
+        co_await RunStep(*step.spec, {client_, step.request, reply, {}, &transaction});
     if (status.Is(ErrorCode::kInvalid)) {
       reply.Fail(status.error());
     } else {
       CO_RETURN_IF_ERROR(status);
     }
-    CO_RETURN_IF_ERROR(client.service.memory.Admit(reply.size()));
+    CO_RETURN_IF_ERROR(client_.service.memory.Admit(reply.size()));
     if (++done % kStepsPerTurn == 0) co_await Yield();
   }
   co_return reply;
 }
 
-// Whether it committed. A watch that the horizon has passed counts as broken.
-Task<Result<bool>> TryCommit(Session& session, Commit commit, Instant deadline) {
-  if (commit.ops.empty()) co_return true;
+Future<Result<Receipt>> Attempts::Submit(Commit commit) {
+  if (commit.ops.empty()) return Future<Result<Receipt>>::Ready(Receipt{});
   size_t bytes = 0;
   for (const Op& op : commit.ops) bytes += op.value.size();
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);
-  const Result<Receipt> verdict = co_await SubmitBy(deadline, session, std::move(commit), grace);
-  if (verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld)) co_return false;
-  CO_RETURN_IF_ERROR(verdict);
-  co_return true;
+  return SubmitBy(deadline_, client_.session, std::move(commit), grace);
 }
 
 }  // namespace
 
 Task<Result<std::optional<Reply>>> Transact(Client& client, std::span<const Step> steps,
                                             const Watches& watches) {
-  const Instant start = Now();
-  const Instant deadline = start + kAnswerTimeout;
-  const bool changes = std::ranges::any_of(steps, [](auto& step) { return step.spec->changes(); });
-  const When when = changes ? When::Latest() : client.plain_when();
-  Backoff backoff(1ms, 50ms);
-  while (Now() < start + kRetryTimeout) {
-    Transaction transaction(client.session, when);
-    CO_ASSIGN_OR_RETURN(Reply reply,
-                        co_await Within(deadline, RunSteps(client, steps, transaction)));
-    Commit commit = transaction.ToCommit(watches);
-    const bool checks_reads =
-        std::ranges::any_of(commit.ops, [](const Op& op) { return op.if_version.has_value(); });
-    CO_ASSIGN_OR_RETURN(const bool committed,
-                        co_await TryCommit(client.session, std::move(commit), deadline));
-    if (committed) co_return std::move(reply);
-    if (!checks_reads) co_return std::nullopt;
-
-    // Either a read or a watch was broken. A commit of the watches alone tells which.
-    Commit watches_alone = Transaction(client.session, when).ToCommit(watches);
-    const Result<bool> unbroken =
-        co_await TryCommit(client.session, std::move(watches_alone), deadline);
-    if (!unbroken.ok()) break;
-    if (!*unbroken) co_return std::nullopt;
-    transaction_retries.Add();
+  const Instant last_start = Now() + kRetryTimeout;
+  Attempts attempts(client, steps, watches);
+  for (Backoff backoff(1ms, 50ms);; transaction_retries.Add()) {
+    Attempts::Outcome outcome = co_await attempts.Try();
+    if (!outcome.Is(ErrorCode::kConflict)) co_return outcome;
     co_await backoff.Wait();
+    if (Now() >= last_start) co_return Error{ErrorCode::kOverloaded, outcome.error().message};
     client.session.MarkArrival();
   }
-  co_return Error{ErrorCode::kOverloaded,
-                  "other writes kept changing the keys that this transaction reads; nothing was "
-                  "applied, so send it again"};
 }
 
 }  // namespace varve::resp

@@ -39,15 +39,15 @@ Task<Result<Entries>> Transaction::Get(std::vector<std::string> keys, ValueRange
 
 void Transaction::Set(std::string_view key, std::optional<Bytes> value) {
   Touch& touch = touched_[std::string(key)];
-  touch.written = true;
-  touch.value = std::move(value);
+  touch = {.read_version = touch.read_version, .written = true, .value = std::move(value)};
   wrote_ = true;
 }
 
 // A plain command's ops are all of one kind.
 Task<Result<Receipt>> Transaction::Apply(Commit commit) {
   const OpKind kind = commit.ops.front().kind;
-  Entries old{.entries = std::vector<Entry>(commit.ops.size())};
+  conditional_ |= !Allows(kind, true) || !Allows(kind, false);
+  Entries old;
   if (kind != OpKind::kPut) {
     std::vector<std::string> keys;
     std::ranges::transform(commit.ops, std::back_inserter(keys), &Op::key);
@@ -58,37 +58,51 @@ Task<Result<Receipt>> Transaction::Apply(Commit commit) {
                            [&](auto& entry) { return Allows(kind, entry.present()); })) {
     co_return Error{ErrorCode::kConflict, "a condition was false"};
   }
-  Receipt receipt;
-  for (size_t i = 0; i < commit.ops.size(); ++i) {
-    Op& op = commit.ops[i];
-    const Entry& entry = old.entries[i];
+  Receipt receipt{.number = std::ranges::count_if(old.entries, &Entry::present)};
+  for (Op& op : commit.ops) {
     if (kind == OpKind::kIncrement) {
-      CO_ASSIGN_OR_RETURN(receipt.number,
-                          Incremented(entry.present(), ParseInteger(entry.value.view()), op.delta));
-      Set(op.key, Bytes(std::to_string(receipt.number)));
-    } else if (kind != OpKind::kDel) {
-      Set(op.key, std::move(op.value));
-    } else if (entry.present()) {
-      ++receipt.number;
-      Set(op.key, std::nullopt);
+      CO_ASSIGN_OR_RETURN(receipt.number, Increment(op.key, old.entries.front(), op.delta));
+    } else {
+      Set(op.key, kind == OpKind::kDel ? std::nullopt : std::optional(std::move(op.value)));
     }
   }
   co_return receipt;
 }
 
-Commit Transaction::ToCommit(const Watches& watches) const {
+Result<int64_t> Transaction::Increment(const std::string& key, const Entry& old, int64_t delta) {
+  const Result<int64_t> sum = Incremented(old.present(), ParseInteger(old.value.view()), delta);
+  conditional_ |= !sum.ok();
+  RETURN_IF_ERROR(sum);
+  Touch& touch = touched_[key];
+  std::optional<int64_t> added = touch.written ? touch.added : 0;
+  // The leader tests only the total for overflow, which is enough if every step goes one way.
+  if (added) {
+    conditional_ |= *added != 0 && (*added < 0) != (delta < 0);
+    conditional_ |= __builtin_add_overflow(*added, delta, &*added);
+  }
+  Set(key, Bytes(std::to_string(*sum)));
+  touch.added = added;
+  return sum;
+}
+
+Commit Transaction::ToCommit(const Watches& watches, bool checked) const {
   std::map<std::string_view, Op> ops;
   for (const auto& [key, since] : watches.since) {
     ops[key] = {.kind = OpKind::kCheck, .key = key, .read_at = since};
   }
   for (const auto& [key, touch] : touched_) {
-    if (!wrote_) break;
+    if (!touch.written && !(checked && wrote_)) continue;
     const auto [place, unwatched] = ops.try_emplace(key, Op{.kind = OpKind::kCheck, .key = key});
     Op& op = place->second;
     // A watch began before the read, so it covers it.
-    if (unwatched) op.if_version = touch.read_version;
-    if (touch.written) op.kind = touch.value ? OpKind::kPut : OpKind::kDel;
-    op.value = touch.value.value_or(Bytes());
+    if (checked && unwatched) op.if_version = touch.read_version;
+    if (!checked && touch.added) {
+      op.kind = OpKind::kIncrement;
+      op.delta = *touch.added;
+    } else if (touch.written) {
+      op.kind = touch.value ? OpKind::kPut : OpKind::kDel;
+      op.value = touch.value.value_or(Bytes());
+    }
   }
   Commit commit;
   for (auto& [key, op] : ops) commit.ops.push_back(std::move(op));

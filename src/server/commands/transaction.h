@@ -16,7 +16,7 @@ inline bool Allows(OpKind kind, bool present) {
 }
 
 // One attempt at some commands: reads at one timestamp, under the writes that they have made so
-// far. Nothing leaves the node until the caller submits ToCommit.
+// far. Nothing leaves the node until the caller submits a commit.
 class Transaction {
  public:
   Transaction(Session& session, When when) : session_(session), when_(when) {}
@@ -27,21 +27,33 @@ class Transaction {
   // Judges a plain command's ops as the leader would, and keeps their effect.
   Task<Result<Receipt>> Apply(Commit commit);
 
+  // Whether other values read could have led to other writes, not counting an increment's result.
+  bool conditional() const { return conditional_; }
+  void set_conditional() { conditional_ = true; }
+
   // The writes, on condition that no key that was read or is watched has changed. Reads with no
   // write need no check, since they all saw one timestamp.
-  Commit ToCommit(const Watches& watches) const;
+  Commit CheckedCommit(const Watches& watches) const { return ToCommit(watches, true); }
+  // The writes, with the increments left to the leader and only the watches as conditions. Unless
+  // conditional(), it has the effect of running the commands at its own timestamp.
+  Commit BlindCommit(const Watches& watches) const { return ToCommit(watches, false); }
 
  private:
   struct Touch {
     std::optional<Timestamp> read_version;
     bool written = false;
     std::optional<Bytes> value;
+    std::optional<int64_t> added;  // If `value` is the stored number plus this.
   };
+
+  Result<int64_t> Increment(const std::string& key, const Entry& old, int64_t delta);
+  Commit ToCommit(const Watches& watches, bool checked) const;
 
   Session& session_;
   When when_;
   std::map<std::string, Touch, std::less<>> touched_;
   bool wrote_ = false;
+  bool conditional_ = false;
 };
 
 }  // namespace varve::resp
