@@ -22,7 +22,7 @@ from .history import (
 PORT = 7400
 PASSWORD = "only-in-this-network-namespace"
 # Longer than any pause, so that requests that sat in a paused node's sockets are checked too.
-PATIENCE_SECONDS = 15
+PATIENCE_SECONDS = 18
 
 Word = str | bytes | int
 _connection_ids = itertools.count()

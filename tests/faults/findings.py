@@ -18,7 +18,7 @@ PROMISES = {
     "too-old": "TOOOLD exactly below the horizon, naming both timestamps",
     "horizon": "the horizon never moves back or passes the retention",
     "pins": "a pinned timestamp stays readable on every node",
-    "cut-off": "a follower that is cut off for 5 s refuses LATEST at once",
+    "cut-off": "a node that is cut off for 5 s refuses LATEST at once",
     "failover": "a leader that the others cannot reach is replaced within 10 s",
     "answers": "a running node answers within 4 s, keeps connections, and gives only due errors",
     "recovery": "once a fault is over, every node serves again unaided",

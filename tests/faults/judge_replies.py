@@ -121,7 +121,7 @@ class ReplyJudge:
         self._judge_age(oracle, read, when)
         answered = call.error not in (LOST, ABANDONED)
         if when == "LATEST" and answered and (fault := self._timeline.cut_off(call)):
-            self.findings.counts["LATEST reads on cut-off followers"] += 1
+            self.findings.counts["LATEST reads on cut-off nodes"] += 1
             if call.error != "LAGGING":
                 self.findings.violation("cut-off", "it did not refuse", read, fault)
             elif call.done - call.turn > _AT_ONCE:

@@ -19,7 +19,7 @@ ROWS = "row/"
 PIN_SECONDS = 15
 WRITERS = 48
 # A copy sent this long after the first is still well inside the token's 60 s.
-LAST_COPY = 40 * SECOND
+LAST_COPY = 35 * SECOND
 
 
 def bounds(prefix: str) -> tuple[str, str]:

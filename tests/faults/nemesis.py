@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 from typing import NamedTuple
 
 from . import commands, network
-from .client import Client
+from .client import PORT, Client
 from .cluster import Cluster
 from .history import SECOND, Fault, now
 from .stores import Disk, Minio
@@ -19,6 +19,8 @@ Effect = contextlib.AbstractAsyncContextManager[None]
 BOTH_WAYS = ("input", "output")
 # Past the 5 s after which a node must refuse to call itself fresh.
 LONG = (6.5, 8.0)
+# Past the 10 s for which collection waits for a node that holds an old checkpoint.
+VERY_LONG = (11.0, 12.0)
 # On both sides of the lease.
 SHORT = (0.1, 1.5)
 
@@ -56,6 +58,7 @@ class Nemesis:
             Kind("terminate-leader", leader, terminate, SHORT),
             Kind("pause-leader", leader, self._pause, SHORT),
             Kind("pause-leader-long", leader, self._pause, LONG),
+            Kind("pause-follower-long", follower, self._pause, VERY_LONG),
             Kind("wipe-cache", anyone, self._wipe_cache, (0, 0)),
             Kind("roll-back-cache", anyone, self._roll_back_cache, (0, 0)),
             Kind("split", self._minority, partial(self._cut, BOTH_WAYS), (1, 3)),
@@ -70,7 +73,11 @@ class Nemesis:
             fill = partial(_to_store, disk.full)
             self.kinds.append(Kind("fill-store", list, fill, (2, 5), overlaps=False))
         if minio:
-            self.kinds.append(Kind("lose-store", anyone, self._lose_store, (2, 7)))
+            lose_store = partial(self._deafen, f"tcp sport {network.STORE_PORT}")
+            self.kinds.append(Kind("lose-store", anyone, lose_store, (1, 4)))
+            # It hears only its clients, so nothing but its own clock can tell it that it is stale.
+            strand = partial(self._deafen, f"tcp dport != {PORT}")
+            self.kinds.append(Kind("strand-leader", leader, strand, LONG, overlaps=False))
         elif disk:
             power_cut = partial(self._power_cut, disk)
             self.kinds.append(Kind("power-cut", everyone, power_cut, (0, 0), overlaps=False))
@@ -184,8 +191,8 @@ class Nemesis:
                 await asyncio.sleep(0.1)
             yield
 
-    def _lose_store(self, nodes: list[str]) -> Effect:
-        return network.dropping(nodes[0], "input", f"tcp sport {network.STORE_PORT}")
+    def _deafen(self, match: str, nodes: list[str]) -> Effect:
+        return network.dropping(nodes[0], "input", match)
 
     @contextlib.asynccontextmanager
     async def _power_cut(self, disk: Disk, nodes: list[str]) -> AsyncIterator[None]:

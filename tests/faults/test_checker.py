@@ -173,6 +173,8 @@ LIES = [
     case("horizon passes a pin", "pins", PIN, info(24, 16)),
     case("cut-off follower serves", "cut-off", fault("cut-off-follower", 40, 48),
          get(call(46), "LATEST", 46)),
+    case("stranded leader serves", "cut-off", fault("strand-leader", 40, 48),
+         info(41, 1, leads=True), get(call(46), "LATEST", 46)),
     case("cut-off follower refuses slowly", "cut-off", fault("cut-off-follower", 40, 50),
          Read(call(46, "LAGGING", takes=3), "LATEST", 0, [])),
     case("leader not replaced", "failover", fault("cut-off-leader", 40, 53),

@@ -49,16 +49,19 @@ class Timeline:
         return next((p for a, b, p in live if a <= start and end <= b and p.ts <= ts), None)
 
     def cut_off(self, call: Call) -> Fault | None:
-        """The fault that had kept this follower from every peer for 5 s, throughout the call."""
+        """The fault that had kept this node from every peer for 5 s, throughout the call."""
         spans = self._cut_off.get(call.sent // SECOND, [])
         within = (fault for start, end, fault in spans if start <= call.sent and call.done <= end)
         return next((fault for fault in within if call.node in fault.nodes), None)
 
     def _cut_off_spans(self) -> Iterable[tuple[int, int, Fault]]:
         for fault in self.faults:
-            # It still reaches the store, so it may win an election and be a follower no more.
-            if fault.kind == "cut-off-follower" and not any(
-                info.leads and info.call.node in fault.nodes for info in self.infos_during(fault)
+            # A follower that still reaches the store may win an election.
+            if fault.kind == "strand-leader" or (
+                fault.kind == "cut-off-follower"
+                and not any(
+                    i.leads and i.call.node in fault.nodes for i in self.infos_during(fault)
+                )
             ):
                 yield fault.effective + 5 * SECOND, fault.end, fault
 
