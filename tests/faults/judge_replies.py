@@ -156,6 +156,9 @@ class ReplyJudge:
                 self.findings.counts["reads that needed a pin"] += late
         elif call.error == "TOOOLD":
             named = [int(number) for number in re.findall(r"\d{10,}", call.message)]
+            # PIN first resolves LATEST or RECENT, and the horizon may pass that before the grant.
+            if isinstance(event, Pin) and isinstance(when, str) and named:
+                when = min(named)
             horizon = timeline.highest_horizon.at(oracle.ceiling.at(call.done))
             if not isinstance(when, int) or when not in named or max(named) <= when:
                 self.findings.violation("too-old", "it names no later horizon", event)
