@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include "log/collect.h"
+#include "log/log_writer.h"
+#include "log/tailer.h"
+#include "sim/world/sandbox.h"
+
+namespace varve::sim {
+namespace {
+
+using Found = Tailer::Found;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ClusterId kCluster{7};
+constexpr Epoch kOld{1, 10};
+constexpr Epoch kNew{2, 20};
+
+class LogTest : public testing::Test {
+ protected:
+  LogTest() { tailer_.Restart(Publish({}), kOld); }
+
+  Root Publish(const Root& root) { return *box_.Run(roots_.Publish(root)); }
+
+  void Write(const Record& record) {
+    box_.objects().Write(RecordName(record.position), SealRecord(kCluster, record));
+  }
+  void Write(Epoch epoch, int64_t slot, int64_t confirmed) {
+    Write({.position = {epoch, {slot}}, .confirmed = {confirmed}});
+  }
+  void WriteFence(int64_t slot) {
+    Write({.position = {kOld, {slot}}, .confirmed = {slot - 1}, .body = Fence{{kNew}}});
+  }
+
+  Result<Found> ReadToEnd() {
+    for (;;) {
+      Result<Found> found = box_.Run(tailer_.Poll());
+      if (!found.ok() || *found != Found::kMore) return found;
+    }
+  }
+
+  Sandbox box_;
+  Roots roots_{box_.store(), kCluster};
+  std::vector<int64_t> delivered_;
+  Tailer tailer_{box_.store(), kCluster, roots_, kMiB, [this](const Record& record, Instant) {
+                   delivered_.push_back(record.position.slot.value);
+                   return kOk;
+                 }};
+};
+
+TEST_F(LogTest, RecordIsDeliveredOnlyOnceALaterOneConfirmsIt) {
+  Write(kOld, 1, 0);
+  Write(kOld, 2, 0);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, IsEmpty());
+  Write(kOld, 3, 1);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, ElementsAre(1));
+}
+
+TEST_F(LogTest, FenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
+  Write(kOld, 1, 0);
+  WriteFence(2);
+  Write(kOld, 3, 0);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, ElementsAre(1, 2));
+  EXPECT_EQ(tailer_.next(), (LogPosition{kNew, {3}}));
+}
+
+TEST_F(LogTest, FenceInACollectedSlotIsDiscarded) {
+  Publish({.checkpoint = {{1}}, .cut_slot = {5}, .confirmed = {6}, .floor = {5}});
+  WriteFence(1);
+  EXPECT_EQ(*ReadToEnd(), Found::kCollected);
+  EXPECT_THAT(delivered_, IsEmpty());
+}
+
+TEST_F(LogTest, LostRecordIsNotTakenForTheTail) {
+  Write(kOld, 2, 1);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(LogTest, LogThatStandsStillProvesNoFreshness) {
+  const Instant began = Now();
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_EQ(tailer_.fresh_at(), kLongAgo);
+  box_.RunFor(10s);
+  Write(kOld, 1, 0);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_EQ(tailer_.fresh_at(), began);
+}
+
+TEST_F(LogTest, NewestRootIsFoundInFewGetsAndItsFloorNeverFalls) {
+  for (int64_t id = 1; id <= 1000; ++id) {
+    Publish({.checkpoint = {{id}}, .cut_slot = {id}, .floor = {id == 500 ? id : 0}});
+  }
+  EXPECT_EQ(Publish({.checkpoint = {{3}}, .cut_slot = {3}}).checkpoint.id, CheckpointId{1000});
+  const uint64_t gets_before = box_.objects().requests(StoreOp::kGet);
+  Roots newcomer(box_.store(), kCluster);
+  const Root newest = *box_.Run(newcomer.Newest());
+  EXPECT_EQ(newest.number, 1001);
+  EXPECT_EQ(newest.floor, Slot{500});
+  EXPECT_LE(box_.objects().requests(StoreOp::kGet) - gets_before, 20U);
+}
+
+TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
+  Write(kOld, 1, 0);
+  WriteFence(2);
+  Write(kOld, 3, 0);
+  Write(kNew, 3, 2);
+  Write(kNew, 4, 3);
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3})).ok());
+  EXPECT_THAT(box_.objects().Names("log/"),
+              ElementsAre(RecordName({kOld, {2}}), RecordName({kNew, {4}})));
+}
+
+TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {
+  std::vector<Record> confirmed;
+  LogWriter writer(
+      box_.store(), kCluster, {kOld, {1}},
+      {.record_bytes = kMiB, .records_in_flight = 2, .on_confirmed = [&](const Confirmation& next) {
+         confirmed.push_back(next.record);
+       }});
+  SimStore::Trap first(box_.objects(), {.op = StoreOp::kCreate, .limit = 1}, Fate::kHold);
+  writer.Append(Bytes("a"), 10s);
+  writer.Append(Bytes("b"), 1s);
+  box_.RunFor(1s);
+  EXPECT_THAT(confirmed, IsEmpty());
+  first.Release();
+  box_.RunFor(1s);
+  ASSERT_EQ(confirmed.size(), 2U);
+  EXPECT_EQ(confirmed[1].confirmed, Slot{0});
+  EXPECT_GT(confirmed[1].lease, 9s);
+}
+
+}  // namespace
+}  // namespace varve::sim
