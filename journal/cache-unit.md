@@ -1,6 +1,6 @@
 # The disk cache's unit
 
-A store gives few gets, so a node that fills its disk one 4 KiB block at a time stays cold for hours.
+A store gives few gets, so a node that fills its disk one 4 KiB block at a time is slow to warm.
 But where the data does not fit, a large unit is fetched and thrown away at every miss. I measured
 both sides with `store_bench STORE CACHE 10ms units`: 1 GiB of tables in a directory delayed by
 10 ms, 32 readers of single blocks, a chance in inverse proportion to rank with hot blocks scattered,

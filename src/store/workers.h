@@ -6,7 +6,7 @@
 #include "base/executor.h"
 
 namespace boost::asio {
-class thread_pool;
+class thread_pool;  // NOLINT(readability-identifier-naming)
 }
 
 namespace varve {

@@ -88,7 +88,7 @@ bool Minio::Start(const std::string& address) {
   return false;
 }
 
-void Minio::Stop() {
+void Minio::Stop() const {
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }

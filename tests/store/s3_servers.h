@@ -53,7 +53,7 @@ class Minio {
 
  private:
   bool Start(const std::string& address);
-  void Stop();
+  void Stop() const;
 
   TemporaryDirectory directory_;
   Variable certificate_{"AWS_CA_BUNDLE", directory_ / "certs/public.crt"};

@@ -71,7 +71,7 @@ class Transfer {
     curl_off_t length = 0;
     if (body.empty())
       curl_easy_getinfo(transfer->easy_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
-    const size_t needed = std::max<size_t>(body.size() + size, std::max<curl_off_t>(length, 0));
+    const size_t needed = length > 0 ? length : body.size() + size;
     if (needed > kMaxResponseBytes) return CURL_WRITEFUNC_ERROR;
     body.reserve(needed);
     body.append(data, size);
@@ -93,8 +93,8 @@ class Transfer {
 };
 
 CURLM* NewMulti(size_t pooled_connections) {
-  static const CURLcode kStarted = curl_global_init(CURL_GLOBAL_DEFAULT);
-  INVARIANT(kStarted == CURLE_OK, "libcurl starts");
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  INVARIANT(started == CURLE_OK, "libcurl starts");
   CURLM* multi = curl_multi_init();
   curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(pooled_connections));
   return multi;

@@ -71,7 +71,7 @@ Result<std::string> ReadPage(const Bytes& page, const std::string& store_prefix,
         {std::string(key.substr(store_prefix.size())), object.child("Size").text().as_ullong()});
   }
   if (!result.child("IsTruncated").text().as_bool()) return "";
-  const std::string token = result.child_value("NextContinuationToken");
+  std::string token = result.child_value("NextContinuationToken");
   if (token.empty()) return Error{ErrorCode::kUnavailable, "the store cut a listing short"};
   return token;
 }
