@@ -17,7 +17,7 @@ from .cluster import RECOVERY_SECONDS, Cluster, StuckError
 from .history import DOCUMENTS, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, now
 from .nemesis import Nemesis
 from .stores import Disk, Minio
-from .system import call, spawn
+from .system import CommandError, call, spawn
 
 _READERS_PER_PROCESS = 700
 
@@ -125,8 +125,12 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
             watcher.cancel()
         async with cluster.outage(nodes, restarted=True):
             await cluster.stop(nodes, signal.SIGKILL)
-        if minio:
-            await minio.stop()
+    try:
+        await call(options.varve, "verify", "--store", url)
+    except CommandError as error:
+        recorder.add(Mishap("durability", now(), str(error)))
+    if minio:
+        await minio.stop()
 
 
 def main() -> int:

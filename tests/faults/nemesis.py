@@ -73,11 +73,8 @@ class Nemesis:
             fill = partial(_to_store, disk.full)
             self.kinds.append(Kind("fill-store", list, fill, (2, 5), overlaps=False))
         if minio:
-            lose_store = partial(self._deafen, f"tcp sport {network.STORE_PORT}")
-            self.kinds.append(Kind("lose-store", anyone, lose_store, (1, 4)))
-            # It hears only its clients, so nothing but its own clock can tell it that it is stale.
-            strand = partial(self._deafen, f"tcp dport != {PORT}")
-            self.kinds.append(Kind("strand-leader", leader, strand, LONG, overlaps=False))
+            self.kinds.append(Kind("lose-store", anyone, self._lose_store, (1, 4)))
+            self.kinds.append(Kind("strand-leader", leader, self._strand, LONG, overlaps=False))
         elif disk:
             power_cut = partial(self._power_cut, disk)
             self.kinds.append(Kind("power-cut", everyone, power_cut, (0, 0), overlaps=False))
@@ -191,8 +188,18 @@ class Nemesis:
                 await asyncio.sleep(0.1)
             yield
 
-    def _deafen(self, match: str, nodes: list[str]) -> Effect:
-        return network.dropping(nodes[0], "input", match)
+    def _lose_store(self, nodes: list[str]) -> Effect:
+        """Only the replies are lost, so the node's last requests still land."""
+        return network.dropping(nodes[0], "input", f"tcp sport {network.STORE_PORT}")
+
+    @contextlib.asynccontextmanager
+    async def _strand(self, nodes: list[str]) -> AsyncIterator[None]:
+        """Only clients reach it, so nothing but its own clock can tell it that it is stale."""
+        async with (
+            network.dropping(nodes[0], "output", f"tcp sport != {PORT}"),
+            network.dropping(nodes[0], "input", f"tcp dport != {PORT}"),
+        ):
+            yield
 
     @contextlib.asynccontextmanager
     async def _power_cut(self, disk: Disk, nodes: list[str]) -> AsyncIterator[None]:

@@ -5,13 +5,17 @@ from asyncio.subprocess import PIPE, STDOUT, Process
 from pathlib import Path
 
 
+class CommandError(Exception):
+    pass
+
+
 async def call(*command: object, stdin: str = "") -> str:
     """Runs a command to its end, and returns what it printed."""
     words = [str(word) for word in command]
     process = await asyncio.create_subprocess_exec(*words, stdin=PIPE, stdout=PIPE, stderr=STDOUT)
     output = (await process.communicate(stdin.encode()))[0].decode()
     if process.returncode:
-        raise RuntimeError(f"{' '.join(words)} failed: {output}")
+        raise CommandError(f"{' '.join(words)} failed: {output}")
     return output.strip()
 
 
