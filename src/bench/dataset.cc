@@ -3,16 +3,18 @@
 #include <xxhash.h>
 
 #include <array>
-#include <charconv>
 #include <cmath>
 #include <cstring>
 
 #include <fmt/compile.h>
 
 #include "bench/random.h"
+#include "client/resp.h"
 
 namespace varve::bench {
 namespace {
+
+using client::ToNumber;
 
 // Every value starts {"etag":"<the seal, 16 hex digits>","rev":<its write>,
 constexpr std::string_view kBeforeSeal = R"({"etag":")";
@@ -78,14 +80,6 @@ void AppendDocument(std::string& out, Random& random) {
   out.resize(size);
 }
 
-template <typename Number>
-std::optional<Number> Parse(std::string_view digits, int base) {
-  Number number = 0;
-  const char* end = digits.data() + digits.size();
-  const auto [stop, error] = std::from_chars(digits.data(), end, number, base);
-  return error == std::errc() && stop == end ? std::optional(number) : std::nullopt;
-}
-
 }  // namespace
 
 std::string Dataset::Key(uint64_t number) const {
@@ -97,7 +91,7 @@ std::optional<uint64_t> Dataset::Number(std::string_view key) const {
   if (key.size() != slash + 1 + kKeyDigits || !key.starts_with(name()) || key[slash] != '/') {
     return std::nullopt;
   }
-  const auto number = Parse<uint64_t>(key.substr(slash + 1), 10);
+  const auto number = ToNumber<uint64_t>(key.substr(slash + 1));
   return number < size_ ? number : std::nullopt;
 }
 
@@ -122,11 +116,11 @@ std::string Dataset::Value(uint64_t key, WriteId write) const {
 
 std::optional<WriteId> Dataset::Identify(uint64_t key, std::string_view value) const {
   if (value.size() <= kWriteStart || !value.starts_with(kBeforeSeal) ||
-      Parse<uint64_t>(value.substr(kBeforeSeal.size(), kSealDigits), 16) != Seal(key, value)) {
+      ToNumber<uint64_t>(value.substr(kBeforeSeal.size(), kSealDigits), 16) != Seal(key, value)) {
     return std::nullopt;
   }
   const std::string_view rest = value.substr(kWriteStart);
-  return Parse<WriteId>(rest.substr(0, rest.find(',')), 10);
+  return ToNumber<WriteId>(rest.substr(0, rest.find(',')));
 }
 
 }  // namespace varve::bench

@@ -40,7 +40,8 @@ Monitor::Monitor(const Target& target, Schedule schedule)
   }
 }
 
-Task<> Monitor::Watch(std::string address, client::Credentials credentials, NodeRecord& node) {
+Task<> Monitor::Watch(std::string address, client::Credentials credentials,
+                      NodeRecord& node) const {
   client::Connection connection(std::move(address), std::move(credentials));
   for (Instant last = Now(); Now() < schedule_.end; co_await Sleep(kInterval)) {
     Result<client::Info> info = co_await FetchInfo(connection, kTimeout);

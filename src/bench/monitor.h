@@ -33,7 +33,7 @@ class Monitor {
   const std::vector<NodeRecord>& nodes() const { return nodes_; }
 
  private:
-  Task<> Watch(std::string address, client::Credentials credentials, NodeRecord& node);
+  Task<> Watch(std::string address, client::Credentials credentials, NodeRecord& node) const;
 
   Schedule schedule_;
   std::vector<NodeRecord> nodes_;

@@ -117,13 +117,15 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
 }
 
 void AddFaultOptions(CLI::App& group, Scenario& scenario) {
-  static const std::map<std::string, Fault> kFaults = {{"kill-leader", Fault::kKillLeader},
-                                                       {"kill-follower", Fault::kKillFollower},
-                                                       {"pause-follower", Fault::kPauseFollower},
-                                                       {"stepdown", Fault::kStepDown}};
-  const auto choose = [&scenario](const std::string& name) { scenario.fault = kFaults.at(name); };
+  const std::map<std::string, Fault> faults = {{"kill-leader", Fault::kKillLeader},
+                                               {"kill-follower", Fault::kKillFollower},
+                                               {"pause-follower", Fault::kPauseFollower},
+                                               {"stepdown", Fault::kStepDown}};
+  const auto choose = [&scenario, faults](const std::string& name) {
+    scenario.fault = faults.at(name);
+  };
   group.add_option_function<std::string>("--fault", choose, "What to do")
-      ->check(CLI::IsMember(kFaults));
+      ->check(CLI::IsMember(faults));
   AddDuration(group, "--fault-at", scenario.fault_at, "When, after the warm-up")
       ->default_str("halfway");
   AddDuration(group, "--pause-length", scenario.pause_length, "How long a follower is paused");

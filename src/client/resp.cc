@@ -1,7 +1,5 @@
 #include "client/resp.h"
 
-#include <charconv>
-
 #include "base/limits.h"
 
 namespace varve::client {
@@ -17,12 +15,21 @@ void AppendHeader(std::string& out, char type, size_t count) {
   out += kEndOfLine;
 }
 
-std::optional<int64_t> ToNumber(std::string_view digits) {
-  int64_t number = 0;
-  const char* end = digits.data() + digits.size();
-  const auto [stop, error] = std::from_chars(digits.data(), end, number);
-  if (error != std::errc() || stop != end) return std::nullopt;
-  return number;
+struct Item {
+  size_t bytes = 0;
+  int64_t elements = 0;  // Of an array. They follow as items of their own.
+};
+
+// What the first line of an item says about it, or nothing if it is not RESP.
+std::optional<Item> ItemOf(std::string_view line) {
+  const Item bare{.bytes = line.size() + kEndOfLine.size()};
+  if (line.starts_with(':') || line.starts_with('+') || line.starts_with('-')) return bare;
+  if (line == "$-1" || line == "*-1") return bare;
+  if (!line.starts_with('$') && !line.starts_with('*')) return std::nullopt;
+  const std::optional<uint32_t> count = ToNumber<uint32_t>(line.substr(1));
+  if (!count || *count > kMaxValueBytes) return std::nullopt;
+  if (line[0] == '*') return Item{.bytes = bare.bytes, .elements = *count};
+  return Item{.bytes = bare.bytes + *count + kEndOfLine.size()};
 }
 
 Error NotResp(std::string_view bytes) {
@@ -43,23 +50,14 @@ void AppendRequest(std::string& out, std::span<const std::string_view> words) {
 
 Result<size_t> ReplyFramer::Measure(std::string_view bytes) {
   for (; items_left_ > 0; --items_left_) {
-    const std::string_view item = bytes.substr(measured_bytes_);
-    const size_t line_bytes = item.find(kEndOfLine);
-    if (line_bytes == std::string_view::npos) {
-      if (item.size() > kMaxLineBytes) return NotResp(item);
-      return 0;
-    }
-    size_t item_bytes = line_bytes + kEndOfLine.size();
-    if (item[0] == '$' || item[0] == '*') {
-      const int64_t count = ToNumber(item.substr(1, line_bytes - 1)).value_or(-2);
-      if (count < -1 || std::cmp_greater(count, kMaxValueBytes)) return NotResp(item);
-      if (item[0] == '$' && count >= 0) item_bytes += count + kEndOfLine.size();
-      if (item[0] == '*' && count >= 0) items_left_ += count;
-      if (item_bytes > item.size()) return 0;
-    } else if (item[0] != ':' && item[0] != '+' && item[0] != '-') {
-      return NotResp(item);
-    }
-    measured_bytes_ += item_bytes;
+    const std::string_view rest = bytes.substr(measured_bytes_);
+    const size_t line_bytes = rest.find(kEndOfLine);
+    if (line_bytes == std::string_view::npos && rest.size() <= kMaxLineBytes) return 0;
+    const std::optional<Item> item = ItemOf(rest.substr(0, line_bytes));
+    if (!item || line_bytes > kMaxLineBytes) return NotResp(rest);
+    if (item->bytes > rest.size()) return 0;
+    measured_bytes_ += item->bytes;
+    items_left_ += item->elements;
   }
   items_left_ = 1;
   return std::exchange(measured_bytes_, 0);
@@ -87,7 +85,7 @@ std::string_view ReplyReader::Line(char type) {
 }
 
 int64_t ReplyReader::Number(char type) {
-  const std::optional<int64_t> number = ToNumber(Line(type));
+  const std::optional<int64_t> number = ToNumber<int64_t>(Line(type));
   ok_ &= number.has_value();
   return number.value_or(0);
 }

@@ -1,6 +1,7 @@
 // The client's side of RESP2. Replies are read where they lie, with no allocation or copy.
 #pragma once
 
+#include <charconv>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -10,6 +11,14 @@
 #include "base/result.h"
 
 namespace varve::client {
+
+// Nothing unless all of `digits` is a number that fits.
+template <typename Number>
+std::optional<Number> ToNumber(std::string_view digits, int base = 10) {
+  Number number = 0;
+  const auto [stop, error] = std::from_chars(digits.begin(), digits.end(), number, base);
+  return error == std::errc() && stop == digits.end() ? std::optional(number) : std::nullopt;
+}
 
 void AppendRequest(std::string& out, std::span<const std::string_view> words);
 
