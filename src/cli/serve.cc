@@ -12,10 +12,11 @@
 namespace varve {
 namespace {
 
-// Clients must never take the descriptors that the log, the caches and the peers need.
+// Clients must never take the descriptors that the log, the caches and the peers need. The store
+// and the disk cache may each keep an eighth of the limit open.
 size_t FitConnections(size_t wanted) {
   const size_t limit = RaiseOpenFileLimit();
-  const size_t room = limit - std::min<size_t>(limit / 2, 2048);
+  const size_t room = limit - std::min(limit / 2, 2048 + limit / 4);
   if (room >= wanted) return wanted;
   spdlog::warn("the limit of {} open files leaves room for {} clients, not {}", limit, room,
                wanted);
