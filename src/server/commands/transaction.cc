@@ -70,7 +70,7 @@ Task<Result<Receipt>> Transaction::Apply(Commit commit) {
 }
 
 Result<int64_t> Transaction::Increment(const std::string& key, const Entry& old, int64_t delta) {
-  const Result<int64_t> sum = Incremented(old.present(), ParseInteger(old.value.view()), delta);
+  Result<int64_t> sum = Incremented(old.present(), ParseInteger(old.value.view()), delta);
   conditional_ |= !sum.ok();
   RETURN_IF_ERROR(sum);
   Touch& touch = touched_[key];

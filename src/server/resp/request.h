@@ -1,12 +1,13 @@
 #pragma once
 
-#include <strings.h>
-
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include <absl/strings/ascii.h>
 
 #include "base/bytes.h"
 #include "base/types.h"
@@ -46,8 +47,7 @@ class Request {
 
 // Whether an argument is that keyword, in either case.
 inline bool IsWord(std::string_view argument, std::string_view word) {
-  return argument.size() == word.size() &&
-         strncasecmp(argument.data(), word.data(), word.size()) == 0;
+  return std::ranges::equal(argument, word, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
 }  // namespace varve::resp

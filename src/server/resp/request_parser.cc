@@ -16,9 +16,8 @@ constexpr size_t kMaxHeaderBytes = 24;
 
 std::optional<int64_t> HeaderNumber(std::string_view line) {
   int64_t number = 0;
-  const char* end = line.data() + line.size();
-  const auto [rest, error] = std::from_chars(line.data(), end, number);
-  if (error != std::errc() || std::string_view(rest, end) != "\r") return std::nullopt;
+  const auto [rest, error] = std::from_chars(line.begin(), line.end(), number);
+  if (error != std::errc() || std::string_view(rest, line.end()) != "\r") return std::nullopt;
   return number;
 }
 
