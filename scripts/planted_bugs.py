@@ -43,6 +43,7 @@ def run(bug: str, *command: str | Path) -> tuple[bool, str]:
         text=True,
         errors="replace",
         check=False,
+        timeout=900,
     )
     return done.returncode == 0, done.stdout
 

@@ -6,18 +6,30 @@ file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc)
 add_library(varve_sim STATIC ${cluster_sources})
 target_link_libraries(varve_sim PUBLIC varve_sim_world varve_cluster)
 
+# The real stores, the disk cache and the server do not run in the simulator.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB_RECURSE probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/* ${src}/table/*
-     ${src}/layers/* ${src}/log/* ${src}/leader/* ${src}/cluster/*)
+file(GLOB_RECURSE probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/*
+     ${src}/table/* ${src}/layers/* ${src}/log/* ${src}/leader/* ${src}/cluster/*)
+list(FILTER probed_sources EXCLUDE REGEX /cache/disk/)
 add_custom_command(
   OUTPUT probes.inc
   COMMAND ${CMAKE_COMMAND} "-DSOURCES=${probed_sources}" -DOUTPUT=probes.inc
-          -DUNREACHABLE=${CMAKE_CURRENT_SOURCE_DIR}/unreachable-probes.txt
           -P ${CMAKE_CURRENT_SOURCE_DIR}/probes.cmake
-  DEPENDS ${probed_sources} probes.cmake unreachable-probes.txt
+  DEPENDS ${probed_sources} probes.cmake
   VERBATIM)
 
 file(GLOB run_sources CONFIGURE_DEPENDS run/*.cc)
 add_executable(varve-sim ${run_sources} probes.inc)
 target_include_directories(varve-sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(varve-sim PRIVATE varve_sim CLI11::CLI11)
+
+# A sanitizer leaves time for too few seeds to reach every probe.
+if(VARVE_SANITIZE)
+  add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 200)
+else()
+  add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-probes)
+endif()
+set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)
+file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed-seeds.txt)
+add_test(NAME Simulation.SeedsThatOnceFailed COMMAND varve-sim --jobs 1 ${failed_seeds})

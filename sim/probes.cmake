@@ -1,4 +1,4 @@
-# Writes to OUTPUT the name of each PROBE in SOURCES, less those listed in UNREACHABLE.
+# Writes to OUTPUT the name of each PROBE in SOURCES.
 set(names "")
 foreach(source IN LISTS SOURCES)
   file(READ ${source} text)
@@ -10,7 +10,5 @@ list(TRANSFORM names REPLACE "\"" "")
 list(REMOVE_DUPLICATES names)
 list(SORT names)
 
-file(STRINGS ${UNREACHABLE} unreachable REGEX "^[^#]")
-list(REMOVE_ITEM names ${unreachable})
 list(JOIN names "\",\n\"" quoted)
 file(WRITE ${OUTPUT} "\"${quoted}\",\n")

@@ -12,13 +12,13 @@ bool MayBeSlow(const Operation& operation) {
          operation.As<StepDownCall>() != nullptr;
 }
 
-// No fault here damages the store, and the workload's only bad requests are commits and handovers.
-bool IsExpected(const Operation& operation, ErrorCode code) {
+// The workload's only bad requests are commits and handovers.
+bool IsExpected(const History& history, const Operation& operation, ErrorCode code) {
+  if (code == ErrorCode::kCorrupt) return !history.garbled.empty();
   if (code == ErrorCode::kInvalid) {
     return operation.As<CommitCall>() != nullptr || operation.As<StepDownCall>() != nullptr;
   }
-  return code != ErrorCode::kCorrupt && code != ErrorCode::kNotYet &&
-         code != ErrorCode::kNotFound && code != ErrorCode::kExists;
+  return code != ErrorCode::kNotYet && code != ErrorCode::kNotFound && code != ErrorCode::kExists;
 }
 
 }  // namespace
@@ -26,8 +26,8 @@ bool IsExpected(const Operation& operation, ErrorCode code) {
 void CheckAnswers(History& history) {
   std::map<size_t, WorldTime> last_answers;
   for (const Operation& operation : history.operations) {
-    history.Expect(!operation.error || IsExpected(operation, operation.error->code), operation,
-                   "an error is one that the request can have");
+    history.Expect(!operation.error || IsExpected(history, operation, operation.error->code),
+                   operation, "an error is one that the request can have");
     WorldTime& last_answer = last_answers[operation.connection];
     const WorldTime turn = std::max(operation.sent, last_answer);
     last_answer = std::max(last_answer, operation.answered);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -124,6 +125,8 @@ struct History {
   std::deque<Operation> operations;
   std::deque<Write> writes;
   std::vector<Stall> stalls;
+  // The nodes to which the store may have given damaged bytes.
+  std::set<std::string> garbled;
   std::vector<HorizonSighting> horizons;
   std::map<CheckpointId, Timestamp> cuts;
   // The broken promises found so far.

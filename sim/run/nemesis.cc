@@ -19,7 +19,7 @@ Nemesis::Nemesis(Stage& stage)
                             &Nemesis::Isolate, &Nemesis::SplitNetwork, &Nemesis::BreakLinks,
                             &Nemesis::SlowNetwork, &Nemesis::StepClocks, &Nemesis::CutOffFromStore,
                             &Nemesis::StallStore, &Nemesis::DegradeStore, &Nemesis::TrapRequests,
-                            &Nemesis::TrapRequests, &Nemesis::CutPower})) {
+                            &Nemesis::TrapRequests, &Nemesis::GarbleReads, &Nemesis::CutPower})) {
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   scope_.Spawn(Run());
 }
@@ -187,6 +187,16 @@ Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
   const SimStore::Trap trap(stage_.store(), filter, fate);
   co_await Sleep(length);
   if (fate == Fate::kHoldSync && random_.Chance(0.5)) scope_.Spawn(CutPower(victim, 10ms));
+}
+
+Task<> Nemesis::GarbleReads(Machine& victim, Duration length) {
+  const StoreFilter filter{StoreOp::kGet,
+                           random_.OneOf({"", "log/", "manifests/", "tables/", "blobs/"}),
+                           victim.name(), random_.Spread(1, 1000)};
+  Announce(fmt::format("garble reads of '{}'", filter.prefix), victim, length);
+  stage_.history.garbled.insert(victim.name());
+  const SimStore::Trap trap(stage_.store(), filter, Fate::kGarble);
+  co_await Sleep(length);
 }
 
 Task<> Nemesis::CutPower(Machine& victim, Duration length) {

@@ -13,7 +13,7 @@ void Shake(Random& random, T& value, std::type_identity_t<T> least, std::type_id
 
 Tuning DrawTuning(Random& random) {
   Tuning tuning;
-  Shake(random, tuning.record_bytes, 200, 16 * kKiB);
+  Shake(random, tuning.record_bytes, 50, 16 * kKiB);
   Shake(random, tuning.records_in_flight, 1, 16);
   Shake(random, tuning.record_spacing, 10us, 20ms);
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);

@@ -41,7 +41,9 @@ Task<> Stage::Watch() {
 
 void Stage::Inspect(const Machine& machine) {
   const ViewPtr view = machine.view();
-  if (view->damage) history.Violate("{} sees damage: {}", machine.name(), *view->damage);
+  if (view->damage && !history.garbled.contains(machine.name())) {
+    history.Violate("{} sees damage: {}", machine.name(), *view->damage);
+  }
   if (view->horizon() < std::exchange(horizons_[&machine.process()], view->horizon())) {
     history.Violate("the horizon of {} moved back to {}", machine.name(), view->horizon());
   }

@@ -12,6 +12,12 @@ constexpr Duration kDeleteSyncDelay = 30s;
 
 Error Unavailable() { return {ErrorCode::kUnavailable, "the simulated store did not answer"}; }
 
+Bytes Flipped(const Bytes& bytes, size_t offset) {
+  std::string flipped(bytes.view());
+  flipped.at(offset) ^= 1;
+  return Bytes(std::move(flipped));
+}
+
 }  // namespace
 
 class SimStore::Client : public Store {
@@ -104,6 +110,11 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
   if (fate == Fate::kFail) co_return;
   if (fate == Fate::kLandLate || fate == Fate::kHold) co_await Hold(request);
   Result<T> result = co_await effect(request);
+  if constexpr (std::is_same_v<T, Bytes>) {
+    if (fate == Fate::kGarble && result.ok() && !result->empty()) {
+      result = Flipped(*result, world_.random().Below(result->size()));
+    }
+  }
   if (fate == Fate::kHoldReply) co_await Hold(request);
   reply.Set(fate == Fate::kLoseReply ? Result<T>(Unavailable()) : std::move(result));
   if (fate != Fate::kLandTwice) co_return;
@@ -218,9 +229,7 @@ void SimStore::Write(const std::string& name, Bytes bytes) {
 }
 
 void SimStore::FlipBit(const std::string& name, size_t offset) {
-  std::string bytes(objects_.at(name).bytes.view());
-  bytes.at(offset) ^= 1;
-  Write(name, Bytes(std::move(bytes)));
+  Write(name, Flipped(objects_.at(name).bytes, offset));
 }
 
 uint64_t SimStore::TotalBytes(std::string_view prefix) const {

@@ -27,6 +27,7 @@ enum class Fate : uint8_t {
   kHold,       // Held before it takes effect.
   kHoldSync,   // A create that is held while its object is visible but unsynced.
   kHoldReply,  // Held after it has taken effect.
+  kGarble,     // A get whose reply has one bit flipped.
 };
 
 struct StoreConditions {
@@ -34,7 +35,8 @@ struct StoreConditions {
   Duration least_latency = 200us;
   Duration most_latency = 2ms;
   uint64_t bytes_per_second = 300 * kMiB;
-  // The share of requests that draw a fate other than kNormal, and the longest hold that they get.
+  // The share of requests that draw a fate other than kNormal and kGarble, and the longest hold
+  // that they get.
   double fault_rate = 0;
   Duration longest_hold = 5s;
   // Creates fail with kUnavailable.

@@ -62,7 +62,7 @@ Task<Result<T>> Session::Read(When when, Function read) {
     PAUSE_POINT("read.before_view");
     ViewPtr view = gateway_.TakeView();
     PAUSE_POINT("read.view_taken");
-    if (PLANTED_BUG("view_taken_in_two_steps")) {
+    if (PLANTED_BUG("view_taken_in_two_steps") && view != gateway_.TakeView()) {
       // The brief's second failure: an old checkpoint under ingest that has since been pruned.
       auto torn = std::make_shared<View>(*gateway_.TakeView());
       torn->checkpoint = view->checkpoint;
