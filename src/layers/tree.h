@@ -14,6 +14,12 @@ struct Run {
   std::vector<TableInfo> tables;
   // Compaction is part way through merging it into the next run.
   bool merging = false;
+
+  uint64_t bytes() const {
+    uint64_t bytes = 0;
+    for (const TableInfo& table : tables) bytes += table.size;
+    return bytes;
+  }
 };
 
 struct BlobInfo {

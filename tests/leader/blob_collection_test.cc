@@ -121,6 +121,18 @@ TEST(BlobCollection, SteadyOverwritesLevelOffAndEachByteIsWrittenAtMostTwice) {
   EXPECT_LT(copied, kRounds * keys.size() * kValueBytes);
 }
 
+TEST(BlobCollection, FewDeadDocumentsDoNotCauseTheRowsToBeRewritten) {
+  TestTree tree;
+  for (int i = 0; i < 2000; ++i) tree.Put(fmt::format("row/{}", i), tree.Noise(500));
+  for (int i = 0; i < 1000; ++i) tree.Put(Key(i), tree.Noise(kValueBytes));
+  tree.Cycle();
+  for (int i = 0; i < 100; ++i) tree.Delete(Key(i));
+  EXPECT_EQ(tree.CycleWithoutHistory(), 0);
+  for (int i = 100; i < 600; ++i) tree.Delete(Key(i));
+  tree.CycleWithoutHistory();
+  EXPECT_EQ(tree.objects().Names("blobs/").size(), 400);
+}
+
 TEST(BlobCollection, DamagedAndMissingBlobsStopNoCheckpointAndHideNoError) {
   TestTree tree(kSmall);
   tree.objects().FlipBit(PutTogether(tree, {0, 1, 2, 3, 4, 5, 6, 7}), 100);
@@ -139,13 +151,13 @@ TEST(BlobCollection, DamagedAndMissingBlobsStopNoCheckpointAndHideNoError) {
 
 TEST(Sweep, WithManyBlobsFindsNewGarbageAtOnceAndLateUploadsInTime) {
   TestTree tree({.large_value_bytes = 1});
-  for (int i = 0; i < 2000; ++i) tree.Put(Key(i), "value");
+  for (int i = 0; i < 2000; ++i) tree.Put(Key(i), tree.Noise(100));
   tree.Cycle();
   const std::string late = ObjectName(ObjectKind::kBlob, {Timestamp{1}, 1});
   tree.objects().Write(late, Bytes());
 
   for (int i = 0; i < 900; ++i) tree.Delete(Key(i));
-  tree.Put("brief", "value");
+  tree.Put("brief", tree.Noise(100));
   tree.Delete("brief");
   tree.CycleWithoutHistory();
   EXPECT_TRUE(tree.objects().Read(late)) << "old tickets were not listed again";

@@ -8,34 +8,28 @@
 namespace varve {
 namespace {
 
-// Dead values are left until they are the first share of the store, and then cut to the second. The
+// Dead values are left until they are the first share of the blobs, and then cut to the second. The
 // later, the less is copied, but the store must stay within 1.5 times what is live.
 constexpr uint64_t kMostDeadPercent = 30;
 constexpr uint64_t kDeadPercentAfterDraining = 27;
+// Draining may rewrite every table, so the dead values must also come to this share of those.
+constexpr uint64_t kLeastDeadPercentOfTables = 10;
 
 using Blobs = std::vector<const BlobInfo*>;
-
-uint64_t DeadBytes(const BlobInfo& blob) {
-  return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
-}
 
 double DeadShare(const BlobInfo* blob) {
   return static_cast<double>(DeadBytes(*blob)) / static_cast<double>(blob->size);
 }
 
-uint64_t StoredBytes(const Tree& tree) {
-  uint64_t bytes = 0;
-  for (const BlobInfo& blob : tree.blobs) bytes += blob.size;
-  for (const Run& run : tree.row_runs) {
-    for (const TableInfo& table : run.tables) bytes += table.size;
-  }
-  return bytes;
-}
-
-void ChooseEmptiest(Blobs candidates, uint64_t stored, std::vector<ObjectId>& chosen) {
+void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& chosen) {
   uint64_t dead = 0;
   for (const BlobInfo* blob : candidates) dead += DeadBytes(*blob);
-  if (100 * dead <= kMostDeadPercent * stored) return;
+  uint64_t stored = 0;
+  for (const BlobInfo& blob : tree.blobs) stored += blob.size;
+  uint64_t tables = 0;
+  for (const Run& run : tree.row_runs) tables += run.bytes();
+  if (100 * dead <= std::max(kMostDeadPercent * stored, kLeastDeadPercentOfTables * tables)) return;
+
   std::ranges::sort(candidates, std::greater(), DeadShare);
   for (const BlobInfo* blob : candidates) {
     // One that is nearly all dead frees much for little, so it goes in any case.
@@ -59,6 +53,10 @@ void ChooseOldestSmall(Blobs candidates, const StorageTuning& tuning,
 
 }  // namespace
 
+uint64_t DeadBytes(const BlobInfo& blob) {
+  return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
+}
+
 std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning) {
   Blobs candidates;
   for (const BlobInfo& blob : manifest.tree.blobs) {
@@ -67,7 +65,7 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
     }
   }
   std::vector<ObjectId> chosen;
-  ChooseEmptiest(candidates, StoredBytes(manifest.tree), chosen);
+  ChooseEmptiest(candidates, manifest.tree, chosen);
   ChooseOldestSmall(std::move(candidates), tuning, chosen);
   return chosen;
 }

@@ -13,7 +13,10 @@ inline bool IsSmallBlob(uint64_t size, const StorageTuning& tuning) {
   return size < tuning.blob_bytes / 4;
 }
 
-// The emptiest blobs, if dead values are a large share of the store, and the oldest small ones, if
+// The bytes of the values that no row points to.
+uint64_t DeadBytes(const BlobInfo& blob);
+
+// The emptiest blobs, if dead values are a large share of all blobs, and the oldest small ones, if
 // those are too many. Only blobs whose ticket is closed are chosen (B2), and none twice.
 std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning);
 

@@ -103,8 +103,8 @@ bool NeedsCompaction(const Checkpoint& checkpoint) {
     return std::ranges::any_of(run.tables, IsExpired(state));
   };
   return NextMerge(tree.row_runs, tuning) || NextMerge(tree.token_runs, tuning) ||
-         std::ranges::any_of(tree.token_runs, has_expired) ||
-         IsWorthPurging(tree.row_runs, state.horizon) || !BlobsToDrainNow(checkpoint).empty();
+         std::ranges::any_of(tree.token_runs, has_expired) || IsWorthPurging(tree, state.horizon) ||
+         !BlobsToDrainNow(checkpoint).empty();
 }
 
 bool CompactionIsBehind(const Checkpoint& checkpoint) {
@@ -124,7 +124,7 @@ Task<Result<TreeEdit>> Compact(Job job) {
       PROBE("compaction.tokens_expired");
   }
   RemoveEmptyRuns(tree.token_runs);
-  if (IsWorthPurging(tree.row_runs, base.cut.state.horizon)) {
+  if (IsWorthPurging(tree, base.cut.state.horizon)) {
     StartPurge(tree.row_runs, base.cut.state.horizon);
   }
   edit.start_draining = BlobsToDrainNow(*job.base);

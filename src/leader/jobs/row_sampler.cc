@@ -1,7 +1,6 @@
 #include "leader/jobs/row_sampler.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 
 #include "base/envelope.h"
@@ -46,7 +45,7 @@ std::vector<RowSample> RowSampler::Take(const TableInfo& table) {
   return samples;
 }
 
-uint64_t DeadBytes(const TableInfo& table, Timestamp horizon) {
+double DeadBytes(const TableInfo& table, Timestamp horizon) {
   double all = 0;
   double dead = 0;
   for (const RowSample& sample : table.samples) {
@@ -54,9 +53,7 @@ uint64_t DeadBytes(const TableInfo& table, Timestamp horizon) {
     all += weight;
     if (sample.dead_ts != Timestamp{} && sample.dead_ts <= horizon) dead += weight;
   }
-  if (dead == 0) return 0;
-  const auto stored = static_cast<double>(table.size + table.blob_bytes);
-  return static_cast<uint64_t>(std::ceil(stored * dead / all));
+  return dead == 0 ? 0 : static_cast<double>(table.size + table.blob_bytes) * dead / all;
 }
 
 }  // namespace varve

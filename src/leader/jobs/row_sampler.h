@@ -33,6 +33,6 @@ class RowSampler {
 
 // An estimate of the stored bytes, in the table and in blobs, of the table's rows that no read at
 // or above `horizon` needs.
-uint64_t DeadBytes(const TableInfo& table, Timestamp horizon);
+double DeadBytes(const TableInfo& table, Timestamp horizon);
 
 }  // namespace varve

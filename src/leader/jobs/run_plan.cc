@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "leader/jobs/blob_plan.h"
 #include "leader/jobs/row_sampler.h"
 
 namespace varve {
@@ -10,16 +11,13 @@ namespace {
 
 // A merge's growth is its size over that of its largest run. This much is always worth its cost.
 constexpr double kGoodGrowth = 3.5;
-// A purge rewrites the tables, so it must free this share of their bytes. Large values make that
-// easy, so it must also free a share of the whole store.
-constexpr uint64_t kDeadPercentOfTables = 20;
-constexpr uint64_t kDeadPercentOfStore = 2;
+// A purge waits until the store is this wasteful, counting the dead values in blobs. It rewrites
+// the tables, so the dead rows that it drops must also come to this share of those.
+constexpr double kWastedShare = 0.2;
+// Beside large values the tables are tiny, so this keeps purges from following every flush.
+constexpr double kLeastDeadShareOfStore = 0.02;
 
-double SizeOf(const Run& run) {
-  uint64_t bytes = 0;
-  for (const TableInfo& table : run.tables) bytes += table.size;
-  return static_cast<double>(bytes);
-}
+double SizeOf(const Run& run) { return static_cast<double>(run.bytes()); }
 
 bool HasDueTable(const Run& run) { return std::ranges::any_of(run.tables, &TableInfo::due); }
 
@@ -61,20 +59,23 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
 
 bool AnyTableIsDue(const std::vector<Run>& runs) { return std::ranges::any_of(runs, HasDueTable); }
 
-bool IsWorthPurging(const std::vector<Run>& runs, Timestamp horizon) {
+bool IsWorthPurging(const Tree& tree, Timestamp horizon) {
+  const std::vector<Run>& runs = tree.row_runs;
   if (std::ranges::any_of(runs, &Run::merging) || AnyTableIsDue(runs)) return false;
-  uint64_t tables = 0;
-  uint64_t values = 0;
-  uint64_t dead = 0;
+  double tables = 0;
+  double dead_rows = 0;
   for (const Run& run : runs) {
-    for (const TableInfo& table : run.tables) {
-      tables += table.size;
-      values += table.blob_bytes;
-      dead += DeadBytes(table, horizon);
-    }
+    tables += SizeOf(run);
+    for (const TableInfo& table : run.tables) dead_rows += DeadBytes(table, horizon);
   }
-  return 100 * dead >
-         std::max(kDeadPercentOfTables * tables, kDeadPercentOfStore * (tables + values));
+  double store = tables;
+  double dead_values = 0;
+  for (const BlobInfo& blob : tree.blobs) {
+    store += static_cast<double>(blob.size);
+    dead_values += static_cast<double>(DeadBytes(blob));
+  }
+  return dead_rows + dead_values > kWastedShare * store &&
+         dead_rows > std::max(kWastedShare * tables, kLeastDeadShareOfStore * store);
 }
 
 void StartPurge(std::vector<Run>& runs, Timestamp horizon) {

@@ -23,7 +23,7 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
 bool AnyTableIsDue(const std::vector<Run>& runs);
 
 // Whether enough is dead at this horizon to pay for merging every run. False during any merge.
-bool IsWorthPurging(const std::vector<Run>& runs, Timestamp horizon);
+bool IsWorthPurging(const Tree& tree, Timestamp horizon);
 void StartPurge(std::vector<Run>& runs, Timestamp horizon);
 
 // A merge whose target is empty goes on into the run above.
