@@ -55,6 +55,6 @@ def _judge_failover(
         if info.leads and info.call.node not in fault.nodes
     )
     replaced = min(successors, default=fault.end)
-    # INFO is sampled every 100 ms.
-    if replaced - fault.effective - stalled(stalls, fault.effective, replaced) > 10.1 * SECOND:
+    # The fault waits for the successor before it counts as effective, so time it from its start.
+    if replaced - fault.start - stalled(stalls, fault.start, replaced) > 10 * SECOND:
         findings.violation("failover", f"no other node led until {replaced} or later", fault)

@@ -27,4 +27,6 @@ async def spawn(log: Path, *command: object) -> Process:
             stdin=PIPE,
             stdout=output,
             stderr=output,
+            # Otherwise a paused node gets SIGHUP if the shell that started the run exits.
+            start_new_session=True,
         )
