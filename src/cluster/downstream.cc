@@ -20,6 +20,8 @@ constexpr Duration kLiveWithin = 1s;
 constexpr Duration kSettleTime = 2s;
 // Each follower's share of the leader's time for probes.
 constexpr Duration kProbeSpacingPerFollower = 25us;
+// A roster to everyone for each node that joins would cost the cube of their number at a failover.
+constexpr Duration kRosterSpacingPerFollower = 4ms;
 
 }  // namespace
 
@@ -137,8 +139,10 @@ Task<> Downstream::RosterLoop() {
       for (Peer& peer : peers_) {
         if (peer.member) Send(peer, roster_);
       }
+      co_await Sleep(kRosterSpacingPerFollower * std::ssize(peers_));
+    } else {
+      co_await membership_.WaitUntil(Now() + kLiveWithin / 2);
     }
-    co_await membership_.WaitUntil(Now() + kLiveWithin / 2);
   }
 }
 

@@ -23,7 +23,8 @@ Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor) 
       if (object.Is(ErrorCode::kNotFound)) continue;
       CO_RETURN_IF_ERROR(object);
       const Result<Record> record = UnsealRecord(cluster, *position, *object);
-      if (!record.ok() || record->fence() != nullptr) {
+      if (!record.ok()) continue;  // It may be the fence, or the fence may still lie below.
+      if (record->fence() != nullptr) {
         below_fence = position->epoch;
         continue;
       }
