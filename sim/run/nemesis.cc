@@ -86,7 +86,7 @@ Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> block
                           Duration length) {
   for (const auto& [from, to] : blocks) stage_.network().Block(from, to);
   co_await Sleep(length);
-  for (const auto& [from, to] : blocks) stage_.network().Unblock(from, to);
+  stage_.network().Unblock(blocks);
 }
 
 Task<> Nemesis::Isolate(Machine& victim, Duration length) {

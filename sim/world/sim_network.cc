@@ -150,8 +150,8 @@ void SimNetwork::Accept(const std::shared_ptr<End>& end) {
   listener->second->Offer(std::move(link));
 }
 
-void SimNetwork::Unblock(const std::string& from, const std::string& to) {
-  blocked_.erase({from, to});
+void SimNetwork::Unblock(const std::vector<std::pair<std::string, std::string>>& blocks) {
+  for (const auto& block : blocks) blocked_.erase(block);
   PumpAll();
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/transport.h"
 #include "sim/world/process.h"
@@ -34,7 +35,7 @@ class SimNetwork {
 
   // What `from` sends to `to` stalls in silence, and so do new links between them, until unblocked.
   void Block(const std::string& from, const std::string& to) { blocked_.emplace(from, to); }
-  void Unblock(const std::string& from, const std::string& to);
+  void Unblock(const std::vector<std::pair<std::string, std::string>>& blocks);
   void Heal();
 
   // Resets the links that this address has now. What was on its way is lost.

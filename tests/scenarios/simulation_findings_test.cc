@@ -1,0 +1,84 @@
+// Faults that the simulator found, each forced directly.
+#include "log/record.h"
+#include "tests/scenarios/test_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+Op Increment(std::string key) {
+  return {.kind = OpKind::kIncrement, .key = std::move(key), .delta = 1};
+}
+
+TEST(SimulationFindings, DeleteInTheSameCommitDoesNotChangeAnIncrementsResult) {
+  TestCluster cluster;
+  cluster.Put("doomed", "v");
+  EXPECT_EQ(cluster.leader().Submit(Commit{{Increment("n"), {OpKind::kDel, "doomed"}}})->number, 1);
+}
+
+TEST(SimulationFindings, NumberCanBeIncrementedWhenEveryValueCountsAsLarge) {
+  TestCluster cluster({.node = {.storage = {.large_value_bytes = 1, .runs = 1}}});
+  cluster.Put("n", "41");
+  for (int i = 0; i < 4; ++i) {
+    cluster.Put("other", "v");
+    cluster.Cycle();
+  }
+  EXPECT_EQ(cluster.leader().Submit(Commit{{Increment("n")}})->number, 42);
+}
+
+TEST(SimulationFindings, StalledListingKeepsAPinThatWasRenewedMeanwhile) {
+  TestCluster cluster;
+  const int64_t id = cluster.Pin(cluster.Put("k", "v"), 1s);
+  Pause pause("read.view_taken");
+  TestClient client = cluster.leader().Connect();
+  auto pins = client.Call([](Session& session) { return session.Pins(); });
+  pause.WaitUntilReached();
+  ASSERT_EQ(Outcome(cluster.leader().Submit(RenewPin{id, 1h})), "OK");
+  cluster.RunFor(2s);
+  pause.Release();
+  EXPECT_EQ(pins.get()->size(), 1);
+}
+
+TEST(SimulationFindings, ReturningLeaderDoesNotExpirePinsByResumingItsOwnOldClock) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& first = cluster.leader();
+  TestNode& second = cluster.follower();
+  // The log stands still for a minute, which the restarted node's slow wall clock hides from it.
+  first.Freeze();
+  second.Kill();
+  cluster.RunFor(1min);
+  second.StepWallClock(-1h);
+  second.Restart();
+  const int64_t id = cluster.Pin(cluster.Put("k", "v"), 30s);
+  second.Kill();
+  first.Thaw();
+  cluster.RunFor(5s);
+  EXPECT_EQ(Outcome(cluster.leader().Submit(RenewPin{id, 1h})), "OK");
+}
+
+TEST(SimulationFindings, ScanOfManySmallTablesAdvancesOnASlowStore) {
+  TestCluster cluster(
+      {.node = {.storage = {.block_bytes = 1, .table_bytes = 1}, .cache_bytes = 1}});
+  Commit commit;
+  for (int i = 0; i < 200; ++i) commit.ops.push_back({OpKind::kPut, fmt::format("k{:03}", i)});
+  const Timestamp ts = cluster.leader().Submit(commit)->ts;
+  cluster.Cycle();
+  cluster.store().conditions() = {.least_latency = 50ms, .most_latency = 60ms};
+  EXPECT_EQ(cluster.follower().Scan(ts), cluster.Expected(ts));
+}
+
+TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
+  TestCluster cluster({.settings = {.checkpoint_interval = 200ms}});
+  TestNode& deposed = cluster.leader();
+  const Epoch epoch = deposed.view()->leadership->epoch;
+  deposed.Freeze();
+  cluster.store().Write(RecordName({epoch, {1000}}), Bytes::Copy("a damaged late create"));
+  const Timestamp ts = cluster.Put("k", "new");
+  cluster.RunFor(20s);
+  deposed.Thaw();
+  cluster.RunFor(1s);
+  EXPECT_FALSE(deposed.view()->leading);
+  EXPECT_EQ(deposed.Get("k", ts), "new");
+}
+
+}  // namespace
+}  // namespace varve::sim
