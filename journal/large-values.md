@@ -19,16 +19,17 @@ values, and 40,000 uniform overwrites with no history. A limit of 1 stands for r
 
 | Values in an upload | Limit on small blobs | Writes per byte | Store over live data, mean and peak | Most blobs |
 | --- | --- | --- | --- | --- |
-| 1 | 1 | 3.09 | 1.35, 1.44 | 55 |
-| 1 | 500 | 2.78 | 1.35, 1.42 | 497 |
-| 1 | 5,000 | 1.00 | 1.02, 1.06 | 4,200 |
-| 400 | | 2.02 | 1.33, 1.40 | 22 |
+| 1 | 1 | 2.97 | 1.39, 1.47 | 58 |
+| 1 | 500 | 2.71 | 1.39, 1.46 | 509 |
+| 1 | 5,000 | 1.06 | 1.26, 1.38 | 4,966 |
+| 400 | | 1.92 | 1.36, 1.43 | 17 |
 
-**So "at most twice" is missed** when lone values far outnumber the limit and are overwritten uniformly,
-and by a hair for full blobs. Within 1.5 times the live data, the emptiest blob is about half live, so
-freeing space costs about one more write, and packing costs another. Moving the threshold from 28% dead
-to 30% changed nothing that we could measure. Skewed overwrites should do better, since hot values die
-before they are packed; we have not measured that.
+**So "at most twice" is missed** when lone values far outnumber the limit and are overwritten uniformly.
+Within 1.5 times the live data, the emptiest blob is about half live, so freeing space costs about one
+more write, and packing costs another. Draining at 28% dead instead of 30% gave 2.02 for full blobs.
+Skewed overwrites should do better, since hot values die before they are packed. On two real nodes, with
+4,000 documents under skewed overwrites for 90 s, uploads came to 1,660 MB and copies to 25 MB, but that
+run stayed under the limit.
 
 ## How a value moves
 
@@ -36,7 +37,7 @@ A table from old places to new ones would grow with the number of values. Instea
 to a draining blob are rewritten with the same key and timestamp. No index says which tables those are,
 since at 40 million values it would have millions of entries. A pass rewrites every table that has
 pointers, or, for small blobs, only those with a recent enough ticket. A pass starts only when it frees
-3% of the store, and pointers are under a thousandth of the size of 75 KB values.
+3% of the blobs, and pointers are under a thousandth of the size of 75 KB values.
 
 A value that cannot be read stays where it is, and its blob is not chosen again. Failing the job instead
 would let one damaged blob stop compaction.
