@@ -1,0 +1,100 @@
+# The fault run
+
+## The problem
+
+The simulator runs the protocol's code, but not the sockets, threads, RESP server, disk cache or a
+real store. The fault run checks those, as a client sees them. It was written from the promises, and
+its checker shares no code with the engine.
+
+```
+tests/faults/run [--store minio]     one fault of each kind, then the check
+tests/faults/run --nodes 5 --readers 2000 --rate 5000 --seconds 1800 --faults 200     the soak
+tests/faults/check DIRECTORY         check a recorded history again
+```
+
+It exits with 1 if a promise broke, and with 2 if the run is void because too little succeeded.
+`tests/faults/findings.py` lists the 19 promises, and `nemesis.py` the faults. The cluster has a
+retention of 2 s, a checkpoint every 500 ms, a lease of 500 ms and small caches, so that reads meet
+the horizon and pickups all the time.
+
+## Knowing what committed
+
+A fault leaves writes in doubt, and each one may or may not explain a later read or refusal. These
+options were weighed on paper, and only the last was built.
+
+- **Search for a linearization.** No such checker is packaged, and the search grows with the writes
+  in doubt. It also ignores the timestamps that Varve gives, which are most of its promises.
+- **Resend with the token until there is an answer.** A refusal speaks only for its own copy, so this
+  never proves that a write did not commit. It would also leave no write that was sent only once.
+- **Read `HISTORY` for every key.** That needs a pin that stops the horizon, or a race against it.
+- **Receipts.** Each `COMMIT` also puts an empty value under `receipt/<token>`. After the faults, one
+  scan of the receipts says whether and when each write committed. The checker builds a plain
+  multi-version map from what those writers sent, and compares every reply with it in one pass.
+
+The receipts come from the system under test, but they cannot hide a fault. A lost receipt of an
+acknowledged write is a lost write. A receipt that is wrong for a write in doubt makes the reads of its
+other keys wrong. One-key commands carry no receipt, so they run in pipelines on private keys and are
+compared with running them in order.
+
+All processes share one monotonic clock. The newest timestamp acknowledged before a request was sent,
+and the oldest commit sent after its reply, bound the states that it may have seen. That turns
+linearizability, staleness and the grounds for a `CONFLICT` into look-ups.
+
+## Faults that clean up after themselves
+
+The run starts in its own network and mount namespaces, and the kernel kills its children when it
+ends. So copies run side by side on the same addresses, and nothing is left after `kill -9`. The store
+is an ext4 filesystem in an unlinked file. `fsfreeze` stalls it, a ballast file fills it, and ext4's
+shutdown call cuts its power. A frozen filesystem would outlive the run, so a separate process freezes
+it, and thaws it when its pipe closes. Killing a harness in mid-freeze left no process or loop device.
+Without root there is no such filesystem, and those three faults are left out.
+
+## Can it fail?
+
+`test_checker.py` adds one lie at a time to a small true history, at least one for each promise, and
+demands that just that promise is reported. Fourteen planted bugs were also each given one short run
+on a directory. Eleven were caught:
+
+| Planted bug | First among the promises broken |
+| --- | --- |
+| `acknowledged_before_sync` | no node dies; the horizon; pins |
+| `cursor_needs_its_key`, `delete_dropped_early`, `horizon_version_dropped` | scans |
+| `stale_evidence_trusted`, `write_judged_at_old_timestamp`, `writes_in_flight_ignored` | conditions |
+| `lag_runs_from_reply`, `probe_answered_without_lease` | `LATEST` |
+| `lag_ignored` | `RECENT` |
+| `pin_ignored` | pins |
+
+It missed `skip_directory_sync`, `floor_check_skipped` and `fenced_within_lease`. The likely reasons
+for the first two are that ext4 commits a rename with any later sync, and that L6 stops a candidate
+that the missing floor check lets through. The third was missed again with the leader cut off from
+both peers and store: on a busy machine, the successor's first commit came after the old lease had run
+out anyway. Those three need the simulator or the models.
+
+## What it found
+
+In the engine:
+
+- **A needless second election.** If the old leader had been silent for over 1.5 s, every follower
+  complained of the new epoch as it crossed the fence, and the new leader handed over 1.5 s later,
+  sometimes to itself. No check covers this. It showed in the nodes' logs.
+- **`FUTURE` for a timestamp that had been served.** After a stalled store the cluster's clock stepped
+  5.6 s. A follower that was 0.4 s behind judged a timestamp from after the step by the clock from
+  before it.
+
+In the checker:
+
+- It timed a leader's replacement from the moment that the fault counted as effective, which was after
+  the replacement, so that check could not fail. Its unit test passed, because the made-up fault was
+  effective at once. Printing the real times, all under 0.3 s, gave it away. They are 1.8 to 3.5 s.
+- Three false alarms: `STEPDOWN` to a node that was down, a connection from before a restart that broke
+  during a later partition, and `PIN RECENT` that was held through a failover for longer than the
+  retention.
+
+## Limits
+
+- A wait is reduced by the time for which the client's own process was not running. That keeps the 4 s
+  and 10 s limits strict on a quiet machine and fair on a busy one. The report prints the total.
+- A pin is held to nine tenths of its life, since it expires by the cluster's clock.
+- Not checked here: how closely the horizon trails the retention, that space is given back, wrong wall
+  clocks, damaged objects, `HISTORY`, `REPIN`, the plain Redis commands, and values over 1.5 MB.
+- MinIO is paused, filled and cut off, but its power is not cut: by default it does not sync.
