@@ -164,7 +164,7 @@ Task<> Nemesis::DegradeStore(Machine& victim, Duration length) {
   StoreConditions& store = stage_.store().conditions();
   store.full = random_.Chance(0.2);
   store.fault_rate = random_.OneOf({0.0, 0.1, 0.5});
-  if (random_.Chance(0.3)) store.most_latency *= 20;
+  store.most_latency = stage_.plan.store.most_latency * random_.OneOf({1, 1, 20});
   Announce(fmt::format("degrade the store: full {}, fault rate {}, latency {} ms", store.full,
                        store.fault_rate, store.most_latency / 1ms),
            victim, length);

@@ -27,12 +27,14 @@ Task<Result<const Operation*>> Insist(Client& client, Machine& machine, Call cal
   return Insist(client, machine, [call] { return call; });
 }
 
-Task<Status> WriteEverywhere(Stage& stage, Client& client) {
-  for (Machine& machine : stage.machines) {
-    CO_RETURN_IF_ERROR(
-        co_await Insist(client, machine, [&] { return CommitCall{&client.Prepare({})}; }));
-  }
-  co_return kOk;
+template <typename Function>
+Task<Status> InsistEverywhere(Stage& stage, Client& client, Function make) {
+TaskScope scope;
+std::vector<Future<Result<const Operation*>>> answers;
+answers.reserve(stage.machines.size());
+for (Machine& machine : stage.machines) answers.push_back(Start(scope, Insist(client, machine, make)));
+for (const auto& answer : answers) CO_RETURN_IF_ERROR(co_await answer);
+co_return kOk;
 }
 
 Task<Status> LetHistoryGo(Stage& stage, Client& client) {
@@ -106,7 +108,7 @@ Task<Status> ReadMarkers(Stage& stage, Client& client) {
 }  // namespace
 
 Task<Status> Recover(Stage& stage, Client& client) {
-  CO_RETURN_IF_ERROR(co_await WriteEverywhere(stage, client));
+  CO_RETURN_IF_ERROR(co_await InsistEverywhere(stage, client, [&] { return CommitCall{&client.Prepare({})}; }));
   CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
@@ -116,10 +118,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
   Machine& restarted = stage.AnyMachine();
   restarted.Kill();
   restarted.Start();
-  for (Machine& machine : stage.machines) {
-    CO_RETURN_IF_ERROR(co_await Insist(client, machine, Call(HashCall{When::Latest()})));
-  }
-  co_return kOk;
+  co_return co_await InsistEverywhere(stage, client, [] { return HashCall{When::Latest()}; });
 }
 
 }  // namespace varve::sim

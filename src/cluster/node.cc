@@ -34,7 +34,7 @@ Task<Status> Node::Start() {
   const Instant deadline = Now() + kStartPatience;
   // The newest root's manifest may be collected before we have read it.
   for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
-    const Status loaded = co_await context_->replica.LoadNewestRoot();
+    const Status loaded = co_await Within(deadline, context_->replica.LoadNewestRoot());
     if (loaded.ok()) break;
     if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
   }
