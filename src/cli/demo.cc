@@ -17,16 +17,17 @@ namespace {
 using client::FormatCount;
 
 constexpr Duration kShortestDemo = 12s;
+constexpr size_t kMostCores = 8;
 
 struct DemoOptions {
   Duration length = 1min;
+  size_t cores = std::min({UsableCores(), (bench::MachineMemoryBytes() / kGiB) + 1, kMostCores});
   bench::RigOptions rig{.cache_memory_bytes = 128 * kMiB};
 };
 
 // Far less than the cores could serve, since the machine may have other work.
 bench::Scenario SizeToMachine(DemoOptions& options) {
-  const uint64_t cores =
-      std::min({UsableCores(), (bench::MachineMemoryBytes() / kGiB) + 1, size_t{16}});
+  const uint64_t cores = options.cores;
   const double part = options.length / 1.0min;
   const auto rows =
       static_cast<uint64_t>(50'000 * static_cast<double>(cores) * std::min(part, 1.0));
@@ -135,6 +136,10 @@ Action DefineDemo(CLI::App& command) {
   command
       .add_option("--dir", options->rig.parent, "Where to make its directory, instead of $TMPDIR")
       ->type_name("DIR");
+  command.add_option("--cores", options->cores, "Size the load for this many cores")
+      ->check(CLI::Range(1, 64).description(""))
+      ->capture_default_str()
+      ->type_name("N");
   return [options] {
     return RunTask(UntilStopped(Demo(*options), Error{ErrorCode::kInvalid, "interrupted"}));
   };
