@@ -84,7 +84,8 @@ ratios, and expect the absolute costs to be high.
 
 - **Reads of the past shared connections with `LATEST` reads.** When the leader was killed, their p99 was
   1,130 ms, like that of `LATEST`. Replies on a connection come in order, so they were queueing behind
-  reads that needed a leader. Each kind now has its own connections.
+  reads that needed a leader. Each kind now has its own connections, and in the next such run the
+  longest read of the past took 52 ms, against 1,120 ms for `LATEST`.
 - **The default of 64,000 requests a second for each thread** left no time to spare at 14 µs each. It is
   now 40,000.
 - **The demo's test sized itself to the machine**, and under TSan on a busy 32-core machine no scan ever

@@ -8,7 +8,7 @@
 
 #include <fmt/compile.h>
 
-#include "bench/random.h"
+#include "base/split_mix.h"
 #include "client/resp.h"
 
 namespace varve::bench {
@@ -34,7 +34,7 @@ constexpr auto kWords = std::to_array<std::string_view>(
      "signature", "required", "tail", "lift", "weekdays", "only", "stack", "seal", "checked"});
 
 template <size_t kSize>
-std::string_view Pick(const std::array<std::string_view, kSize>& choices, Random& random) {
+std::string_view Pick(const std::array<std::string_view, kSize>& choices, SplitMix& random) {
   return choices[random.Below(kSize)];
 }
 
@@ -44,7 +44,7 @@ void Append(std::string& out, const Format& format, const Args&... args) {
   out.append(text.data(), fmt::format_to(text.data(), format, args...));
 }
 
-void AppendShipment(std::string& out, Random& random) {
+void AppendShipment(std::string& out, SplitMix& random) {
   constexpr size_t kRoomForEvent = 110;
   const auto size = static_cast<size_t>(200 + (1001 * std::pow(random.Fraction(), 1.5)));
   out.reserve(size + kRoomForEvent);
@@ -65,7 +65,7 @@ void AppendShipment(std::string& out, Random& random) {
 }
 
 // Sizes follow a power law, whose exponent makes their mean 75 KB.
-void AppendDocument(std::string& out, Random& random) {
+void AppendDocument(std::string& out, SplitMix& random) {
   constexpr double kSmallest = 4'000;
   constexpr double kLargest = 1'000'000;
   constexpr double kExponent = 0.425;
@@ -98,13 +98,13 @@ std::optional<uint64_t> Dataset::Number(std::string_view key) const {
 uint64_t Dataset::Seal(uint64_t key, std::string_view value) const {
   const std::string_view sealed = value.substr(kSealEnd);
   return XXH3_64bits(sealed.data(), sealed.size()) ^
-         Random(seed_ ^ Random((2 * key) + (documents() ? 1 : 0)).Next()).Next();
+         SplitMix(seed_ ^ SplitMix((2 * key) + (documents() ? 1 : 0)).Next()).Next();
 }
 
 std::string Dataset::Value(uint64_t key, WriteId write) const {
   std::string value;
   Append(value, FMT_COMPILE("{}{:016x}{}{},"), kBeforeSeal, 0, kBeforeWrite, write);
-  Random random(Seal(key, value));
+  SplitMix random(Seal(key, value));
   if (documents()) {
     AppendDocument(value, random);
   } else {

@@ -43,7 +43,7 @@ class Mix {
 
   Ledger& ledger_;
   Options options_;
-  Random random_;
+  SplitMix random_;
   Ranking ranking_;
   Zipf read_ranks_;
   Zipf write_ranks_;

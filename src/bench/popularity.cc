@@ -15,7 +15,7 @@ Zipf::Zipf(uint64_t ranks, double exponent)
 
 double Zipf::Integral(double x) const { return std::pow(x, 1 - exponent_) / (1 - exponent_); }
 
-uint64_t Zipf::Draw(Random& random) const {
+uint64_t Zipf::Draw(SplitMix& random) const {
   while (true) {
     const double area = low_ + (random.Fraction() * (high_ - low_));
     const double x = std::pow(area * (1 - exponent_), 1 / (1 - exponent_));

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
+#include "base/split_mix.h"
 #include "base/types.h"
-#include "bench/random.h"
 
 namespace varve::bench {
 
@@ -14,7 +14,7 @@ class Zipf {
  public:
   Zipf(uint64_t ranks, double exponent);
 
-  uint64_t Draw(Random& random) const;
+  uint64_t Draw(SplitMix& random) const;
 
  private:
   double Integral(double x) const;

@@ -48,7 +48,7 @@ TEST(Zipf, DrawsEachRankAsOftenAsItsLawSays) {
   constexpr int kDraws = 1'000'000;
   for (const double exponent : {0.7, 0.99}) {
     const Zipf zipf(kRanks, exponent);
-    Random random(1);
+    SplitMix random(1);
     std::vector<int> draws(kRanks);
     for (int draw = 0; draw < kDraws; ++draw) ++draws.at(zipf.Draw(random));
     double weights = 0;

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 
-namespace varve::bench {
+namespace varve {
 
-// SplitMix64. Each value seeds a generator of its own, so seeding must cost nothing.
-class Random {
+// A seeded generator that costs nothing to seed, and draws the same in every standard library.
+class SplitMix {
  public:
-  explicit Random(uint64_t seed) : state_(seed) {}
+  explicit SplitMix(uint64_t seed) : state_(seed) {}
 
   uint64_t Next() {
     uint64_t bits = state_ += 0x9e3779b97f4a7c15;
@@ -16,7 +16,7 @@ class Random {
     return bits ^ (bits >> 31U);
   }
 
-  uint64_t Below(uint64_t limit) { return (static_cast<__uint128_t>(Next()) * limit) >> 64U; }
+  uint64_t Below(uint64_t limit) { return Next() % limit; }
   // From 0 up to, but not including, 1.
   double Fraction() { return static_cast<double>(Next() >> 11U) * 0x1p-53; }
   bool Chance(double probability) { return Fraction() < probability; }
@@ -25,4 +25,4 @@ class Random {
   uint64_t state_;
 };
 
-}  // namespace varve::bench
+}  // namespace varve
