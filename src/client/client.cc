@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/async.h"
+#include "base/limits.h"
 
 namespace varve::client {
 namespace {
@@ -108,8 +109,13 @@ Task<Result<Timestamp>> Client::Commit(Request ops) {
   Executor& executor = Executor::Current();
   const std::string token = fmt::format("{:016x}{:016x}", executor.Random(), executor.Random());
   ops.insert(ops.begin(), {"COMMIT", "TOKEN", token});
+  size_t bytes = 0;
+  for (const std::string& word : ops) bytes += word.size();
+  // A node takes longer over a large write, and sending it again would only start that anew.
+  const Duration timeout = kReplyTimeout + kTransferTimeout * static_cast<int64_t>(bytes) /
+                                               static_cast<int64_t>(kMaxValueBytes);
   bool doubtful = false;
-  const Result<Bytes> reply = co_await Retry(std::move(ops), kReplyTimeout, doubtful);
+  const Result<Bytes> reply = co_await Retry(std::move(ops), timeout, doubtful);
   if (!reply.ok() && doubtful) {
     co_return MakeError(ErrorCode::kUnknown, "the write may or may not commit; its last try got {}",
                         reply.error());

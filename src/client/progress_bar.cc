@@ -14,7 +14,15 @@ ProgressBar::ProgressBar(std::string label, std::string unit, uint64_t total)
       total_(total),
       terminal_(isatty(STDERR_FILENO) != 0) {}
 
-ProgressBar::~ProgressBar() { Draw(/*last=*/true); }
+ProgressBar::~ProgressBar() {
+  if (!erased_) Draw(/*last=*/true);
+}
+
+void ProgressBar::Erase() {
+  const std::lock_guard lock(mutex_);
+  erased_ = true;
+  if (terminal_ && drawn_ != start_) fmt::print(stderr, "\r\033[K");
+}
 
 void ProgressBar::Add(uint64_t amount) {
   const std::lock_guard lock(mutex_);

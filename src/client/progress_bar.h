@@ -19,6 +19,8 @@ class ProgressBar {
 
   // Any thread may call this. It reads the clock, so call it for batches, not for single rows.
   void Add(uint64_t amount);
+  // Takes the bar off a terminal, and leaves no last line.
+  void Erase();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -35,6 +37,7 @@ class ProgressBar {
   std::mutex mutex_;
   uint64_t done_ = 0;
   Clock::time_point drawn_ = start_;
+  bool erased_ = false;
 };
 
 // With commas between the thousands: "40,000,000".

@@ -1,0 +1,76 @@
+#include "admin/transfer/batcher.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/limits.h"
+
+namespace varve::transfer {
+namespace {
+
+// Small enough that other clients' writes do not wait long behind one.
+constexpr size_t kBatchRows = 2'000;
+constexpr size_t kBatchBytes = 512 * kKiB;
+static_assert(kBatchRows <= kMaxCommitOps);
+
+// Where each key's value is in a batch's ops. The keys point into the ops.
+using Places = absl::flat_hash_map<std::string_view, size_t>;
+
+size_t Size(const FileRow& row) { return row.key.size() + row.value.size(); }
+
+void Add(FileRow row, Batch& batch, Places& places) {
+  if (batch.rows++ == 0) batch.first_line = row.line;
+  batch.bytes += Size(row);
+  if (const auto earlier = places.find(row.key); earlier != places.end()) {
+    batch.ops[earlier->second] = std::move(row.value);
+    return;
+  }
+  batch.ops.emplace_back("PUT");
+  const std::string_view key = batch.ops.emplace_back(std::move(row.key));
+  places.emplace(key, batch.ops.size());
+  batch.ops.push_back(std::move(row.value));
+  batch.key_hashes.push_back(absl::Hash<std::string_view>()(key));
+}
+
+}  // namespace
+
+Batch Batcher::Next() {
+  const uint64_t start = lines_.offset();
+  Batch batch;
+  batch.ops.reserve(3 * (kBatchRows + 1));  // The keys never move, and a token fits too.
+  Places places;
+  places.reserve(kBatchRows);
+  while (batch.rows < kBatchRows && !batch.end) {
+    if (held_) {
+      if (batch.rows > 0 && batch.bytes + Size(*held_) > kBatchBytes) break;
+      Add(*std::exchange(held_, std::nullopt), batch, places);
+    } else if (batch.rows > 0 && (batch.bytes >= kBatchBytes || lines_.Stalled())) {
+      break;
+    } else if (const Result<bool> more = ReadLine(); !more.ok()) {
+      batch.end = more.error();
+    } else if (!*more) {
+      batch.end = parser_.Finish();
+    }
+  }
+  batch.file_bytes = lines_.offset() - start;
+  return batch;
+}
+
+Result<bool> Batcher::ReadLine() {
+  ASSIGN_OR_RETURN(const std::optional<std::string_view> text, lines_.Next());
+  if (!text) return false;
+  ASSIGN_OR_RETURN(std::optional<FileRow> row, parser_.Parse(*text, lines_.line()));
+  if (!row) return true;
+  row->key.insert(0, prefix_);
+  if (row->key.empty() || row->key.size() > kMaxKeyBytes) {
+    return BadLine(row->line, "a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes,
+                   row->key.size());
+  }
+  if (row->value.size() > kMaxValueBytes) {
+    return BadLine(row->line, "a value may have {} bytes, and this one has {}", kMaxValueBytes,
+                   row->value.size());
+  }
+  held_ = std::move(row);
+  return true;
+}
+
+}  // namespace varve::transfer

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/transfer/line_reader.h"
+#include "admin/transfer/row_parser.h"
+#include "client/connection.h"
+
+namespace varve::transfer {
+
+// Consecutive rows that fit in one commit. Of those with one key, only the last is written.
+struct Batch {
+  client::Request ops;
+  std::vector<size_t> key_hashes;
+  uint64_t rows = 0;
+  size_t bytes = 0;
+  uint64_t first_line = 0;
+  uint64_t file_bytes = 0;
+  // Set in the last batch, which may be empty: success at the end of the file, or else what is
+  // wrong with the row that comes next.
+  std::optional<Status> end;
+};
+
+// Cuts a file into batches. Its calls block.
+class Batcher {
+ public:
+  // `prefix` goes before every key.
+  Batcher(LineReader& lines, RowParser& parser, std::string prefix)
+      : lines_(lines), parser_(parser), prefix_(std::move(prefix)) {}
+
+  Batch Next();
+
+ private:
+  // Reads one line, and holds the row that it completes. Gives false at the end of the file.
+  Result<bool> ReadLine();
+
+  LineReader& lines_;
+  RowParser& parser_;
+  const std::string prefix_;
+  std::optional<FileRow> held_;
+};
+
+}  // namespace varve::transfer

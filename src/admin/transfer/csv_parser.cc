@@ -1,0 +1,122 @@
+#include "admin/transfer/csv_parser.h"
+
+#include <algorithm>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include "admin/transfer/line_reader.h"
+#include "admin/transfer/text.h"
+
+namespace varve::transfer {
+namespace {
+
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr uint64_t kLastHeaderLine = 100;
+constexpr size_t kShownColumns = 20;
+
+std::span<const std::string> WithoutEmptyEnd(std::span<const std::string> cells) {
+  while (!cells.empty() && cells.back().empty()) cells = cells.first(cells.size() - 1);
+  return cells;
+}
+
+}  // namespace
+
+CsvParser::CsvParser(std::string key_column) : key_column_(std::move(key_column)) {
+  for (const char delimiter : kDelimiters) splitters_.emplace_back(delimiter);
+}
+
+Result<std::optional<FileRow>> CsvParser::Parse(std::string_view text, uint64_t line) {
+  if (splitter_ == nullptr) {
+    RETURN_IF_ERROR(SeekHeader(text, line));
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
+  if (!whole) return std::nullopt;
+  const Cells filled = WithoutEmptyEnd(splitter_->cells());
+  if (filled.empty() || std::ranges::equal(filled, header_)) return std::nullopt;
+  ASSIGN_OR_RETURN(FileRow row, MakeRow(splitter_->cells(), splitter_->first_line()));
+  return row;
+}
+
+Status CsvParser::Finish() { return splitter_ == nullptr ? NoHeader() : splitter_->Finish(); }
+
+bool CsvParser::NamesKey(const std::string& cell) const {
+  return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(cell), key_column_);
+}
+
+Status CsvParser::SeekHeader(std::string_view text, uint64_t line) {
+  CsvSplitter* best = nullptr;
+  for (CsvSplitter& splitter : splitters_) {
+    const Result<bool> whole = splitter.Feed(text, line);
+    if (!whole.ok() || !*whole) continue;  // A title need not be CSV.
+    const Cells cells = WithoutEmptyEnd(splitter.cells());
+    if (std::ranges::any_of(cells, [&](const std::string& cell) { return NamesKey(cell); })) {
+      if (best == nullptr || splitter.cells().size() > best->cells().size()) best = &splitter;
+    } else if (cells.size() > likely_header_.size()) {
+      likely_header_.assign(cells.begin(), cells.end());
+      likely_line_ = splitter.first_line();
+    }
+  }
+  if (best != nullptr) return TakeHeader(*best);
+  if (line >= kLastHeaderLine) return NoHeader();
+  return kOk;
+}
+
+Status CsvParser::TakeHeader(CsvSplitter& splitter) {
+  const uint64_t line = splitter.first_line();
+  const Cells names = WithoutEmptyEnd(splitter.cells());
+  header_.assign(names.begin(), names.end());
+  auto key = std::ranges::find(header_, key_column_);
+  if (key == header_.end()) {
+    key = std::ranges::find_if(header_, [&](const std::string& name) { return NamesKey(name); });
+  }
+  key_index_ = key - header_.begin();
+
+  absl::flat_hash_set<std::string> seen;
+  for (const std::string& cell : header_) {
+    const std::string name(absl::StripAsciiWhitespace(cell));
+    std::string& label = labels_.emplace_back();
+    if (name.empty()) continue;
+    if (!seen.insert(name).second) return BadLine(line, "two columns are named {}", Quoted(name));
+    AppendJsonString(label, name);
+    label += ':';
+  }
+  splitter_ = &splitter;
+  header_line_ = line;
+  return kOk;
+}
+
+Error CsvParser::NoHeader() const {
+  std::string names;
+  for (size_t i = 0; i < std::min(likely_header_.size(), kShownColumns); ++i) {
+    names += (i == 0 ? "" : ", ") + Quoted(likely_header_[i]);
+  }
+  return BadLine(likely_line_,
+                 "no column is named {}, here or elsewhere in the first {} lines. This line has {}",
+                 Quoted(key_column_), kLastHeaderLine, names.empty() ? "no cells" : names);
+}
+
+Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {
+  if (cells.size() < header_.size() || WithoutEmptyEnd(cells).size() > header_.size()) {
+    return BadLine(line, "the header on line {} has {} columns, and this row has {}", header_line_,
+                   header_.size(), cells.size());
+  }
+  FileRow row{.key = cells[key_index_], .value = "{", .line = line};
+  if (row.key.empty()) return BadLine(line, "the key column {} is empty", Quoted(key_column_));
+  for (size_t i = 0; i < header_.size(); ++i) {
+    if (i == key_index_ || (labels_[i].empty() && cells[i].empty())) continue;
+    if (labels_[i].empty()) {
+      return BadLine(line, "column {} holds {}, but has no name in the header on line {}", i + 1,
+                     Quoted(cells[i]), header_line_);
+    }
+    if (row.value.size() > 1) row.value += ',';
+    row.value += labels_[i];
+    AppendJsonString(row.value, cells[i]);
+  }
+  row.value += '}';
+  return row;
+}
+
+}  // namespace varve::transfer

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "admin/transfer/csv_splitter.h"
+#include "admin/transfer/row_parser.h"
+
+namespace varve::transfer {
+
+// One column is the key, and the others make a JSON object of strings. The header is the first
+// record with a cell that names the key column, in either case, which also settles the delimiter.
+// What lies above it, blank rows, and repeats of the header are skipped.
+class CsvParser final : public RowParser {
+ public:
+  explicit CsvParser(std::string key_column);
+
+  Result<std::optional<FileRow>> Parse(std::string_view text, uint64_t line) override;
+  Status Finish() override;
+
+  // Zero until the header is found.
+  uint64_t header_line() const { return header_line_; }
+
+ private:
+  using Cells = std::span<const std::string>;
+
+  Status SeekHeader(std::string_view text, uint64_t line);
+  Status TakeHeader(CsvSplitter& splitter);
+  Error NoHeader() const;
+  Result<FileRow> MakeRow(Cells cells, uint64_t line) const;
+  bool NamesKey(const std::string& cell) const;
+
+  const std::string key_column_;
+  std::deque<CsvSplitter> splitters_;  // One for each delimiter.
+
+  // The widest record above the header, to show when there is none.
+  std::vector<std::string> likely_header_;
+  uint64_t likely_line_ = 1;
+
+  CsvSplitter* splitter_ = nullptr;
+  uint64_t header_line_ = 0;
+  std::vector<std::string> header_;  // Without the unnamed columns at its end.
+  std::vector<std::string> labels_;  // Each name as `"name":`.
+  size_t key_index_ = 0;
+};
+
+}  // namespace varve::transfer

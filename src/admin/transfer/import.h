@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/transfer/batcher.h"
+#include "client/client.h"
+#include "client/progress_bar.h"
+
+namespace varve::transfer {
+
+struct ImportReport {
+  uint64_t rows = 0;
+  Timestamp ts;  // A read at this timestamp sees them all.
+};
+
+// Commits the batches side by side, through every node of the cluster that `nodes` belong to. Rows
+// with one key apply in the file's order. An error's message also says which rows are in.
+// `progress`, which may be null, counts the file's bytes.
+Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
+                                  Batcher& batcher, client::ProgressBar* progress);
+
+}  // namespace varve::transfer

@@ -1,0 +1,21 @@
+// Rows as JSON Lines: {"key":"shipment/7","value":"loaded","version":1799148221123456}. Bytes that
+// are not text go in "key_base64" or "value_base64" instead.
+#pragma once
+
+#include <string>
+
+#include "admin/transfer/row_parser.h"
+#include "client/scan.h"
+
+namespace varve::transfer {
+
+void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only);
+
+// Skips blank lines, and ignores versions. Any other field is an error, so none is lost unseen.
+class JsonLinesParser final : public RowParser {
+ public:
+  Result<std::optional<FileRow>> Parse(std::string_view text, uint64_t line) override;
+  Status Finish() override { return kOk; }
+};
+
+}  // namespace varve::transfer

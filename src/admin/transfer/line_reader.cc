@@ -1,0 +1,87 @@
+#include "admin/transfer/line_reader.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "admin/transfer/text.h"
+#include "base/units.h"
+
+namespace varve::transfer {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr size_t kReadBytes = 64 * kKiB;
+constexpr int kStallMilliseconds = 100;
+
+Error NotUtf8(uint64_t line, std::string_view text, size_t place) {
+  return BadLine(line,
+                 "this is not UTF-8 text: byte {} is 0x{:02x}. Save the file as UTF-8 text, or "
+                 "convert it with iconv",
+                 place + 1, static_cast<uint8_t>(text[place]));
+}
+
+}  // namespace
+
+Result<LineReader> LineReader::Open(const std::string& path) {
+  Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat facts{};
+  if (!file.valid() || fstat(file.number(), &facts) != 0) {
+    return MakeError(ErrorCode::kInvalid, "cannot read {}: {}", path, SystemMessage());
+  }
+  return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0);
+}
+
+Result<std::optional<std::string_view>> LineReader::Next() {
+  if (start_ == buffer_.size() && !ended_) RETURN_IF_ERROR(Fill());
+  if (std::exchange(after_cr_, false) && buffer_[start_] == '\n') ++start_;
+  ASSIGN_OR_RETURN(const size_t size, MeasureLine());
+  if (start_ == buffer_.size()) return std::nullopt;
+
+  ++line_;
+  std::string_view text(&buffer_[start_], size);
+  start_ += size;
+  if (start_ < buffer_.size()) after_cr_ = std::exchange(buffer_[start_++], '\0') == '\r';
+  if (after_cr_ && buffer_[start_] == '\n') {
+    ++start_;
+    after_cr_ = false;
+  }
+  if (const size_t valid = Utf8Prefix(text); valid < size) return NotUtf8(line_, text, valid);
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  return text;
+}
+
+Result<size_t> LineReader::MeasureLine() {
+  for (size_t size = 0;;) {
+    size += std::strcspn(&buffer_[start_ + size], "\r\n");
+    if (start_ + size < buffer_.size()) {
+      if (buffer_[start_ + size] != '\0') return size;
+      return NotUtf8(line_ + 1, std::string_view(buffer_).substr(start_), size);
+    }
+    if (ended_) return size;
+    if (size > kMaxLineBytes) {
+      return BadLine(line_ + 1, "it is longer than {}", FormatSize(kMaxLineBytes));
+    }
+    RETURN_IF_ERROR(Fill());
+  }
+}
+
+Status LineReader::Fill() {
+  buffer_.erase(0, start_);
+  dropped_bytes_ += std::exchange(start_, 0);
+  const size_t kept = buffer_.size();
+  buffer_.resize(kept + kReadBytes);
+  const ssize_t got = read(file_.number(), &buffer_[kept], kReadBytes);
+  if (got < 0) return BadLine(line_ + 1, "cannot read it: {}", SystemMessage());
+  buffer_.resize(kept + got);
+  ended_ = got == 0;
+  return kOk;
+}
+
+bool LineReader::Stalled() const {
+  pollfd query{.fd = file_.number(), .events = POLLIN};
+  return start_ == buffer_.size() && poll(&query, 1, kStallMilliseconds) == 0;
+}
+
+}  // namespace varve::transfer

@@ -1,0 +1,85 @@
+// `scan` and `export`: the same pinned read, for people and for files.
+#include "admin/transfer/export.h"
+
+#include <csignal>
+#include <memory>
+#include <optional>
+
+#include "cli/client_options.h"
+#include "cli/subcommands.h"
+#include "net/event_loop.h"
+
+namespace varve {
+namespace {
+
+struct Options {
+  ClientOptions cluster;
+  transfer::ExportOptions rows;
+  std::string path = "-";
+  bool quiet = false;
+};
+
+void AddRowOptions(CLI::App& command, Options& options) {
+  AddClientOptions(command, options.cluster);
+  command.add_option("--at", options.rows.when, "LATEST, a timestamp, a date or -30s")
+      ->type_name("WHEN")
+      ->capture_default_str();
+  const auto add_bound = [&](const char* flag, std::string& key, const char* help) {
+    return command.add_option(flag, key, help)
+        ->type_name("KEY")
+        ->check([](const std::string& text) { return text.empty() ? "a key is never empty" : ""; });
+  };
+  client::ScanOptions& scan = options.rows.scan;
+  command.add_option("--prefix", scan.prefix, "Only keys that start with this")->type_name("KEY");
+  CLI::Option* from = add_bound("--from", scan.from, "The lowest key");
+  add_bound("--after", scan.after, "Only keys above this")->excludes(from);
+  CLI::Option* to = add_bound("--to", scan.to, "The highest key");
+  add_bound("--before", scan.before, "Only keys below this")->excludes(to);
+  command.add_flag("--quiet,-q", options.quiet, "Show no progress");
+}
+
+// Progress would garble rows on the screen, so a scan shows it only when they go to a file.
+Task<Status> WriteRows(Options options, bool exporting) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  CO_ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
+  client::Client client(options.cluster.nodes, std::move(credentials));
+  CO_ASSIGN_OR_RETURN(transfer::Output output, transfer::Output::Open(options.path));
+  const bool telling = !options.quiet && (exporting ? !output.terminal() : output.regular_file());
+  std::optional<client::ProgressBar> progress;
+  if (telling) progress.emplace(exporting ? "Exporting" : "Scanning", "rows", 0);
+
+  const Result<transfer::ExportReport> report =
+      co_await transfer::Export(client, options.rows, output, progress ? &*progress : nullptr);
+  if (progress) progress->Erase();
+  CO_RETURN_IF_ERROR(report);
+  if (telling && !output.closed()) {
+    fmt::print(stderr, "{} {} rows at timestamp {}.\n", exporting ? "Exported" : "Scanned",
+               client::FormatCount(report->rows), report->ts);
+  }
+  co_return kOk;
+}
+
+}  // namespace
+
+Action DefineScan(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  AddRowOptions(command, *options);
+  command.add_option("--limit", options->rows.limit, "Stop after this many rows")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->type_name("N");
+  command.add_flag("--reverse", options->rows.scan.reverse, "Start at the highest key");
+  command.add_flag("--keys-only", options->rows.scan.keys_only, "Fetch no values");
+  command.add_flag("--json", options->rows.json, "Print JSON Lines, as export does");
+  return [options] { return RunTask(WriteRows(*options, /*exporting=*/false)); };
+}
+
+Action DefineExport(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  options->rows.json = true;
+  command.add_option("file", options->path, "Where to write; by default, standard output")
+      ->type_name("FILE");
+  AddRowOptions(command, *options);
+  return [options] { return RunTask(WriteRows(*options, /*exporting=*/true)); };
+}
+
+}  // namespace varve

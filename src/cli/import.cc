@@ -1,0 +1,67 @@
+#include "admin/transfer/import.h"
+
+#include <memory>
+#include <optional>
+
+#include "admin/transfer/csv_parser.h"
+#include "admin/transfer/json_lines.h"
+#include "cli/client_options.h"
+#include "cli/subcommands.h"
+#include "net/event_loop.h"
+
+namespace varve {
+namespace {
+
+struct Options {
+  ClientOptions cluster;
+  std::string path = "-";
+  std::string key_column;
+  std::string prefix;
+  bool quiet = false;
+};
+
+Status ImportRows(const Options& options, transfer::RowParser& parser) {
+  ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
+  ASSIGN_OR_RETURN(transfer::LineReader lines, transfer::LineReader::Open(options.path));
+  transfer::Batcher batcher(lines, parser, options.prefix);
+  std::optional<client::ProgressBar> progress;
+  if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
+
+  const Result<transfer::ImportReport> report = RunTask(transfer::Import(
+      options.cluster.nodes, std::move(credentials), batcher, progress ? &*progress : nullptr));
+  if (progress) progress->Erase();
+  RETURN_IF_ERROR(report);
+  if (options.quiet) return kOk;
+  fmt::print("Imported {} rows{}.\n", client::FormatCount(report->rows),
+             report->rows == 0 ? "" : fmt::format(", the last at timestamp {}", report->ts));
+  return kOk;
+}
+
+Status ImportFile(const Options& options) {
+  if (options.key_column.empty()) {
+    transfer::JsonLinesParser parser;
+    return ImportRows(options, parser);
+  }
+  transfer::CsvParser parser(options.key_column);
+  RETURN_IF_ERROR(ImportRows(options, parser));
+  if (parser.header_line() > 1 && !options.quiet) {
+    fmt::print("The header was on line {}. What is above it was skipped.\n", parser.header_line());
+  }
+  return kOk;
+}
+
+}  // namespace
+
+Action DefineImport(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("file", options->path, "What to read; by default, standard input")
+      ->type_name("FILE");
+  AddClientOptions(command, options->cluster);
+  command.add_option("--key", options->key_column, "Read CSV, with the keys in this column")
+      ->type_name("COLUMN");
+  command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
+  command.add_flag("--quiet,-q", options->quiet, "Show no progress");
+  return [options] { return ImportFile(*options); };
+}
+
+}  // namespace varve
