@@ -23,7 +23,7 @@ Read Mix::NextLatestRead() {
 Read Mix::NextPastRead() {
   const Timestamp now = ledger_.evidence().closed();
   const Duration oldest = std::min(options_.oldest_read, now - options_.loaded);
-  return {.key = NextLatestRead().key, .at = now - Duration(random_.Below(oldest.count()))};
+  return {.key = NextLatestRead().key, .at = now - Duration(random_.Below(oldest.count() + 1))};
 }
 
 Write Mix::NextWrite() {

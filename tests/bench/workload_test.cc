@@ -93,7 +93,7 @@ class MixTest : public testing::Test {
 };
 
 TEST_F(MixTest, PastReadsAreUpTo50SecondsOldButNeverBeforeTheLoad) {
-  for (const Duration age : {10s, 100s}) {
+  for (const Duration age : {0s, 10s, 100s}) {
     evidence_.NoteRead(kLoaded + age);
     std::set<Timestamp> times;
     for (int read = 0; read < 10'000; ++read)
