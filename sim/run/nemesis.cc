@@ -21,7 +21,7 @@ Nemesis::Nemesis(Stage& stage)
                             &Nemesis::StallStore, &Nemesis::DegradeStore, &Nemesis::TrapRequests,
                             &Nemesis::TrapRequests, &Nemesis::GarbleReads, &Nemesis::CutPower})) {
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
-  scope_.Spawn(Run());
+  if (striking_) scope_.Spawn(Run());
 }
 
 Nemesis::~Nemesis() { stage_.hooks().SetStalls({}); }

@@ -44,7 +44,7 @@ class Nemesis {
   Random& random_;
   std::vector<Fault> kinds_;
   uint64_t faults_ = 0;
-  bool striking_ = true;
+  bool striking_ = !stage_.plan.calm;
   TaskScope scope_;
 };
 

@@ -80,5 +80,22 @@ TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
   EXPECT_EQ(deposed.Get("k", ts), "new");
 }
 
+// Seeds reach this branch often, but hardly ever in a way that a client could notice.
+TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
+TestCluster cluster;
+TestNode& leader = cluster.leader();
+TestNode& unaware = cluster.follower(1);
+unaware.CutOffFromStore();
+cluster.Promote(cluster.follower());
+cluster.Promote(leader);
+cluster.RunFor(1s);
+auto put = unaware.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+cluster.RunFor(1s);
+EXPECT_EQ(leader.Get("k"), kAbsent);
+cluster.Heal();
+EXPECT_EQ(Outcome(put.get()), "OK");
+EXPECT_GT(cluster.probe("leader.forward_for_other_epoch"), 0);
+}
+
 }  // namespace
 }  // namespace varve::sim
