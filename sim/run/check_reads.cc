@@ -128,6 +128,11 @@ void CheckReads(History& history, const Truth& truth) {
   ReadChecker checker(history, truth);
   for (const Operation& operation : history.operations) {
     if (operation.ok()) checker.Check(operation);
+    if (const std::optional<When> when = operation.when();
+        when && operation.Is(ErrorCode::kFuture)) {
+      history.Expect(when->ts > truth.NewestAnswer(operation.sent), operation,
+                     "a timestamp that has been served is not in the future");
+    }
   }
 }
 
