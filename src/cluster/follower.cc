@@ -120,7 +120,8 @@ void Follower::Report(const Error& error) {
 void Follower::ComplainIfUnheard() {
   const Instant now = Now();
   const bool log_is_growing = now < tailer_.fresh_at() + kComplaintInterval;
-  if (!upstream_ || !log_is_growing ||
+  // After a fence, the silence was the last leader's.
+  if (!upstream_ || log_moved_ || !log_is_growing ||
       now < std::max(upstream_->replied_at(), complained_at_) + kComplaintInterval)
     return;
   PROBE("follower.complained");

@@ -27,11 +27,11 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
 
 Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now) {
   const Freshness& freshness = view.freshness;
+  const bool is_latest = now < freshness.lease_until || request.arrived < freshness.vouched_at;
   Timestamp ts = request.when.ts;
   switch (request.when.kind) {
     case When::Kind::kLatest:
-      if (now < freshness.lease_until || request.arrived < freshness.vouched_at)
-        return view.applied_ts();
+      if (is_latest) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.vouched_at, now);
     case When::Kind::kRecent:
       if (view.Lag(now) <= kMaxLag || PLANTED_BUG("lag_ignored")) return view.applied_ts();
@@ -45,9 +45,10 @@ Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, 
       break;
   }
   if (ts <= view.applied_ts()) return ts;
-  if (const Timestamp clock = view.EstimateTime(now).ts;
-      ts > clock + kMaxFuture && view.Lag(now) < kMaxFuture)
+  // A View that is older than the request may lack a step of the clock.
+  if (const Timestamp clock = view.EstimateTime(now).ts; ts > clock + kMaxFuture && is_latest) {
     return TooNew(ts, clock);
+  }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);
 }
 

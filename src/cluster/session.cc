@@ -164,13 +164,14 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
 
 Task<Result<std::vector<PinStatus>>> Session::Pins() {
   return Read<std::vector<PinStatus>>(
-      When::Latest(),
-      [began = Now()](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
-        // At any later moment, a renewal that this View lacks may have saved a pin.
-        const Timestamp now = snapshot.view().EstimateTime(began).steady();
+      When::Latest(), [](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
+        const View& view = snapshot.view();
+        const Timestamp now = view.EstimateTime(Now()).steady();
         std::vector<PinStatus> pins;
-        for (const Pin& pin : snapshot.view().state->pins) {
-          if (pin.steady_expiry > now) pins.push_back({pin.id, pin.ts, pin.steady_expiry - now});
+        for (const Pin& pin : view.state->pins) {
+          // Until the log has passed its expiry, a renewal that this View lacks may have saved it.
+          if (pin.steady_expiry <= view.applied.steady()) continue;
+          pins.push_back({pin.id, pin.ts, std::max(pin.steady_expiry - now, Duration{})});
         }
         co_return pins;
       });

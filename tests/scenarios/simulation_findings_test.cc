@@ -80,21 +80,45 @@ TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
   EXPECT_EQ(deposed.Get("k", ts), "new");
 }
 
+TEST(SimulationFindings, FollowerThatMissedAStepOfTheClockDoesNotCallTheNewTimeFuture) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  cluster.RunFor(3s);
+  follower.Isolate();
+  follower.CutOffFromStore();
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  cluster.RunFor(500ms);
+  const Timestamp ts = cluster.Put("k", "v");
+  ASSERT_GT(cluster.probe("clock.majority_step"), 0);
+  auto read = follower.GetAsync("k", ts);
+  cluster.RunFor(100ms);
+  cluster.Heal();
+  EXPECT_EQ(read.get(), "v");
+}
+
+TEST(SimulationFindings, SlowFailoverIsNotFollowedByAHandover) {
+  TestCluster cluster({.settings = {.lease = 2s}});
+  cluster.leader().Kill();
+  const Epoch epoch = cluster.leader().view()->leadership->epoch;
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, epoch.number);
+}
+
 // Seeds reach this branch often, but hardly ever in a way that a client could notice.
 TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
-TestCluster cluster;
-TestNode& leader = cluster.leader();
-TestNode& unaware = cluster.follower(1);
-unaware.CutOffFromStore();
-cluster.Promote(cluster.follower());
-cluster.Promote(leader);
-cluster.RunFor(1s);
-auto put = unaware.SubmitAsync(Write(OpKind::kPut, "k", "v"));
-cluster.RunFor(1s);
-EXPECT_EQ(leader.Get("k"), kAbsent);
-cluster.Heal();
-EXPECT_EQ(Outcome(put.get()), "OK");
-EXPECT_GT(cluster.probe("leader.forward_for_other_epoch"), 0);
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestNode& unaware = cluster.follower(1);
+  unaware.CutOffFromStore();
+  cluster.Promote(cluster.follower());
+  cluster.Promote(leader);
+  cluster.RunFor(1s);
+  auto put = unaware.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  cluster.RunFor(1s);
+  EXPECT_EQ(leader.Get("k"), kAbsent);
+  cluster.Heal();
+  EXPECT_EQ(Outcome(put.get()), "OK");
+  EXPECT_GT(cluster.probe("leader.forward_for_other_epoch"), 0);
 }
 
 }  // namespace

@@ -221,7 +221,12 @@ void TestCluster::CatchUp() {
 }
 
 void TestCluster::Promote(TestNode& node) {
-  if (&leader() != &node) Must(leader().StepDown(node.name()));
+  TestNode& old_leader = leader();
+  const auto known = [&] {
+    return std::ranges::count(old_leader.node().members(), node.name(), &Member::name) > 0;
+  };
+  WaitUntil(known, node.name() + " to join");
+  if (&old_leader != &node) Must(old_leader.StepDown(node.name()));
   WaitUntil([&] { return node.view()->leading; }, node.name() + " to lead");
 }
 
