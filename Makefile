@@ -4,6 +4,7 @@
 # make lint      check formatting, types and layering
 # make sanitize  run the tests under ASan+UBSan and TSan
 # make deb       build build/varve_<version>_<architecture>.deb
+# make wheel     build the Python client, as build/varve-<version>-py3-none-any.whl
 # make install   install under PREFIX
 #
 # Each target first installs the Debian packages that it needs and that are missing.
@@ -17,7 +18,7 @@ PREFIX ?= /usr/local
 PYTEST := /usr/bin/python3 -m pytest -n $(CLUSTER_JOBS)
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 sanitize lint deb install clean
+.PHONY: all demo test test-s3 sanitize lint deb wheel install clean
 .NOTPARALLEL:
 .SECONDARY:
 
@@ -43,6 +44,16 @@ lint: packages-lint configure-check
 
 deb: all packages-deb
 	cd build && cpack
+
+# setuptools leaves files beside the source, so it gets a copy.
+WHEEL_DIR ?= build
+wheel:
+	@scripts/install-packages wheel
+	rm -rf $(WHEEL_DIR)/python
+	mkdir -p $(WHEEL_DIR)/python
+	cp -r clients/python/pyproject.toml clients/python/src LICENSE $(WHEEL_DIR)/python
+	/usr/bin/python3 -m pip wheel --quiet --no-index --no-deps --no-build-isolation \
+	  --wheel-dir $(WHEEL_DIR) $(abspath $(WHEEL_DIR))/python
 
 install: all
 	cmake --install build --prefix $(PREFIX)

@@ -1,0 +1,63 @@
+"""The client for Varve, a replicated key-value store that reads at any timestamp.
+
+>>> with varve.connect("127.0.0.1:7400") as db, db.snapshot() as snapshot:
+...     for row in snapshot.scan(prefix="shipment/"):
+...         print(row.key, row.value)
+"""
+
+from . import ops
+from .client import Client, connect
+from .errors import (
+    ConflictError,
+    CorruptError,
+    ExecAbortError,
+    FutureError,
+    InvalidRequestError,
+    LaggingError,
+    NoAuthError,
+    NoLeaderError,
+    NoPinError,
+    NoProtoError,
+    OverloadedError,
+    TooOldError,
+    UnavailableError,
+    UnknownOutcomeError,
+    UnreachableError,
+    VarveError,
+    WrongPasswordError,
+)
+from .snapshot import Snapshot
+from .values import Change, Data, Digest, KeyRange, Node, Page, Pin, Row, When
+
+__all__ = [
+    "Change",
+    "Client",
+    "ConflictError",
+    "CorruptError",
+    "Data",
+    "Digest",
+    "ExecAbortError",
+    "FutureError",
+    "InvalidRequestError",
+    "KeyRange",
+    "LaggingError",
+    "NoAuthError",
+    "NoLeaderError",
+    "NoPinError",
+    "NoProtoError",
+    "Node",
+    "OverloadedError",
+    "Page",
+    "Pin",
+    "Row",
+    "Snapshot",
+    "TooOldError",
+    "UnavailableError",
+    "UnknownOutcomeError",
+    "UnreachableError",
+    "VarveError",
+    "When",
+    "WrongPasswordError",
+    "connect",
+    "ops",
+]

@@ -1,0 +1,57 @@
+"""Sends a write until its fate is known, under a token, so that it applies at most once."""
+
+import contextlib
+import secrets
+
+from . import errors
+from ._router import Attempts, Router
+from .values import Data, Word
+
+# A token is remembered for 60 s from its commit, which cannot come before its first copy left.
+LONGEST_RESENDING_SECONDS = 55.0
+# A node takes up to 40 s over the largest write, which has 64 MiB.
+_SECONDS_PER_MIB = 40 / 64
+
+
+def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
+    """The commit timestamp. Every error but UnknownOutcomeError is final."""
+    own_token = token is None
+    token = secrets.token_hex(16) if token is None else token
+    words = [*words, "TOKEN", token]
+    size = sum(len(word) for word in words if isinstance(word, bytes | str))
+    extra_seconds = (size >> 20) * _SECONDS_PER_MIB
+    attempts = Attempts(min(patience, LONGEST_RESENDING_SECONDS))
+    try:
+        return int(router.call(words, attempts, extra_seconds))
+    except errors.VarveError as error:
+        if not attempts.doubtful:
+            raise
+        refusal = error
+
+    # The refusal speaks only for the last copy. An earlier one may still be on its way.
+    if own_token and isinstance(refusal, errors.ConflictError | errors.TooOldError):
+        spent = False
+        with contextlib.suppress(errors.VarveError):
+            spent = _spend(router, token, attempts)
+            if not spent:
+                return int(router.call(words, attempts, extra_seconds))
+        if spent:
+            raise refusal
+    unknown = errors.UnknownOutcomeError(
+        f"the write may or may not commit; its last copy got: {refusal}"
+    )
+    unknown.token = token
+    raise unknown from refusal
+
+
+def _spend(router: Router, token: Data, attempts: Attempts) -> bool:
+    """Uses up the token on a commit that writes nothing, so that no copy of the write can commit.
+
+    False if one already has.
+    """
+    absent_key = b"\0" + (token.encode() if isinstance(token, str) else token)
+    try:
+        router.call(["COMMIT", "TOKEN", token, "CHECK", absent_key, 0], attempts)
+    except errors.InvalidRequestError:
+        return False
+    return True

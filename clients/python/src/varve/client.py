@@ -1,0 +1,234 @@
+"""A method for each of Varve's commands."""
+
+import itertools
+import os
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from . import errors
+from ._link import Access
+from ._router import Attempts, Router, parse_nodes
+from ._writer import write
+from .ops import Op
+from .snapshot import Snapshot
+from .values import (
+    Change,
+    Data,
+    Digest,
+    KeyRange,
+    Node,
+    Page,
+    Pin,
+    Row,
+    When,
+    Word,
+    option_words,
+    when_word,
+)
+
+_ALL_KEYS = KeyRange()
+# The extra time for DIGEST, CHECKPOINT and STEPDOWN, which a node need not answer within 4 s.
+_SLOW_SECONDS = 3600
+# These would change a connection that later requests share.
+_STATEFUL = {"AUTH", "HELLO", "MULTI", "QUIT", "READONLY", "RESET", "WATCH"}
+
+
+def connect(
+    nodes: str | Sequence[str] = "127.0.0.1:7400",
+    *,
+    password: str | None = None,
+    tls: bool = False,
+    tls_ca: str | os.PathLike[str] | None = None,
+    timeout: float = 6,
+    patience: float = 30,
+) -> "Client":
+    """Connects to the first of `nodes` that answers, and learns the rest of the cluster from it.
+
+    `nodes` are HOST:PORT, in a list or with commas. `tls_ca` is a PEM file, and implies `tls`. A
+    node that is silent for `timeout` seconds is given up. A request is tried again, on one node
+    after another, for `patience` seconds.
+    """
+    addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
+    if not addresses:
+        raise ValueError("give the address of at least one node")
+    authority = None if tls_ca is None else os.fspath(tls_ca)
+    router = Router(addresses, Access(password, tls or tls_ca is not None, authority, timeout))
+    router.start()
+    return Client(router, patience)
+
+
+class Client:
+    """A cluster, as `connect` gives it. Threads may share it.
+
+    Each write gives its commit timestamp. `if_version` requires the key to have that version, and
+    `read_at` requires that no key it names has changed since that timestamp.
+    """
+
+    def __init__(self, router: Router, patience: float) -> None:
+        self._router = router
+        self._patience = patience
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._router.close()
+
+    def snapshot(self, at: When = "LATEST", *, pin_seconds: int = 60) -> Snapshot:
+        """Pins `at` until the snapshot closes, or until `pin_seconds` after this process dies."""
+        return Snapshot(self, self.pin(at, pin_seconds))
+
+    def now(self) -> int:
+        return int(self._call("NOW"))
+
+    def get(self, key: Data, at: When = "LATEST") -> Row | None:
+        return self.get_many([key], at)[0]
+
+    def get_many(self, keys: Iterable[Data], at: When = "LATEST") -> list[Row | None]:
+        """At one timestamp, in the order asked. An absent key gives None."""
+        if isinstance(keys, str | bytes):
+            raise TypeError("get_many takes a list of keys")
+        names = [key.encode() if isinstance(key, str) else key for key in keys]
+        entries = self._call("GETAT", when_word(at), *names)[1] if names else []
+        return [
+            None if value is None else Row(name, value, version)
+            for name, (value, version) in zip(names, entries, strict=True)
+        ]
+
+    def range(
+        self,
+        keys: KeyRange = _ALL_KEYS,
+        at: When = "LATEST",
+        *,
+        limit: int = 1000,
+        reverse: bool = False,
+        keys_only: bool = False,
+    ) -> Page:
+        """One page, with nothing pinned. Under `keys_only` every value is empty."""
+        flags = ["REV"] * reverse + ["KEYSONLY"] * keys_only
+        ts, last, rows = self._call("RANGE", when_word(at), *keys.words(), "LIMIT", limit, *flags)
+        if last is None:
+            rest = None
+        elif reverse:
+            rest = keys._replace(to=None, before=last)
+        else:
+            rest = keys._replace(from_=None, after=last)
+        return Page(ts, [Row(key, value or b"", version) for key, value, version in rows], rest)
+
+    def history(self, key: Data, limit: int | None = None) -> list[Change]:
+        """Newest first, back to the horizon."""
+        return [Change(*item) for item in self._call("HISTORY", key, *option_words(LIMIT=limit))]
+
+    def digest(self, keys: KeyRange = _ALL_KEYS, at: When = "LATEST") -> Digest:
+        ts, rows, digits = self._call("DIGEST", when_word(at), *keys.words(), slow=True)
+        return Digest(ts, rows, digits.decode())
+
+    def put(
+        self,
+        key: Data,
+        value: Data,
+        *,
+        if_version: int | None = None,
+        read_at: int | None = None,
+        token: Data | None = None,
+    ) -> int:
+        return self._write(["PUT", key, value], if_version, read_at, token)
+
+    def insert(
+        self, key: Data, value: Data, *, read_at: int | None = None, token: Data | None = None
+    ) -> int:
+        """The key must be absent."""
+        return self._write(["INSERT", key, value], None, read_at, token)
+
+    def update(
+        self,
+        key: Data,
+        value: Data,
+        *,
+        if_version: int | None = None,
+        read_at: int | None = None,
+        token: Data | None = None,
+    ) -> int:
+        """The key must be present."""
+        return self._write(["UPDATE", key, value], if_version, read_at, token)
+
+    def delete(
+        self,
+        key: Data,
+        *,
+        if_version: int | None = None,
+        read_at: int | None = None,
+        token: Data | None = None,
+    ) -> int:
+        """The key must be present."""
+        return self._write(["DELETE", key], if_version, read_at, token)
+
+    def commit(
+        self, ops: Iterable[Op], *, read_at: int | None = None, token: Data | None = None
+    ) -> int:
+        """Applies all of `ops` at one timestamp, or none."""
+        return self._write(["COMMIT", *itertools.chain.from_iterable(ops)], None, read_at, token)
+
+    def pin(self, at: When, seconds: int) -> Pin:
+        pin_id, ts = self._call("PIN", when_word(at), seconds)
+        return Pin(pin_id, ts, seconds)
+
+    def repin(self, pin_id: int, seconds: int) -> None:
+        self._call("REPIN", pin_id, seconds)
+
+    def unpin(self, pin_id: int) -> None:
+        self._call("UNPIN", pin_id)
+
+    def pins(self) -> list[Pin]:
+        return [Pin(*item) for item in self._call("PINS")]
+
+    def checkpoint(self) -> int:
+        return int(self._call("CHECKPOINT", slow=True))
+
+    def step_down(self, successor: str | None = None) -> None:
+        words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
+        self._call_once(words, _SLOW_SECONDS)
+
+    def nodes(self) -> list[Node]:
+        return parse_nodes(self._call("NODES"))
+
+    def info(self) -> dict[str, str]:
+        """About the node that is in use."""
+        lines = self._call("INFO").decode().splitlines()
+        return dict(line.split(":", 1) for line in lines if ":" in line)
+
+    def config_get(self, pattern: str = "*") -> dict[str, str]:
+        reply = self._call("CONFIG", "GET", pattern)
+        in_resp3 = isinstance(reply, dict)
+        pairs = reply.items() if in_resp3 else zip(reply[::2], reply[1::2], strict=True)
+        return {name.decode(): value.decode() for name, value in pairs}
+
+    def config_set(self, name: str, duration: str) -> None:
+        self._call("CONFIG", "SET", name, duration)
+
+    def execute(self, command: str, *arguments: Word) -> Any:
+        """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
+        if command.upper() in _STATEFUL:
+            raise ValueError(f"{command} needs a connection of its own: use redis.Redis for it")
+        return self._call_once([command, *arguments])
+
+    def _call(self, *words: Word, slow: bool = False) -> Any:
+        return self._router.call(words, Attempts(self._patience), _SLOW_SECONDS if slow else 0)
+
+    def _call_once(self, words: Sequence[Word], extra_seconds: float = 0) -> Any:
+        attempts = Attempts(self._patience, repeatable=False)
+        try:
+            return self._router.call(words, attempts, extra_seconds)
+        except errors.UnreachableError as error:
+            if not attempts.doubtful:
+                raise
+            raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
+
+    def _write(
+        self, words: list[Word], if_version: int | None, read_at: int | None, token: Data | None
+    ) -> int:
+        words += option_words(IFVERSION=if_version, READAT=read_at)
+        return write(self._router, words, token, self._patience)

@@ -1,0 +1,88 @@
+"""What requests take and replies give. Timestamps and versions are microseconds since 1970."""
+
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+# A key or a value. Text is sent as UTF-8, and replies always hold bytes.
+Data = bytes | str
+Word = bytes | str | int
+# "LATEST", "RECENT", a timestamp, an instant, or how long ago: timedelta(seconds=30) or "-30s".
+When = int | str | datetime | timedelta
+
+_MICROSECOND = timedelta(microseconds=1)
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+def when_word(when: When) -> Word:
+    if isinstance(when, timedelta):
+        if when < timedelta():
+            raise ValueError("a timedelta says how long ago, so it cannot be negative")
+        return f"-{when // _MICROSECOND}us"
+    if isinstance(when, datetime):
+        if when.utcoffset() is None:
+            raise ValueError("a datetime needs a time zone")
+        return (when - _EPOCH) // _MICROSECOND
+    return when
+
+
+def option_words(**options: Word | None) -> list[Word]:
+    """Each option that is not None, after its name."""
+    words: list[Word] = []
+    for name, value in options.items():
+        if value is not None:
+            words += (name, value)
+    return words
+
+
+class Row(NamedTuple):
+    key: bytes
+    value: bytes
+    version: int
+
+
+class KeyRange(NamedTuple):
+    """At most one lower bound and one upper. `from_` and `to` include their key."""
+
+    prefix: Data | None = None
+    from_: Data | None = None
+    after: Data | None = None
+    to: Data | None = None
+    before: Data | None = None
+
+    def words(self) -> list[Word]:
+        return option_words(
+            PREFIX=self.prefix, FROM=self.from_, AFTER=self.after, TO=self.to, BEFORE=self.before
+        )
+
+
+class Page(NamedTuple):
+    """Some rows, perhaps none. `rest` is what is left to read at `ts`, or None at the end."""
+
+    ts: int
+    rows: list[Row]
+    rest: KeyRange | None
+
+
+class Change(NamedTuple):
+    """A delete has no value."""
+
+    version: int
+    value: bytes | None
+
+
+class Digest(NamedTuple):
+    ts: int
+    rows: int
+    hex: str
+
+
+class Pin(NamedTuple):
+    id: int
+    ts: int
+    seconds_left: int
+
+
+class Node(NamedTuple):
+    name: str
+    address: str
+    role: str

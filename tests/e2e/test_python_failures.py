@@ -1,0 +1,225 @@
+"""The Python client, while nodes die and requests go astray."""
+
+import contextlib
+import itertools
+import socket
+import socketserver
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import varve
+from harness import PATIENCE, wait_until
+from varve import ops
+from wire import frame
+
+
+def connect_to(cluster, node):
+    """A client that is given only `node`, and has to find the others."""
+    wait_until(lambda: len(node.call("NODES")) == len(cluster.nodes), "every node to join")
+    return varve.connect(node.address, patience=PATIENCE)
+
+
+@contextlib.contextmanager
+def load(*steps):
+    """Repeats each step on a thread. Gives a function that waits until all have gone on."""
+    stop = threading.Event()
+    done = [0] * len(steps)
+
+    def repeat(index):
+        while not stop.is_set():
+            steps[index]()
+            done[index] += 1
+
+    def wait_for_progress():
+        for index, before in enumerate(list(done)):
+            wait_until(lambda i=index, n=before: done[i] >= n + 10 or runs[i].done(), "progress")
+
+    with ThreadPoolExecutor(len(steps)) as threads:
+        runs = [threads.submit(repeat, index) for index in range(len(steps))]
+        try:
+            yield wait_for_progress
+        finally:
+            stop.set()
+    for run in runs:
+        run.result()
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_a_scan_goes_on_when_its_node_is_killed(cluster, role):
+    victim = getattr(cluster, role)()
+    keys = [b"row/%05d" % number for number in range(5000)]
+    with connect_to(cluster, victim) as db:
+        db.commit(ops.put(key, "old") for key in keys)
+        with db.snapshot() as snapshot:
+            rows = snapshot.scan(prefix="row/", page_rows=100)
+            seen = list(itertools.islice(rows, 1250))
+            db.commit(ops.delete(key) for key in keys[::2])
+            cluster.checkpoint()
+            victim.kill()
+            seen += rows
+        assert [row[:2] for row in seen] == [(key, b"old") for key in keys]
+
+
+def test_writes_apply_once_when_the_leader_is_killed(cluster):
+    acknowledged = {f"key/{number}": [] for number in range(8)}
+    with connect_to(cluster, cluster.leader()) as db:
+
+        def writer(key):
+            return lambda: acknowledged[key].append(db.put(key, "v"))
+
+        with load(*map(writer, acknowledged)) as wait_for_progress:
+            for _ in range(3):
+                wait_for_progress()
+                cluster.leader().restart()
+            wait_for_progress()
+        for key, versions in acknowledged.items():
+            assert [change.version for change in db.history(key)] == versions[::-1]
+
+
+def test_a_rolling_restart_fails_no_request(cluster):
+    increments = []
+    with connect_to(cluster, cluster.nodes[0]) as db:
+        db.commit([ops.put("count", "0"), ops.put("copy", "0")])
+
+        def increment():
+            row = db.get("count")
+            value = str(int(row.value) + 1)
+            with contextlib.suppress(varve.ConflictError):
+                step = [ops.check("count", row.version), *(ops.put(k, value) for k in both)]
+                increments.append(db.commit(step))
+
+        def scan():
+            with db.snapshot() as snapshot:
+                first, second = snapshot.scan(page_rows=1)
+                assert first.value == second.value
+
+        both = ("count", "copy")
+        with load(increment, increment, increment, increment, scan, scan) as wait_for_progress:
+            for node in cluster.nodes * 2:
+                wait_for_progress()
+                node.stop()
+                node.start()
+            wait_for_progress()
+        assert int(db.get("count").value) == len(increments)
+
+
+class Relay(socketserver.StreamRequestHandler):
+    """Stands in for a node, and lets `server.script` answer each request that has a token."""
+
+    def handle(self):
+        while header := self.rfile.readline():
+            words = [self.read_word() for _ in range(int(header[1:]))]
+            if b"TOKEN" in words or words[0] == b"INCR":
+                self.server.copies.append(words)
+                reply = self.server.script(words)
+            else:
+                reply = {b"NODES": b"*0", b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
+            if reply is None:
+                return
+            self.wfile.write(reply + b"\r\n")
+
+    def read_word(self):
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+
+
+@pytest.fixture
+def relay():
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        server.daemon_threads = True
+        server.copies = []
+        server.address = f"127.0.0.1:{server.server_address[1]}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def forward(shared_cluster):
+    """Sends a request to a real node, and gives its one-line reply."""
+    node = shared_cluster.follower()
+
+    def send(words):
+        with socket.create_connection(("127.0.0.1", node.port)) as peer:
+            peer.sendall(frame(*words))
+            return peer.makefile("rb").readline().rstrip()
+
+    return send
+
+
+def test_a_lost_reply_gives_the_first_commits_timestamp(relay, forward, key):
+    replies = []
+
+    def lose_the_first_reply(words):
+        replies.append(forward(words))
+        return replies[-1] if len(replies) > 1 else None
+
+    relay.script = lose_the_first_reply
+    with varve.connect(relay.address) as db:
+        assert db.insert(key, "v") == int(replies[0][1:])
+    assert len(relay.copies) == 2
+
+
+def test_a_conflict_is_raised_only_once_a_lost_copy_can_never_commit(relay, forward, key):
+    forward(["PUT", key, "in the way"])
+    relay.script = lambda words: forward(words) if len(relay.copies) > 1 else None
+    with varve.connect(relay.address) as db, pytest.raises(varve.ConflictError):
+        db.insert(key, "v")
+    forward(["DELETE", key])
+    assert b"different write" in forward(relay.copies[0])
+
+
+def test_a_lost_copy_that_commits_after_a_conflict_is_a_success(relay, forward, key):
+    forward(["PUT", key, "in the way"])
+    late = []
+
+    def deliver_the_first_copy_third(words):
+        if len(relay.copies) == 1:
+            return b"-UNKNOWN no verdict"
+        if len(relay.copies) == 3:
+            forward(["DELETE", key])
+            late.append(forward(relay.copies[0]))
+        return forward(words)
+
+    relay.script = deliver_the_first_copy_third
+    with varve.connect(relay.address) as db:
+        assert db.insert(key, "v") == int(late[0][1:])
+
+
+@pytest.mark.parametrize("refusal", [b"-NOLEADER no", b"-CONFLICT no", b"-CORRUPT no"])
+def test_a_refusal_after_an_unknown_is_not_proof(relay, refusal):
+    relay.script = lambda _: refusal if len(relay.copies) > 1 else b"-UNKNOWN no verdict"
+    with varve.connect(relay.address, patience=1) as db:
+        with pytest.raises(varve.UnknownOutcomeError) as caught:
+            db.put("k", "v")
+        assert caught.value.token.encode() == relay.copies[0][-1]
+
+
+@pytest.mark.parametrize("kind", [k for k in varve.VarveError.__subclasses__() if k.word])
+def test_each_error_word_is_its_own_exception(relay, kind):
+    relay.script = lambda _: f"-{kind.word} the reason".encode()
+    password = "sesame" if kind is varve.WrongPasswordError else None
+    with varve.connect(relay.address, password=password, patience=0) as db:
+        with pytest.raises(kind, match="the reason"):
+            db.put("k", "v")
+        assert len(relay.copies) == 1
+
+
+def test_no_copy_is_sent_once_the_token_may_be_forgotten(relay, monkeypatch):
+    def sleep_through_the_tokens_life(_):
+        woken = time.time() + 60
+        monkeypatch.setattr(time, "time", lambda: woken)
+
+    relay.script = sleep_through_the_tokens_life
+    with varve.connect(relay.address, patience=3600) as db:
+        with pytest.raises(varve.UnknownOutcomeError):
+            db.put("k", "v")
+        assert len(relay.copies) == 1
+
+
+def test_a_command_with_no_token_is_never_sent_twice(relay):
+    relay.script = lambda _: None
+    with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
+        db.execute("INCR", "k")
+    assert len(relay.copies) == 1

@@ -1,0 +1,53 @@
+"""The Python client as it is delivered: the wheel, its examples, and the newest redis-py."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import ROOT, varve
+
+HERE = Path(__file__).parent
+
+
+def run(*command, code=0, **options):
+    done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
+    assert done.returncode == code, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
+    run("make", "-C", ROOT, "wheel", f"WHEEL_DIR={tmp_path}")
+    [wheel] = tmp_path.glob("varve-*.whl")
+    run("/usr/bin/python3", "-m", "venv", "--system-site-packages", tmp_path / "venv")
+    python = tmp_path / "venv/bin/python"
+    run(python, "-m", "pip", "install", "--no-index", wheel)
+    assert list(tmp_path.glob("venv/lib/*/site-packages/varve/py.typed"))
+    examples = shutil.copytree(ROOT / "clients/python/examples", tmp_path / "examples")
+    node = cluster.follower().address
+    varve("import", examples / "shipments.csv", "--key=id", "--prefix=shipment/", "--node", node)
+
+    def example(name, *arguments, code=0):
+        return run(python, "-I", name, node, *arguments, code=code, cwd=examples)
+
+    def report(*arguments):
+        lines = example("dispatcher_report.py", *arguments).splitlines()
+        return [" ".join(line.split()) for line in lines[1:]]
+
+    before = str(cluster.leader().call("NOW"))
+    assert example("update_status.py", "1001", "loaded").startswith("loaded at timestamp")
+    assert "already loaded" in example("update_status.py", "1001", "booked", code=1)
+    assert "no shipment 9" in example("update_status.py", "9", "loaded", code=1)
+    hull = ["Hull delivered 1", "Hull in-transit 1"]
+    assert report() == [*hull, "Leeds loaded 3"]
+    assert report(before) == [*hull, "Leeds booked 1", "Leeds loaded 2"]
+
+
+def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
+    python = os.environ.get("VARVE_NEW_PYTHON")
+    if not python:
+        missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        missing("set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py and pytest")
+    files = [HERE / "test_python_client.py", HERE / "test_python_failures.py"]
+    run(python, "-m", "pytest", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests", *files)
