@@ -55,7 +55,7 @@ Without root there is no such filesystem, and those three faults are left out.
 demands that just that promise is reported. Fourteen planted bugs were also each given one short run
 on a directory. Eleven were caught:
 
-| Planted bug | First among the promises broken |
+| Planted bug | Among the promises broken |
 | --- | --- |
 | `acknowledged_before_sync` | no node dies; the horizon; pins |
 | `cursor_needs_its_key`, `delete_dropped_early`, `horizon_version_dropped` | scans |
@@ -79,7 +79,11 @@ In the engine:
   sometimes to itself. No check covers this. It showed in the nodes' logs.
 - **`FUTURE` for a timestamp that had been served.** After a stalled store the cluster's clock stepped
   5.6 s. A follower that was 0.4 s behind judged a timestamp from after the step by the clock from
-  before it.
+  before it. It showed in two runs on MinIO.
+
+Both are fixed. Three slow failovers then gave no handover, and four runs of three minutes (169 faults,
+two of them mostly stalls and partitions) gave no `FUTURE`. No run found a wrong value or a lost write.
+A short run of a ThreadSanitizer build gave no report.
 
 In the checker:
 
@@ -89,6 +93,13 @@ In the checker:
 - Three false alarms: `STEPDOWN` to a node that was down, a connection from before a restart that broke
   during a later partition, and `PIN RECENT` that was held through a failover for longer than the
   retention.
+
+## Cost
+
+On a 32-core machine that was busy with builds (load average 50 to 85), a short run takes about 80 s on
+a directory and 95 s on MinIO. Six minutes with the soak's settings made 107 faults, 70,060 commits and
+1,407,897 checked reads. They took 2.3 cores, left 77 MB, and were checked in 15 s. A value is recorded
+as its length and CRC, and each file is checked by its own process.
 
 ## Limits
 
