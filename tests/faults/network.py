@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from .system import call
 
 # The clients and MinIO.
-HUB = "10.77.0.1"
+HUB = "10.213.0.1"
 STORE_PORT = 9000
 _NAMESPACES = "/run"
 
@@ -18,7 +18,7 @@ def inside(node: str) -> list[str]:
 
 async def create(count: int) -> list[str]:
     """Returns the nodes' addresses. The namespaces vanish with the run's private mounts."""
-    nodes = [f"10.77.0.{11 + index}" for index in range(count)]
+    nodes = [f"10.213.0.{11 + index}" for index in range(count)]
     await call("mount", "--no-mtab", "-t", "tmpfs", "tmpfs", _NAMESPACES)
     hub = ["link set lo up", "link add hub up type bridge", f"address add {HUB}/24 dev hub"]
     # A bridge otherwise takes its address from a port, and changes it as ports are added.
