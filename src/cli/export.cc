@@ -53,8 +53,8 @@ Task<Status> WriteRows(Options options, bool exporting) {
   if (progress) progress->Erase();
   CO_RETURN_IF_ERROR(report);
   if (telling && !output.closed()) {
-    fmt::print(stderr, "{} {} rows at timestamp {}.\n", exporting ? "Exported" : "Scanned",
-               client::FormatCount(report->rows), report->ts);
+    fmt::print(stderr, "{} {} row{} at timestamp {}.\n", exporting ? "Exported" : "Scanned",
+               client::FormatCount(report->rows), report->rows == 1 ? "" : "s", report->ts);
   }
   co_return kOk;
 }

@@ -16,6 +16,7 @@ struct Options {
   ClientOptions cluster;
   std::string path = "-";
   std::string key_column;
+  transfer::Totals totals = transfer::Totals::kStop;
   std::string prefix;
   bool quiet = false;
 };
@@ -32,8 +33,9 @@ Status ImportRows(const Options& options, transfer::RowParser& parser) {
   if (progress) progress->Erase();
   RETURN_IF_ERROR(report);
   if (options.quiet) return kOk;
-  fmt::print("Imported {} rows{}.\n", client::FormatCount(report->rows),
-             report->rows == 0 ? "" : fmt::format(", the last at timestamp {}", report->ts));
+  fmt::print("Imported {} row{}{}.\n", client::FormatCount(report->rows),
+             report->rows == 1 ? "" : "s",
+             report->rows == 0 ? "" : fmt::format(", readable from timestamp {}", report->ts));
   return kOk;
 }
 
@@ -42,7 +44,7 @@ Status ImportFile(const Options& options) {
     transfer::JsonLinesParser parser;
     return ImportRows(options, parser);
   }
-  transfer::CsvParser parser(options.key_column);
+  transfer::CsvParser parser(options.key_column, options.totals);
   RETURN_IF_ERROR(ImportRows(options, parser));
   if (parser.header_line() > 1 && !options.quiet) {
     fmt::print("The header was on line {}. What is above it was skipped.\n", parser.header_line());
@@ -59,6 +61,13 @@ Action DefineImport(CLI::App& command) {
   AddClientOptions(command, options->cluster);
   command.add_option("--key", options->key_column, "Read CSV, with the keys in this column")
       ->type_name("COLUMN");
+  const auto set_totals = [options](const std::string& word) {
+    options->totals = word == "skip" ? transfer::Totals::kSkip : transfer::Totals::kKeep;
+  };
+  command
+      .add_option_function<std::string>("--totals", set_totals,
+                                        "For a CSV row whose key is Total or Sum")
+      ->check(CLI::IsMember({"skip", "keep"}));
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");
   return [options] { return ImportFile(*options); };

@@ -1,10 +1,12 @@
 #include "admin/transfer/csv_parser.h"
 
 #include <algorithm>
+#include <array>
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
@@ -21,9 +23,17 @@ std::span<const std::string> WithoutEmptyEnd(std::span<const std::string> cells)
   return cells;
 }
 
+bool LabelsTotal(absl::string_view key) {
+  static constexpr std::array kLabels{"total", "totals", "subtotal", "grand total", "sum"};
+  absl::ConsumeSuffix(&key, ":");
+  return std::ranges::any_of(kLabels,
+                             [&](const char* label) { return absl::EqualsIgnoreCase(key, label); });
+}
+
 }  // namespace
 
-CsvParser::CsvParser(std::string key_column) : key_column_(std::move(key_column)) {
+CsvParser::CsvParser(std::string key_column, Totals totals)
+    : key_column_(std::move(key_column)), totals_(totals) {
   for (const char delimiter : kDelimiters) splitters_.emplace_back(delimiter);
 }
 
@@ -36,6 +46,12 @@ Result<std::optional<FileRow>> CsvParser::Parse(std::string_view text, uint64_t 
   if (!whole) return std::nullopt;
   const Cells filled = WithoutEmptyEnd(splitter_->cells());
   if (filled.empty() || std::ranges::equal(filled, header_)) return std::nullopt;
+  if (totals_ != Totals::kKeep && key_index_ < filled.size() && LabelsTotal(filled[key_index_])) {
+    if (totals_ == Totals::kSkip) return std::nullopt;
+    return BadLine(splitter_->first_line(),
+                   "the key {} looks like a row of totals. Give --totals skip, or --totals keep",
+                   Quoted(filled[key_index_]));
+  }
   ASSIGN_OR_RETURN(FileRow row, MakeRow(splitter_->cells(), splitter_->first_line()));
   return row;
 }

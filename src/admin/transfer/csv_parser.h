@@ -10,12 +10,15 @@
 
 namespace varve::transfer {
 
+// What to do with a row whose key is a word such as "Total": it may be a spreadsheet's own sum.
+enum class Totals : uint8_t { kStop, kSkip, kKeep };
+
 // One column is the key, and the others make a JSON object of strings. The header is the first
 // record with a cell that names the key column, in either case, which also settles the delimiter.
 // What lies above it, blank rows, and repeats of the header are skipped.
 class CsvParser final : public RowParser {
  public:
-  explicit CsvParser(std::string key_column);
+  CsvParser(std::string key_column, Totals totals);
 
   Result<std::optional<FileRow>> Parse(std::string_view text, uint64_t line) override;
   Status Finish() override;
@@ -33,6 +36,7 @@ class CsvParser final : public RowParser {
   bool NamesKey(const std::string& cell) const;
 
   const std::string key_column_;
+  const Totals totals_;
   std::deque<CsvSplitter> splitters_;  // One for each delimiter.
 
   // The widest record above the header, to show when there is none.

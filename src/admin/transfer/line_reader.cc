@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "admin/transfer/text.h"
@@ -16,6 +17,10 @@ constexpr size_t kReadBytes = 64 * kKiB;
 constexpr int kStallMilliseconds = 100;
 
 Error NotUtf8(uint64_t line, std::string_view text, size_t place) {
+  if (text[place] == '\0') {
+    return BadLine(line, "byte {} is a NUL. Remove it or, if the file is UTF-16, save it as UTF-8",
+                   place + 1);
+  }
   return BadLine(line,
                  "this is not UTF-8 text: byte {} is 0x{:02x}. Save the file as UTF-8 text, or "
                  "convert it with iconv",
@@ -57,7 +62,8 @@ Result<size_t> LineReader::MeasureLine() {
     size += std::strcspn(&buffer_[start_ + size], "\r\n");
     if (start_ + size < buffer_.size()) {
       if (buffer_[start_ + size] != '\0') return size;
-      return NotUtf8(line_ + 1, std::string_view(buffer_).substr(start_), size);
+      const std::string_view text(&buffer_[start_], size + 1);
+      return NotUtf8(line_ + 1, text, std::min(Utf8Prefix(text), size));
     }
     if (ended_) return size;
     if (size > kMaxLineBytes) {
