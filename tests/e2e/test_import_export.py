@@ -213,7 +213,7 @@ def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra)
 
 BAD_CSV = [
     ("Title\nref;status\n7;a\n", "line 2: no column is named 'id'.*'ref', 'status'"),
-    ("", "line 1: no column is named 'id'"),
+    ("", "line 1: there is no header"),
     ("id,a,a\n", "line 1: two columns are named 'a'"),
     (CLEAN + "3 rows\n", "line 6: the header on line 1 has 3 columns, and this row has 1"),
     (CLEAN + "10,a,b,c\n", "line 6: .* this row has 4"),

@@ -22,7 +22,7 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     [wheel] = tmp_path.glob("varve-*.whl")
     run("/usr/bin/python3", "-m", "venv", "--system-site-packages", tmp_path / "venv")
     python = tmp_path / "venv/bin/python"
-    run(python, "-m", "pip", "install", "--no-index", wheel)
+    run(python, "-m", "pip", "install", "--no-index", "--no-deps", wheel)
     assert list(tmp_path.glob("venv/lib/*/site-packages/varve/py.typed"))
     examples = shutil.copytree(ROOT / "clients/python/examples", tmp_path / "examples")
     node = cluster.follower().address

@@ -105,13 +105,15 @@ Status CsvParser::TakeHeader(CsvSplitter& splitter) {
 }
 
 Error CsvParser::NoHeader() const {
+  if (likely_header_.empty())
+    return BadLine(1, "there is no header, and so no column named {}", Quoted(key_column_));
   std::string names;
   for (size_t i = 0; i < std::min(likely_header_.size(), kShownColumns); ++i) {
     names += (i == 0 ? "" : ", ") + Quoted(likely_header_[i]);
   }
   return BadLine(likely_line_,
                  "no column is named {}, here or elsewhere in the first {} lines. This line has {}",
-                 Quoted(key_column_), kLastHeaderLine, names.empty() ? "no cells" : names);
+                 Quoted(key_column_), kLastHeaderLine, names);
 }
 
 Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {
