@@ -28,10 +28,9 @@ class Connection {
     using Answer = decltype(call(std::declval<Session&>()).await_resume());
     auto reply = std::make_unique<Reply<Answer>>();
     Future<Answer> future = reply->promise.future();
-    Send([call = std::move(call), reply = std::move(reply)](Session& session,
-                                                            TaskScope&) mutable -> Task<> {
-      reply->promise.Set(co_await call(session));
-    });
+    Send([call = std::move(call), reply = std::move(reply)](Session& session, TaskScope&) mutable {
+ return Forward(call(session), std::move(reply));
+});
     return future;
   }
 
@@ -48,8 +47,11 @@ class Connection {
 
   static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway);
   static Task<> ServeRequests(Socket& socket, Session& session);
-  static Task<> Forward(Future<Result<Receipt>> receipt,
-                        std::unique_ptr<Reply<Result<Receipt>>> reply);
+  template <typename Awaitable, typename Answer>
+static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {
+reply->promise.Set(co_await answer);
+}
+static Task<> Overlap(TaskScope& scope, Task<> task);
   void Send(Request request);
 
   // Owned by the serving end.

@@ -19,10 +19,9 @@ namespace varve::sim {
 namespace {
 
 // Written by sim/probes.cmake.
-constexpr std::string_view kProbes[] = {
-// NOLINT(*-avoid-c-arrays)
+constexpr auto kProbes = std::to_array<std::string_view>({
 #include "probes.inc"
-};
+});
 
 constexpr rlim_t kCpuSecondsPerNode = 20;
 constexpr int kViolationStatus = 3;

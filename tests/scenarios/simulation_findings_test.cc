@@ -26,7 +26,7 @@ TEST(SimulationFindings, NumberCanBeIncrementedWhenEveryValueCountsAsLarge) {
 }
 
 TEST(SimulationFindings, StalledListingKeepsAPinThatWasRenewedMeanwhile) {
-  TestCluster cluster;
+  TestCluster cluster({.settings = {.lease = 10s}});
   const int64_t id = cluster.Pin(cluster.Put("k", "v"), 1s);
   Pause pause("read.view_taken");
   TestClient client = cluster.leader().Connect();
