@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(varve VERSION 0.1.0 LANGUAGES CXX)
 
 option(VARVE_TESTING "Build the tests, with pause points, probes and planted bugs" OFF)
+option(VARVE_PEERS "Build the load generator that bench/compare uses" OFF)
 set(VARVE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize")
 
 include(cmake/compiler.cmake)
@@ -47,6 +48,10 @@ add_subdirectory(packaging)
 
 add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
 target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)
+
+if(VARVE_PEERS)
+  add_subdirectory(bench/peers EXCLUDE_FROM_ALL)
+endif()
 
 if(VARVE_TESTING)
   enable_testing()

@@ -1,0 +1,262 @@
+"""Each system's settings. All of them answer a write only once it is synced."""
+
+import os
+import shutil
+import socket
+import urllib.request
+from typing import Any
+
+import pymongo
+import redis
+
+from cluster import BUILD, CORES_PER_NODE, HOST, NODES, Cluster, free_port, wait_until
+
+CACHE_GIB = 4
+
+
+def flags(settings: dict[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in settings.items()]
+
+
+def ask(port: int, *words: str) -> Any:
+    with redis.Redis(HOST, port) as connection:
+        return connection.execute_command(*words)
+
+
+class Varve(Cluster):
+    name = protocol = "varve"
+    reads_the_past = writes_anywhere = True
+
+    def start(self) -> None:
+        store = self.directory / "store"
+        self.run(self.setup.varve, "init", "--store", store)
+        for node in NODES:
+            settings: dict[str, object] = {
+                "store": store,
+                "name": f"node{node}",
+                "listen": f"{HOST}:{self.ports[node]}",
+                "peer-listen": f"{HOST}:{free_port()}",
+                "http-listen": f"{HOST}:{free_port()}",
+                "threads": CORES_PER_NODE,
+                "cache-memory": f"{CACHE_GIB}GiB",
+                "cache-disk": 0,
+            }
+            self.spawn(node, self.setup.varve, "serve", *flags(settings))
+        wait_until("the nodes", lambda: all(ask(port, "NOW") for port in self.ports))
+        self.find_leader(lambda port: ask(port, "INFO")["varve_role"] == "leader")
+
+    def settle(self) -> None:
+        checkpoint = ask(self.ports[0], "CHECKPOINT")
+        wait_until(
+            "the pickup",
+            lambda: all(ask(p, "INFO")["varve_checkpoint_id"] >= checkpoint for p in self.ports),
+        )
+
+
+class Ceiling(Cluster):
+    name = "ceiling"
+    protocol = "valkey"
+    stores_rows = False
+
+    def start(self) -> None:
+        setup = self.setup
+        for node, port in enumerate(self.ports):
+            arguments = (port, CORES_PER_NODE, setup.rows, setup.seed, setup.value_bytes)
+            self.spawn(node, BUILD / "bench/peers/peers_ceiling", *arguments)
+        wait_until("the nodes", lambda: [socket.create_connection((HOST, p)) for p in self.ports])
+
+
+class RedisLike(Cluster):
+    def start_with(self, program: str, follow: str, settings: dict[str, object]) -> None:
+        for node, port in enumerate(self.ports):
+            own = {"bind": HOST, "port": port, "dir": self.home(node), **settings}
+            if node > 0:
+                own[follow] = f"{HOST} {self.ports[0]}"
+            path = self.home(node) / "settings.conf"
+            path.write_text("".join(f"{name} {value}\n" for name, value in own.items()))
+            self.spawn(node, self.programs / program, *self.config_flag(), path)
+            wait_until("a node", lambda port=port: ask(port, "PING"))  # type: ignore[misc]
+        wait_until(
+            "the followers",
+            lambda: all(ask(p, "INFO")["master_link_status"] == "up" for p in self.ports[1:]),
+        )
+
+    def config_flag(self) -> list[str]:
+        return []
+
+
+class Valkey(RedisLike):
+    name = protocol = "valkey"
+    conda_package = "valkey-server"
+
+    def start(self) -> None:
+        settings: dict[str, object] = {
+            "io-threads": CORES_PER_NODE,
+            "appendonly": "yes",
+            "appendfsync": "always",
+            "auto-aof-rewrite-percentage": 0,
+            "save": '""',
+            "repl-diskless-sync-delay": 0,
+            "client-output-buffer-limit": "replica 0 0 0",
+        }
+        self.start_with("valkey-server", "replicaof", settings)
+
+
+class Kvrocks(RedisLike):
+    name = protocol = conda_package = "kvrocks"
+
+    def start(self) -> None:
+        settings: dict[str, object] = {
+            "workers": CORES_PER_NODE,
+            "rocksdb.write_options.sync": "yes",
+            "replication-group-sync": "yes",
+            "rocksdb.block_cache_size": CACHE_GIB * 1024,
+            "rocksdb.block_cache_type": "hcc",
+            "rocksdb.block_size": 4096,
+            "rocksdb.compression": "no",
+            "rocksdb.write_buffer_size": 256,
+        }
+        self.start_with("kvrocks", "slaveof", settings)
+
+    def config_flag(self) -> list[str]:
+        return ["-c"]
+
+    def settle(self) -> None:
+        for port in self.ports:
+            ask(port, "COMPACT")
+        wait_until(
+            "compaction", lambda: all(ask(p, "INFO")["is_compacting"] == "no" for p in self.ports)
+        )
+
+
+class PostgreSql(Cluster):
+    name = protocol = conda_package = "postgresql"
+    user = "nobody" if os.geteuid() == 0 else None  # It refuses to run as root.
+
+    def start(self) -> None:
+        if self.user:
+            shutil.chown(self.directory, self.user)
+        initdb = ["--username=bench", "--auth=trust", "--locale=C", "--no-data-checksums"]
+        self.run(self.programs / "initdb", *initdb, "--no-sync", "--wal-segsize=64", "node0")
+        self.serve(0)
+        for node in NODES[1:]:
+            copy = [f"--pgdata=node{node}", "--write-recovery-conf", "--checkpoint=fast"]
+            self.run(self.programs / "pg_basebackup", *self.login(0), *copy, "--no-sync")
+            self.serve(node)
+        columns = "key text PRIMARY KEY, value bytea NOT NULL"
+        self.sql(0, f"CREATE TABLE shipments ({columns}) WITH (fillfactor = 90)")
+
+    def serve(self, node: int) -> None:
+        settings: dict[str, object] = {
+            "listen_addresses": HOST,
+            "port": self.ports[node],
+            "unix_socket_directories": "",
+            "max_connections": 1100,
+            "shared_buffers": f"{CACHE_GIB}GB",
+            "wal_buffers": "64MB",
+            "wal_keep_size": "4GB",
+            "max_wal_size": "16GB",
+            "checkpoint_timeout": "30min",
+            "synchronous_commit": "on",
+            "synchronous_standby_names": "ANY 1 (*)",
+            "hot_standby_feedback": "on",
+            "random_page_cost": 1,
+            "plan_cache_mode": "force_generic_plan",
+            "jit": "off",
+        }
+        self.spawn(node, self.programs / "postgres", "-D", f"node{node}", *flags(settings))
+        wait_until("a node", lambda: self.run(self.programs / "pg_isready", *self.login(node)))
+
+    def login(self, node: int) -> list[str]:
+        return flags({"host": HOST, "port": self.ports[node], "username": "bench"})
+
+    def sql(self, node: int, statement: str) -> None:
+        self.run(self.programs / "psql", *self.login(node), "--command", statement, "postgres")
+
+    def settle(self) -> None:
+        self.sql(0, "VACUUM (FREEZE, ANALYZE) shipments")
+
+    def stop(self) -> None:
+        # Its backends leave the process group, and its shared memory outlives SIGKILL.
+        for pid_file in self.directory.glob("node?/postmaster.pid"):
+            self.run(self.programs / "pg_ctl", "stop", "--mode=immediate", "-D", pid_file.parent)
+        super().stop()
+
+
+class MongoDb(Cluster):
+    name = protocol = "mongodb"
+    conda_package = "mongodb=7.0.34"
+    reads_the_past = True
+
+    def start(self) -> None:
+        for node, port in enumerate(self.ports):
+            settings: dict[str, object] = {
+                "bind_ip": HOST,
+                "port": port,
+                "dbpath": self.home(node),
+                "replSet": "bench",
+                "oplogSize": 4096,
+                "wiredTigerCacheSizeGB": 2 * CACHE_GIB,  # It holds the oplog too.
+                "wiredTigerCollectionBlockCompressor": "none",
+                "wiredTigerJournalCompressor": "none",
+                "slowms": 60_000,
+            }
+            program = self.programs / "mongod"
+            self.spawn(node, program, "--quiet", "--nounixsocket", *flags(settings))
+        wait_until("the nodes", lambda: all(self.command(port, "ping") for port in self.ports))
+        members = [
+            {"_id": node, "host": f"{HOST}:{port}", "priority": int(node == 0)}
+            for node, port in enumerate(self.ports)
+        ]
+        replica_set = {"_id": "bench", "members": members, "settings": {"chainingAllowed": False}}
+        self.command(self.ports[0], "replSetInitiate", replica_set)
+        wait_until("a leader", self.elect)
+
+    def elect(self) -> bool:
+        """Spares the wait for the first election timeout."""
+        self.command(self.ports[0], "replSetStepUp")
+        return bool(self.command(self.ports[0], "isMaster")["ismaster"])
+
+    def settle(self) -> None:
+        for port in self.ports:
+            self.command(port, "fsync")
+
+    @staticmethod
+    def command(port: int, *command: object) -> Any:
+        with pymongo.MongoClient(HOST, port, directConnection=True) as client:
+            return client.admin.command(*command)
+
+
+class Etcd(Cluster):
+    name = protocol = "etcd"
+    reads_the_past = True
+
+    def start(self) -> None:
+        peers = [f"http://{HOST}:{free_port()}" for _ in NODES]
+        for node, port in enumerate(self.ports):
+            settings: dict[str, object] = {
+                "name": f"node{node}",
+                "data-dir": self.home(node),
+                "listen-client-urls": f"http://{HOST}:{port}",
+                "advertise-client-urls": f"http://{HOST}:{port}",
+                "listen-peer-urls": peers[node],
+                "initial-advertise-peer-urls": peers[node],
+                "initial-cluster": ",".join(f"node{n}={peers[n]}" for n in NODES),
+                "quota-backend-bytes": 8 << 30,
+                "max-txn-ops": 1000,
+                "logger": "zap",
+                "log-level": "error",
+            }
+            self.spawn(node, "env", "GOGC=400", "etcd", *flags(settings))
+        self.find_leader(self.leads)
+
+    @staticmethod
+    def leads(port: int) -> bool:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{HOST}:{port}/metrics", timeout=5) as metrics:
+            return b"\netcd_server_is_leader 1" in metrics.read()
+
+
+SYSTEMS: dict[str, type[Cluster]] = {
+    system.name: system for system in (Varve, Valkey, Kvrocks, PostgreSql, MongoDb, Etcd, Ceiling)
+}
