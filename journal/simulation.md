@@ -1,0 +1,70 @@
+# Simulation
+
+The faults that matter need several rare things at once: a pause, a late create, a collection. Real
+processes meet a few hundred faults in half an hour. The simulator met 1.2 million in ten minutes.
+[docs/simulation.md](../docs/simulation.md) says how to run it.
+
+## Choices
+
+**How the oracle learns what committed.** A client that is told `UNKNOWN` does not know, and the horizon
+soon erases the evidence. Three ways were weighed, and only the last was built.
+
+1. Search the possible outcomes, as a linearizability checker does. That is exponential in the unknown
+   writes, and one power cut leaves dozens.
+2. Read the log in the store. That needs a second implementation of fences and floors, which could share
+   the first one's mistakes.
+3. Let each commit also put a marker key that is never deleted. The final scan then gives every commit's
+   timestamp, through the public interface, and each check is one pass. The price: no commit that
+   changes anything has a single op.
+
+**One process for each seed.** A broken invariant or a hang is then one more line of the report, and no
+state passes between seeds. A fifth of a sweep's CPU time is the kernel's.
+
+**Each seed leaves things out.** Kinds of request and of fault get random weights, often zero, and each
+size is either its default or drawn over orders of magnitude. An even mix was not measured against this.
+
+**Probes come from the source.** The build collects every `PROBE` name, so a new one must be reached. The
+only probe that no seed could reach was for damaged bytes. It was not excused: the store learnt to flip
+a bit in a reply, and that fault then found the worst bug below.
+
+## What it found
+
+Seeds replay only on the code of their day. So all but the second, the sixth and the last of these have
+a direct test in `tests/scenarios/simulation_findings_test.cc`.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 1006241, 1008224 | **Two leaders, and two histories** | Collection took an unreadable record beyond a fence for the fence, and deleted the real one. The deposed leader's retry then landed in that slot. | An unreadable record is kept, and the search for the fence goes on. |
+| 1708 | The store's "not found" reached a client | The leader's second lookup outlasted its checkpoint. | It looks again in the newer View. |
+| 7078, 7095 | A pin and history expired early | A returning leader resumed its own estimate of the clock, which later epochs had fallen behind. The jump did not count as a step. | The clock continues from the last batch, and the moment when that was read. |
+| 64 | `INCRBY` of a number: "not an integer" | With a tiny threshold, compaction moved the number into a blob. | Writers and compaction share one least size. |
+| 3800 | `PINS` lacked a live pin | A stalled reader judged an old View at a later time. | At first, it used the time of the request. That was not enough: |
+| 2013060 | The same | The renewal was sequenced, but not yet confirmed. | A pin is listed until the log's own time passes its expiry. |
+| 6782 | A scan never advanced | On a slow store, each try at a page ran out of time before it was full. | A page also ends after a second. |
+| 2 | A wrong increment result | Deletes in the same commit were added to it. | They count only in a commit with no increment. |
+| 971 | `FUTURE` for a timestamp already served | A follower had missed a step of the clock. | `FUTURE` needs a View that a leaseholder has vouched for since the request arrived. |
+| 1, with 256 nodes | Two simulated seconds took ten real ones | Each join sent the whole roster to everyone: cubic work at a failover. | Rosters are paced by the number of followers. |
+
+## What it missed, and wrong guesses
+
+- The fault run found the `FUTURE` error first. The simulator had been meeting it in one seed of 500, but
+  no check objected. The fault run also found a needless handover after a slow failover, which breaks no
+  promise that a seed checks. It has a direct test.
+- The two leaders showed in 2 of about 35,000 seeds. CI's 3,000 would probably not have found them.
+- Three kinds of failure were the simulator's own. It did not let an `UNPIN` overtake a `REPIN` on
+  another connection. It did not let `DIGEST LATEST`, which is a scan, outlast a retention of 1 s. And
+  overlapping slow-store faults multiplied up to a latency of hours, which did show that a node's start
+  had no time limit.
+- Of the planted bugs in the simulated code, 3,000 seeds catch all but two. `lost_record_taken_for_tail`
+  needs a lost object, which no seed draws. `forward_crosses_epochs` is reached often, but hardly ever
+  so that a client could notice. Scenario tests cover both.
+
+## Counts
+
+All on a 32-core machine that was busy (load 60 to 90).
+
+| Run | Result |
+| --- | --- |
+| Seeds 3,000,001 to 3,100,000, after the fixes above, 12 jobs | No failure, in 9 min 24 s. 28.5 million requests, 5.9 million commits, 1.2 million faults, 352,000 epochs, 3.8 million checkpoints, 25 simulated days. All 59 probes fired, the rarest in 466 seeds. 6,250 seeds ran twice with equal traces. |
+| 256 nodes, seeds 1 to 4 | No failure. |
+| Under ASan and UBSan, 300 seeds | No failure. |
