@@ -29,3 +29,4 @@ varve_tests(cli varve_cli)
 
 add_executable(store_bench store/bench/store_bench.cc)
 target_link_libraries(store_bench PRIVATE varve_cache varve_net GTest::gmock)
+add_subdirectory(fuzz)

@@ -1,0 +1,13 @@
+add_library(varve_fuzz STATIC node_targets.cc storage_targets.cc wire_targets.cc)
+target_link_libraries(varve_fuzz PUBLIC varve_sim varve_server GTest::gtest)
+
+add_executable(fuzz_test fuzz_test.cc)
+target_compile_definitions(fuzz_test PRIVATE VARVE_CRASHERS="${CMAKE_CURRENT_SOURCE_DIR}/crashers")
+target_link_libraries(fuzz_test PRIVATE varve_fuzz GTest::gtest_main)
+gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+
+if(VARVE_SANITIZE MATCHES fuzzer)
+  add_executable(varve-fuzz main.cc)
+  target_link_libraries(varve-fuzz PRIVATE varve_fuzz)
+  target_link_options(varve-fuzz PRIVATE -fsanitize=fuzzer)
+endif()

@@ -1,0 +1,182 @@
+// A whole node in simulated time, fed by a peer or by the log in its store.
+#include "base/envelope.h"
+#include "cluster/messages.h"
+#include "log/record.h"
+#include "sim/cluster/connection.h"
+#include "tests/fuzz/target.h"
+
+namespace varve::fuzz {
+namespace {
+
+constexpr Settings kSettings{.retention = 1s, .checkpoint_interval = 1h, .lease = 100ms};
+constexpr Timestamp kStart = sim::World::kGenesis + 1s;
+constexpr Epoch kPeersEpoch{1, 1};
+
+template <typename T>
+std::string Text(const T& value) {
+  return std::string(Encode(value).view());
+}
+
+// One node, and a peer that says whatever it is given.
+class Rig : public sim::Deployment {
+ public:
+  explicit Rig(bool may_lead)
+      : Deployment(1, kSettings),
+        node_(*this, "node", {.cache_bytes = kMiB, .may_lead = may_lead}) {}
+  ~Rig() { outside().Crash(); }
+
+  sim::Machine& node() { return node_; }
+  Transport& peer() { return *peer_; }
+
+  // Ends epoch 0, in the peer's favour.
+  void ElectPeer() {
+    Store({.position = {{}, Slot{1}}, .body = Fence{{kPeersEpoch, "peer", outside().name()}}});
+  }
+
+  void Store(const Record& record) {
+    store().Write(RecordName(record.position), SealRecord(cluster_id(), record));
+  }
+
+  bool Leads() {
+    return world().RunUntil([&] { return node_.serving() && node_.view()->leading; }, 200ms);
+  }
+
+  // Takes the link, and sends the messages once it is up.
+  void Say(std::unique_ptr<Link> link, const Inputs& messages) {
+    if (link_) return;
+    link_ = std::move(link);
+    link_->Start({.on_message = [](const Bytes&) {}, .on_close = [this] { hung_up_ = true; }});
+    for (const std::string& message : messages) link_->Send(Bytes(message));
+  }
+
+  // Whether the node has kept the link, found no damage, and can read all that it holds.
+  bool Settle() {
+    world().RunFor(40ms);
+    if (!node_.serving()) return false;
+    sim::Connection client(node_);
+    auto page = client.Call([ts = node_.view()->applied_ts()](Session& session) {
+      return session.Range(When::At(ts), {});
+    });
+    INVARIANT(world().RunUntil([&] { return page.ready(); }, 4s), "a read is answered in time");
+    return page.Take().ok() && !hung_up_ && !node_.view()->damage;
+  }
+
+ private:
+  sim::Machine node_;
+  std::unique_ptr<Transport> peer_ = network().Listen(outside());
+  std::unique_ptr<Link> link_;
+  bool hung_up_ = false;
+};
+
+// The input is a follower's messages. A forward is addressed to the right epoch.
+bool RunToLeader(const std::string& input) {
+  Rig rig(/*may_lead=*/true);
+  rig.node().Start();
+  INVARIANT(rig.Leads(), "a lone node leads");
+  Inputs messages = Split(input);
+  for (std::string& message : messages) {
+    Result<ToLeader> decoded = Decode<ToLeader>(Bytes(message));
+    if (!decoded.ok() || !std::holds_alternative<Forward>(*decoded)) continue;
+    std::get<Forward>(*decoded).epoch = rig.node().view()->leadership->epoch;
+    message = Text(*decoded);
+  }
+  rig.Say(rig.peer().Dial("node"), messages);
+  return rig.Settle();
+}
+
+Inputs ToLeaderSeeds() {
+  const Commit commit{.ops = {{OpKind::kInsert, "a", Bytes("1")},
+                              {.kind = OpKind::kIncrement, .key = "b", .delta = 2},
+                              {.kind = OpKind::kDel, .key = "c", .read_at = kStart}},
+                      .token = "token"};
+  const Evidence evidence{kStart, std::vector<KeyState>(3)};
+  Inputs seeds;
+  for (const Command& command : std::vector<Command>{
+           commit, AddPin{kStart, 1s}, RenewPin{1, 1s}, SetSetting{"lease", 1s}, RemovePin{1}}) {
+    const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
+                                        {{7, 2}, 1, kStart, commit},
+                                        {{7, 3}, 1, kStart, CutNow{}}}};
+    seeds.push_back(Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
+                          Text(ToLeader(Probe{1, {{}, kStart}, kStart})), Text(ToLeader(forward))}));
+  }
+  return seeds;
+}
+
+Bytes SealAsIs(ClusterId cluster, LogPosition position, std::string_view body) {
+  return internal::FinishEnvelope(cluster, RecordName(position),
+                                  internal::StartEnvelope().append(body));
+}
+
+// The input is a leader's messages. A push holds a record's body, which is sealed on the way.
+bool RunToFollower(const std::string& input) {
+  Rig rig(/*may_lead=*/false);
+  Inputs messages = Split(input);
+  for (std::string& message : messages) {
+    Result<ToFollower> decoded = Decode<ToFollower>(Bytes(message));
+    if (!decoded.ok() || !std::holds_alternative<Push>(*decoded)) continue;
+    Push& push = std::get<Push>(*decoded);
+    push.object = SealAsIs(rig.cluster_id(), push.position, push.object.view());
+    message = Text(*decoded);
+  }
+  rig.ElectPeer();
+  rig.peer().OnAccept([&](std::unique_ptr<Link> link) { rig.Say(std::move(link), messages); });
+  rig.node().Start();
+  return rig.Settle();
+}
+
+Record SampleRecord(int64_t slot, const Batch& batch) {
+  return {.position = {kPeersEpoch, Slot{slot}},
+          .confirmed = Slot{slot - 1},
+          .lease = 1ms,
+          .body = BatchPart{Encode(batch)}};
+}
+
+std::vector<Record> SampleLog() {
+  const Verdict put{.receipt = {kStart - 1us},
+                    .mutations = {{Space::kRows, "a", RowKind::kInline, Bytes("1")},
+                                  {Space::kRows, "b", RowKind::kInline, Bytes("2")},
+                                  {Space::kTokens, "t", RowKind::kInline, Encode(TokenUse{})}}};
+  const Verdict deleted{.receipt = {kStart + 1us}, .mutations = {{.key = "a"}}};
+  const Verdict refused{.refusal = Error{ErrorCode::kConflict, "no"}};
+  const ClusterState state{.settings = kSettings, .pins = {{1, kStart, kStart + 1h}}};
+  return {SampleRecord(2, {.closed = {kStart}, .verdicts = {put}, .state = state, .cut = true}),
+          SampleRecord(3, {.closed = {kStart + 2us}, .verdicts = {deleted, refused}})};
+}
+
+Inputs ToFollowerSeeds() {
+  Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})),
+                     Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us}))};
+  for (const Record& record : SampleLog()) {
+    messages.push_back(Text(ToFollower(Push{record.position, Encode(record)})));
+  }
+  return {Join(messages)};
+}
+
+// The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
+// writes them out as a checkpoint.
+bool RunLog(const std::string& input) {
+  Rig rig(/*may_lead=*/true);
+  rig.ElectPeer();
+  LogPosition position{kPeersEpoch, Slot{2}};
+  for (const std::string& body : Split(input)) {
+    rig.store().Write(RecordName(position), SealAsIs(rig.cluster_id(), position, body));
+    position.slot = position.slot + 1;
+  }
+  rig.node().Start();
+  const bool leads = rig.Leads();
+  return rig.Settle() && leads;
+}
+
+Inputs LogSeeds() {
+  Inputs bodies;
+  for (const Record& record : SampleLog()) bodies.push_back(Text(record));
+  return {Join(bodies)};
+}
+
+}  // namespace
+
+const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds};
+const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds};
+const Target kLog{"log", RunLog, LogSeeds};
+
+}  // namespace varve::fuzz

@@ -1,0 +1,172 @@
+// Manifests, tables and blobs, read as clients and compaction read them.
+#include "base/envelope.h"
+#include "table/block.h"
+#include "table/blob.h"
+#include "tests/fuzz/target.h"
+#include "tests/layers/test_layers.h"
+
+namespace varve::fuzz {
+namespace {
+
+constexpr StorageTuning kTiny{
+    .block_bytes = 64, .table_bytes = 512, .large_value_bytes = 100, .page_steps = 5};
+constexpr ObjectId kId{Timestamp{1}, 1000};
+
+// Several versions of a few keys, with deletes, a value that compresses and one that is large.
+TestRows SampleRows(int64_t after_ts) {
+  TestRows rows;
+  for (int i = 1; i <= 9; ++i) {
+    rows.push_back({fmt::format("k{}", i * i % 7), Timestamp{after_ts + i},
+                    i % 4 == 0 ? RowKind::kDelete : RowKind::kInline,
+                    std::string(i % 4 == 0 ? 0 : 12 * i, 'v')});
+  }
+  return rows;
+}
+
+bool ScanAll(TestLayers& layers, const ViewPtr& view, Timestamp ts, RangeQuery query) {
+  for (std::optional<std::string> last;;) {
+    const Result<Page> page = layers.Range(view, ts, query);
+    if (!page.ok() || !page->next) return page.ok();
+    INVARIANT(!last || (query.reverse ? page->next < last : page->next > last), "a scan advances");
+    last = page->next;
+    Resume(query, *page);
+  }
+}
+
+// False if any read fails.
+bool ReadAll(TestLayers& layers, Manifest manifest) {
+  View made = *layers.MakeView({});
+  made.applied.ts = Timestamp{20};
+  made.checkpoint = std::make_shared<Checkpoint>(layers.storage(), std::move(manifest));
+  const auto view = std::make_shared<const View>(std::move(made));
+  bool sound = true;
+  for (const char* key : {"k1", "k2", "k3"}) {
+    sound &= layers.Get(view, Timestamp{5}, key).ok();
+    sound &= layers.History(view, key, 10).ok();
+  }
+  for (const bool reverse : {false, true}) {
+    sound &= ScanAll(layers, view, view->applied_ts(), {.reverse = reverse});
+    sound &= ScanAll(layers, view, Timestamp{5},
+                     {.range = {.prefix = "k"}, .reverse = reverse, .limit = 1, .keys_only = true});
+  }
+  for (const Run& run : view->checkpoint->manifest().tree.row_runs) {
+    const Result<TestRows> rows = layers.Drain(*NewRunCursor(layers.storage(), run.tables));
+    sound &= rows.ok();
+    if (!rows.ok()) continue;
+    // As compaction would, which insists on their order.
+    TableBuilder rewritten(layers.storage(), kId);
+    for (const TestRow& row : *rows) rewritten.Add(row.view());
+  }
+  layers.box().Run(view->checkpoint->Warm(*view->checkpoint));
+  return sound;
+}
+
+Manifest WriteSampleTables(TestLayers& layers) {
+  return layers.MakeView({SampleRows(0), SampleRows(10)})->checkpoint->manifest();
+}
+
+// The input is a manifest's body. The store holds the sound tables that the seed names.
+bool RunManifest(const std::string& input) {
+  TestLayers layers(kTiny, kMiB);
+  const std::string name = ManifestName(WriteSampleTables(layers).ref);
+  layers.objects().Write(name, internal::FinishEnvelope(layers.storage().cluster, name,
+                                                        internal::StartEnvelope() + input));
+  const Result<Manifest> manifest = layers.box().Run(LoadManifest(layers.storage(), {}));
+  return manifest.ok() && ReadAll(layers, *manifest);
+}
+
+Inputs ManifestSeeds() {
+  TestLayers layers(kTiny);
+  return {std::string(Encode(WriteSampleTables(layers)).view())};
+}
+
+std::string SealBlock(ClusterId cluster, size_t offset, std::string block) {
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(block.data()),
+                                  BlockChecksum(cluster, kId, offset, block));
+  return block;
+}
+
+// The input is a table's blocks, without their checksums.
+bool RunTable(const std::string& input) {
+  TestLayers layers(kTiny, kMiB);
+  TableInfo info{.id = kId, .first_key = "k", .last_key = "l", .newest_ts = Timestamp{20}};
+  std::string table;
+  for (const std::string& block : Split(input)) {
+    table += SealBlock(layers.storage().cluster, info.size,
+                       std::string(kBlockChecksumBytes, '\0') + block);
+    info.root_size = table.size() - info.size;
+    info.size = table.size();
+  }
+  layers.objects().Write(TestLayers::Name(info), Bytes(std::move(table)));
+  return ReadAll(layers, {.tree = {.row_runs = {{{info}}}}});
+}
+
+std::string TableSeed(size_t block_bytes) {
+  TestLayers layers({.block_bytes = block_bytes});
+  TableBuilder builder(layers.storage(), kId);
+  for (const TestRow& row : Sorted(SampleRows(0))) builder.Add(row.view());
+  const Bytes table = std::move(builder).Finish().bytes;
+  // A block ends where its checksum holds.
+  Inputs blocks;
+  for (size_t begin = 0, size = sizeof(BlockHeader); begin < table.size(); ++size) {
+    const std::string block(table.view().substr(begin, size));
+    if (block != SealBlock(layers.storage().cluster, begin, block)) continue;
+    blocks.push_back(block.substr(kBlockChecksumBytes));
+    begin += std::exchange(size, sizeof(BlockHeader));
+  }
+  return Join(blocks);
+}
+
+Inputs TableSeeds() { return {TableSeed(1), TableSeed(128), TableSeed(4 * kKiB)}; }
+
+struct BlobRead {
+  Bytes pointer;
+  ValueRange part;
+  uint16_t cut_short_by = 0;
+};
+
+const std::string& SampleValue() {
+  static const std::string value = [] {
+    std::string digits;
+    while (digits.size() < 2 * kBlobChunkBytes + 100) digits += std::to_string(digits.size());
+    return digits;
+  }();
+  return value;
+}
+
+BlobBuilder NewBlob(ClusterId cluster) {
+  return {cluster, kId, kBlobHeaderBytes + StoredValueSize(SampleValue().size())};
+}
+
+// A blob holds only values and checksums, so the input is a pointer into a sound one.
+bool RunBlob(const std::string& input) {
+  const Result<BlobRead> read = Decode<BlobRead>(Bytes(input));
+  if (!read.ok()) return false;
+  const Result<BlobPointer> pointer = DecodeBlobPointer(read->pointer.view());
+  if (!pointer.ok()) return false;
+  TestLayers layers({}, kMiB);
+  BlobBuilder builder = NewBlob(layers.storage().cluster);
+  builder.Add(SampleValue());
+  const Bytes blob = std::move(builder).Finish();
+  layers.objects().Write(ObjectName(ObjectKind::kBlob, kId),
+                         blob.Slice(0, blob.size() - read->cut_short_by));
+  const Result<Bytes> value = layers.box().Run(
+      ReadBlobValue(layers.storage(), *pointer, read->part.offset, read->part.size));
+  INVARIANT(!value.ok() || SampleValue().find(value->view()) != std::string::npos,
+            "only bytes that were stored are returned");
+  return value.ok();
+}
+
+Inputs BlobSeeds() {
+  const Bytes pointer = Encode(NewBlob({}).Add(SampleValue()));
+  return {std::string(Encode(BlobRead{pointer}).view()),
+          std::string(Encode(BlobRead{pointer, {kBlobChunkBytes - 1, 2}}).view())};
+}
+
+}  // namespace
+
+const Target kManifest{"manifest", RunManifest, ManifestSeeds};
+const Target kTable{"table", RunTable, TableSeeds};
+const Target kBlob{"blob", RunBlob, BlobSeeds};
+
+}  // namespace varve::fuzz

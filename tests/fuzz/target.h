@@ -1,0 +1,39 @@
+// Fuzz targets. Those for stored bytes seal their input with the right checksums, so that the
+// fuzzer reaches the code behind them.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+namespace varve::fuzz {
+
+using Inputs = std::vector<std::string>;
+
+struct Target {
+  std::string_view name;
+  // Ends the process if the input shows a fault. False if the input was refused.
+  bool (*run)(const std::string& input);
+  // Sound inputs to start from. None is refused.
+  Inputs (*seeds)();
+};
+
+extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob;
+inline constexpr std::array kTargets = {&kResp, &kHandshake, &kToLeader, &kToFollower,
+                                        &kLog,  &kManifest,  &kTable,    &kBlob};
+
+// An input may hold several messages, records or blocks. A separator survives mutation better than
+// lengths would.
+inline constexpr std::string_view kSeparator = "<|>";
+inline Inputs Split(const std::string& input) {
+  return absl::StrSplit(input, std::string(kSeparator));
+}
+inline std::string Join(const Inputs& parts) {
+  return absl::StrJoin(parts, std::string(kSeparator));
+}
+
+}  // namespace varve::fuzz

@@ -1,0 +1,102 @@
+// What a stranger can send: RESP, and the start of a peer link.
+#include "net/peer_handshake.h"
+#include "server/commands/arguments.h"
+#include "server/commands/glob.h"
+#include "server/resp/request_parser.h"
+#include "tests/fuzz/target.h"
+
+namespace varve::fuzz {
+namespace {
+
+using resp::RequestParser;
+
+constexpr resp::FrameLimits kSmallLimits{.arguments = 16,
+                                         .argument_bytes = 8 * kKiB,
+                                         .request_bytes = 16 * kKiB,
+                                         .inline_bytes = 256,
+                                         .room_bytes = 10 * kKiB};
+
+void ParseArguments(const resp::Request& request) {
+  for (size_t i = 0; i < request.size(); ++i) {
+    std::ignore = resp::ParseWhen(request[i]);
+    std::ignore = resp::Arguments(request, i).Stamp();
+    if (const auto number = resp::ParseNumber(request[i]); number.ok()) {
+      INVARIANT_EQ(std::to_string(*number), request[i], "a number has one spelling");
+    }
+  }
+  if (request.size() < 2) return;
+  std::ignore = resp::ParseRange(request, /*paged=*/true);
+  if (resp::CheckPattern(request[0]).ok() && resp::MatchesGlob(request[0], request[1])) {
+    INVARIANT(request[1].starts_with(resp::GlobPrefix(request[0])), "a match has the prefix");
+  }
+}
+
+struct Transcript {
+  std::vector<Inputs> requests;  // Empty for one that was skipped.
+  bool refused = false;
+
+  friend bool operator==(const Transcript&, const Transcript&) = default;
+};
+
+Transcript Parse(std::string_view stream, size_t piece_bytes) {
+  RequestParser parser;
+  Transcript seen;
+  for (std::string_view piece; !seen.refused && (!piece.empty() || !stream.empty());) {
+    if (piece.empty()) {
+      piece = stream.substr(0, piece_bytes);
+      stream.remove_prefix(piece.size());
+    }
+    const RequestParser::Outcome outcome = parser.Parse(piece, kSmallLimits);
+    INVARIANT_LT(parser.bytes(), 2 * kSmallLimits.request_bytes, "the limits bound the memory");
+    if (outcome == RequestParser::Outcome::kIncomplete) continue;
+    seen.refused = outcome >= RequestParser::Outcome::kMalformed;
+    Inputs& words = seen.requests.emplace_back();
+    if (outcome == RequestParser::Outcome::kRequest) {
+      words = resp::Strings(parser.request(), 0);
+      if (piece_bytes == SIZE_MAX) ParseArguments(parser.request());
+    }
+    parser.request().Clear();
+  }
+  return seen;
+}
+
+bool RunResp(const std::string& input) {
+  const Transcript whole = Parse(input, SIZE_MAX);
+  INVARIANT(whole == Parse(input, 1 + (input.size() % 7)), "splitting a stream changes nothing");
+  return !whole.refused;
+}
+
+Inputs RespSeeds() {
+  return {"*3\r\n$3\r\nPUT\r\n$1\r\nk\r\n$5\r\nhello\r\n*1\r\n$3\r\nNOW\r\n",
+          "RANGE -30s FROM a BEFORE \"z\\xff\\n\" PREFIX 'p' REV LIMIT 10 KEYSONLY\r\n",
+          "DIGEST 2027-01-05T09:30:00.5+01:00 AFTER a TO b\nGETAT 1799148221123456 LATEST RECENT\n",
+          "ship*[^a-c]?\\* shipment/x1*\r\n"};
+}
+
+// The first byte chooses the role, and how the rest is split.
+bool RunHandshake(const std::string& input) {
+  if (input.empty()) return false;
+  const auto choice = static_cast<uint8_t>(input[0]);
+  PeerHandshake handshake(static_cast<PeerHandshake::Role>(choice % 2), "secret", "binding");
+  const size_t piece_bytes = 1 + (choice / 2);
+  for (size_t at = 1; at < input.size(); at += piece_bytes) {
+    std::string_view piece = std::string_view(input).substr(at, piece_bytes);
+    const Result<std::string> reply = handshake.Receive(piece);
+    INVARIANT(!handshake.proven(), "only the secret proves a peer");
+    if (!reply.ok()) return false;
+    INVARIANT(choice % 2 == 0 || reply->empty(), "an acceptor proves nothing to a stranger");
+  }
+  return true;
+}
+
+Inputs HandshakeSeeds() {
+  const std::string almost_all = "VARVE/1\n" + std::string(63, 'x');
+  return {"0" + almost_all, "1" + almost_all};
+}
+
+}  // namespace
+
+const Target kResp{"resp", RunResp, RespSeeds};
+const Target kHandshake{"handshake", RunHandshake, HandshakeSeeds};
+
+}  // namespace varve::fuzz
