@@ -3,6 +3,7 @@
 # make test      run the tests
 # make lint      check formatting, types and layering
 # make sanitize  run the tests under ASan+UBSan and TSan
+# make fuzz      run every fuzz target for FUZZ_SECONDS, under ASan+UBSan
 # make deb       build build/varve_<version>_<architecture>.deb
 # make wheel     build the Python client, as build/varve-<version>-py3-none-any.whl
 # make install   install under PREFIX
@@ -12,13 +13,14 @@
 JOBS ?= $(shell scripts/count-jobs)
 # A cluster test runs several processes, each with several threads.
 CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+FUZZ_SECONDS ?= 60
 PREFIX ?= /usr/local
 
 # Debian's modules belong to Debian's Python.
 PYTEST := /usr/bin/python3 -m pytest -n $(CLUSTER_JOBS)
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 sanitize lint deb wheel install clean
+.PHONY: all demo test test-s3 sanitize fuzz lint deb wheel install clean
 .NOTPARALLEL:
 .SECONDARY:
 
@@ -38,6 +40,10 @@ sanitize: $(SANITIZERS:%=sanitize-%)
 
 sanitize-%: ctest-%
 	VARVE_BINARY=build/$*/varve $(PYTEST) tests/e2e
+
+fuzz: configure-fuzz
+	cmake --build --preset fuzz --parallel $(JOBS)
+	tests/fuzz/run $(FUZZ_SECONDS)
 
 lint: packages-lint configure-check
 	JOBS=$(JOBS) scripts/lint

@@ -58,7 +58,7 @@ void Downstream::Accept(std::unique_ptr<Link> link) {
 
 void Downstream::OnMessage(Peer& peer, const Bytes& message) {
   forwarded_bytes.Add(message.size());
-  Result<ToLeader> decoded = Decode<ToLeader>(message);
+  Result<ToLeader> decoded = DecodeToLeader(message);
   if (!decoded.ok() || std::holds_alternative<Hello>(*decoded) == peer.member.has_value()) {
     spdlog::warn("a follower sent a malformed message");
     Drop(peer);

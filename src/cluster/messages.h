@@ -53,4 +53,8 @@ struct Roster {
 
 using ToFollower = std::variant<Push, ProbeReply, Roster>;
 
+// These fail with kCorrupt unless a sound node could have sent the message.
+Result<ToLeader> DecodeToLeader(const Bytes& message);
+Result<ToFollower> DecodeToFollower(const Bytes& message);
+
 }  // namespace varve

@@ -65,6 +65,10 @@ void Replica::Publish() { views_.Publish(std::make_shared<const View>(view_)); }
 Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
   ASSIGN_OR_RETURN(std::optional<Batch> batch, assembler_.Add(record));
+  if (batch && !CanFollow(*batch, view_.applied_ts())) {
+    return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
+                     RecordName(record.position), view_.applied_ts());
+  }
   applied_slot_ = record.position.slot;
   view_.damage.reset();
   if (const Fence* fence = record.fence()) {
@@ -84,10 +88,8 @@ Status Replica::Apply(const Record& record, Instant read_at) {
 }
 
 void Replica::ApplyBatch(Batch& batch) {
-  INVARIANT_LT(view_.applied_ts(), batch.closed.ts, "each batch closes a later timestamp");
   for (const Verdict& verdict : batch.verdicts) {
     for (const Mutation& mutation : verdict.mutations) {
-      INVARIANT_LT(view_.applied_ts(), verdict.receipt.ts, "no commit is at a closed timestamp");
       open_generation_->Add(mutation.space, mutation.At(verdict.receipt.ts));
     }
   }

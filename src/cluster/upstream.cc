@@ -88,7 +88,7 @@ void Upstream::Break() {
 
 void Upstream::OnMessage(const Bytes& message) {
   heard_at_ = Now();
-  const Result<ToFollower> decoded = Decode<ToFollower>(message);
+  const Result<ToFollower> decoded = DecodeToFollower(message);
   if (!decoded.ok()) {
     spdlog::warn("the leader sent a malformed message");
     Break();

@@ -46,6 +46,9 @@ Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
     co_return MakeError(ErrorCode::kCorrupt, "{} calls itself {}", name,
                         ManifestName(manifest.ref));
   }
+  if (!IsSound(manifest.cut.time) || !IsSound(manifest.cut.state)) {
+    co_return MakeError(ErrorCode::kCorrupt, "{} has an impossible time or setting", name);
+  }
   CO_RETURN_IF_ERROR(CheckTree(manifest.tree, name));
   co_return manifest;
 }

@@ -1,5 +1,8 @@
 #include "layers/cluster_state.h"
 
+#include <algorithm>
+
+#include "base/limits.h"
 #include "base/units.h"
 
 namespace varve {
@@ -18,6 +21,26 @@ Status ChangeSetting(Settings& settings, std::string_view name, Duration value) 
   return MakeError(ErrorCode::kInvalid,
                    "{} is not a setting; they are retention, checkpoint-interval and lease",
                    Quoted(name));
+}
+
+bool IsSound(Timestamp ts) {
+  constexpr int64_t kFarthest = int64_t{1} << 59;  // Some 18,000 years from 1970.
+  return ts.value > -kFarthest && ts.value < kFarthest;
+}
+
+bool IsSound(ClusterTime time) {
+  return IsSound(time.ts) && IsSound(Timestamp{time.gained.count()});
+}
+
+bool IsSound(const ClusterState& state) {
+  const auto in_range = [&](const SettingSpec& spec) {
+    return state.settings.*spec.field >= spec.least && state.settings.*spec.field <= spec.most;
+  };
+  const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
+  return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
+         IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
+         IsSound(state.last_step_ts) && state.pins.size() <= kMaxPins &&
+         std::ranges::all_of(state.pins, sound);
 }
 
 }  // namespace varve

@@ -17,6 +17,8 @@ struct Settings {
   Duration lease = 1s;
 };
 
+inline constexpr Duration kLongestLease = 1min;
+
 // A setting as `init` and CONFIG name it.
 struct SettingSpec {
   std::string_view name;
@@ -28,7 +30,7 @@ struct SettingSpec {
 inline constexpr std::array<SettingSpec, 3> kSettingSpecs = {{
     {"retention", &Settings::retention, 1s, 24h * 365 * 10},
     {"checkpoint-interval", &Settings::checkpoint_interval, 100ms, 24h},
-    {"lease", &Settings::lease, 100ms, 1min},
+    {"lease", &Settings::lease, 100ms, kLongestLease},
 }};
 
 // Fails with kInvalid for an unknown name or a value out of range.
@@ -63,5 +65,11 @@ struct ClusterTime {
   // The steady clock never runs faster than real time.
   Timestamp steady() const { return ts - gained; }
 };
+
+// Whether a value from the store or from a peer is one that a node could have written. Sums and
+// differences of such times cannot overflow.
+bool IsSound(Timestamp ts);
+bool IsSound(ClusterTime time);
+bool IsSound(const ClusterState& state);
 
 }  // namespace varve

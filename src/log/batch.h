@@ -48,6 +48,9 @@ struct Batch {
   bool cut = false;
 };
 
+// Whether a leader could have written this batch next after one that closed `closed_before`.
+bool CanFollow(const Batch& batch, Timestamp closed_before);
+
 // Turns the log's records, in order, back into batches.
 class BatchAssembler {
  public:

@@ -39,6 +39,12 @@ Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes
   if (record.position != position || record.confirmed >= position.slot) {
     return MakeError(ErrorCode::kCorrupt, "{} does not belong in its slot", name);
   }
+  const Fence* fence = record.fence();
+  if (record.lease < 0s || record.lease > kLongestLease ||
+      (fence != nullptr && (fence->successor.epoch.number <= 0 ||
+                            fence->successor.epoch.number - 1 != position.epoch.number))) {
+    return MakeError(ErrorCode::kCorrupt, "{} has an impossible lease or successor", name);
+  }
   return record;
 }
 

@@ -1,4 +1,4 @@
-"""Scenario 36, on a disk that forgets whatever was not synced (tests/store/fake_disk.h)."""
+"""Power cuts, on a disk that forgets whatever was not synced (tests/store/fake_disk.h)."""
 
 import contextlib
 import itertools

@@ -81,6 +81,7 @@ bool RunToLeader(const std::string& input) {
     message = Text(*decoded);
   }
   rig.Say(rig.peer().Dial("node"), messages);
+  rig.world().RunFor(220ms);  // The leader looks at its followers' clocks four times a second.
   return rig.Settle();
 }
 
@@ -91,13 +92,14 @@ Inputs ToLeaderSeeds() {
                       .token = "token"};
   const Evidence evidence{kStart, std::vector<KeyState>(3)};
   Inputs seeds;
-  for (const Command& command : std::vector<Command>{
-           commit, AddPin{kStart, 1s}, RenewPin{1, 1s}, SetSetting{"lease", 1s}, RemovePin{1}}) {
+  for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
+                                                     SetSetting{"lease", 1s}, RemovePin{1}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
                                         {{7, 2}, 1, kStart, commit},
                                         {{7, 3}, 1, kStart, CutNow{}}}};
-    seeds.push_back(Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
-                          Text(ToLeader(Probe{1, {{}, kStart}, kStart})), Text(ToLeader(forward))}));
+    seeds.push_back(
+        Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
+              Text(ToLeader(Probe{1, {{}, kStart}, kStart})), Text(ToLeader(forward))}));
   }
   return seeds;
 }
@@ -107,11 +109,27 @@ Bytes SealAsIs(ClusterId cluster, LogPosition position, std::string_view body) {
                                   internal::StartEnvelope().append(body));
 }
 
+// A record and its batch, side by side, so that either can change its length.
+struct OpenRecord {
+  Record record;
+  Batch batch;
+};
+
+std::optional<Record> Closed(const std::string& open_record) {
+  Result<OpenRecord> open = Decode<OpenRecord>(Bytes(open_record));
+  if (!open.ok()) return std::nullopt;
+  if (auto* part = std::get_if<BatchPart>(&open->record.body)) part->bytes = Encode(open->batch);
+  return open->record;
+}
+
 // The input is a leader's messages. A push holds a record's body, which is sealed on the way.
 bool RunToFollower(const std::string& input) {
   Rig rig(/*may_lead=*/false);
   Inputs messages = Split(input);
   for (std::string& message : messages) {
+    if (const std::optional<Record> record = Closed(message)) {
+      message = Text(ToFollower(Push{record->position, Encode(*record)}));
+    }
     Result<ToFollower> decoded = Decode<ToFollower>(Bytes(message));
     if (!decoded.ok() || !std::holds_alternative<Push>(*decoded)) continue;
     Push& push = std::get<Push>(*decoded);
@@ -124,14 +142,11 @@ bool RunToFollower(const std::string& input) {
   return rig.Settle();
 }
 
-Record SampleRecord(int64_t slot, const Batch& batch) {
-  return {.position = {kPeersEpoch, Slot{slot}},
-          .confirmed = Slot{slot - 1},
-          .lease = 1ms,
-          .body = BatchPart{Encode(batch)}};
+std::string SampleRecord(int64_t slot, const Batch& batch) {
+  return Text(OpenRecord{{{kPeersEpoch, Slot{slot}}, Slot{slot - 1}, 1ms}, batch});
 }
 
-std::vector<Record> SampleLog() {
+Inputs SampleLog() {
   const Verdict put{.receipt = {kStart - 1us},
                     .mutations = {{Space::kRows, "a", RowKind::kInline, Bytes("1")},
                                   {Space::kRows, "b", RowKind::kInline, Bytes("2")},
@@ -146,10 +161,7 @@ std::vector<Record> SampleLog() {
 Inputs ToFollowerSeeds() {
   Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})),
                      Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us}))};
-  for (const Record& record : SampleLog()) {
-    messages.push_back(Text(ToFollower(Push{record.position, Encode(record)})));
-  }
-  return {Join(messages)};
+  return {Join({Join(messages), Join(SampleLog())})};
 }
 
 // The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
@@ -159,7 +171,9 @@ bool RunLog(const std::string& input) {
   rig.ElectPeer();
   LogPosition position{kPeersEpoch, Slot{2}};
   for (const std::string& body : Split(input)) {
-    rig.store().Write(RecordName(position), SealAsIs(rig.cluster_id(), position, body));
+    const std::optional<Record> record = Closed(body);
+    rig.store().Write(RecordName(position),
+                      SealAsIs(rig.cluster_id(), position, record ? Text(*record) : body));
     position.slot = position.slot + 1;
   }
   rig.node().Start();
@@ -168,9 +182,8 @@ bool RunLog(const std::string& input) {
 }
 
 Inputs LogSeeds() {
-  Inputs bodies;
-  for (const Record& record : SampleLog()) bodies.push_back(Text(record));
-  return {Join(bodies)};
+  const Record fence{.position = {kPeersEpoch, Slot{4}}, .body = Fence{{{2, 1}, "other"}}};
+  return {Join(SampleLog()), Join({Join(SampleLog()), Text(fence)})};
 }
 
 }  // namespace

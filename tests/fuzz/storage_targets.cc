@@ -1,7 +1,7 @@
 // Manifests, tables and blobs, read as clients and compaction read them.
 #include "base/envelope.h"
-#include "table/block.h"
 #include "table/blob.h"
+#include "table/block.h"
 #include "tests/fuzz/target.h"
 #include "tests/layers/test_layers.h"
 

@@ -136,7 +136,7 @@ Rows Cursor::Finish(TestNode& node) {
 
 TestCluster::TestCluster(const TestOptions& options) : Deployment(options.seed, options.settings) {
   while (nodes_.size() < options.nodes) AddNode(options.node);
-  CatchUp();
+  if (!nodes_.empty()) CatchUp();
 }
 
 // The tasks refer to the oracle.

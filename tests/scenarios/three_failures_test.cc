@@ -1,45 +1,12 @@
-// The three failures that Varve exists to prevent, each with its bad timing forced: scenarios 1, 7,
-// 8, 18 and 19.
+// Stale reads and stale writes, each with its bad timing forced. The third failure that Varve
+// exists to prevent, the lost cursor, is in scans_test.cc.
 #include "layers/snapshot.h"
-#include "tests/scenarios/test_cluster.h"
+#include "tests/scenarios/stories.h"
 
 namespace varve::sim {
 namespace {
 
-using testing::Bool;
-using testing::Combine;
 using testing::Values;
-
-std::string Shipment(int number) { return fmt::format("shipment/{:04}", number); }
-
-enum class Layer : uint8_t { kIngest, kCheckpoint, kBoth };
-
-class ParkedCursor : public testing::TestWithParam<std::tuple<Layer, bool>> {};
-
-TEST_P(ParkedCursor, GoesOnExactlyAfterItsKeyIsDeletedAndThreePickupsPass) {
-  const auto [layer, reverse] = GetParam();
-  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 1h}});
-  Timestamp ts;
-  for (int i = 0; i < 9; ++i) ts = cluster.Put(Shipment(i), "loaded");
-  if (layer != Layer::kIngest) cluster.Cycle();
-  for (int i = 0; layer == Layer::kBoth && i < 9; i += 2) ts = cluster.Put(Shipment(i), "sailed");
-  cluster.Pin(ts);
-
-  Cursor cursor(ts, {.reverse = reverse, .limit = 5});
-  ASSERT_EQ(Outcome(cursor.Next(cluster.follower())), "OK");
-  ASSERT_THAT(cursor.rows().back(), testing::StartsWith(Shipment(4)));
-  cluster.Delete(Shipment(4));
-  cluster.RunFor(2s);
-  const uint64_t pickups = cluster.follower().node().checkpoints_adopted();
-  cluster.Cycle(3);
-
-  EXPECT_GE(cluster.follower().node().checkpoints_adopted(), pickups + 3);
-  EXPECT_EQ(cursor.Finish(cluster.follower()), cluster.Expected(ts, {.reverse = reverse}));
-  EXPECT_EQ(cursor.rows().size(), 9);
-}
-
-INSTANTIATE_TEST_SUITE_P(Scenario1, ParkedCursor,
-                         Combine(Values(Layer::kIngest, Layer::kCheckpoint, Layer::kBoth), Bool()));
 
 class StalledReader : public testing::TestWithParam<std::string> {
  protected:
@@ -79,9 +46,9 @@ TEST_P(StalledReader, StillSeesAnInsertInPrunedIngest) {
   EXPECT_EQ(ReadAcrossTwoCycles(When::Latest()), "reloaded");
 }
 
-INSTANTIATE_TEST_SUITE_P(Scenario7, StalledReader, Values("read.before_view", "read.view_taken"));
+INSTANTIATE_TEST_SUITE_P(All, StalledReader, Values("read.before_view", "read.view_taken"));
 
-TEST(Scenario8, HeldViewRefusesATimestampThatOnlyANewerGenerationCovers) {
+TEST(NewGeneration, HeldViewRefusesATimestampThatOnlyANewerGenerationCovers) {
   TestCluster cluster;
   cluster.Put("shipment/7", "loaded");
   cluster.CatchUp();
@@ -93,7 +60,7 @@ TEST(Scenario8, HeldViewRefusesATimestampThatOnlyANewerGenerationCovers) {
   EXPECT_TRUE(Snapshot::At(held, delivered).Is(ErrorCode::kNotYet));
 }
 
-TEST(Scenario8, ReaderWithAnOldViewWaitsForTheGenerationThatCoversItsTimestamp) {
+TEST(NewGeneration, ReaderWithAnOldViewWaitsForTheGenerationThatCoversItsTimestamp) {
   TestCluster cluster;
   const Timestamp soon = cluster.Put("shipment/7", "loaded") + 500ms;
   Pause pause("read.view_taken");
@@ -114,7 +81,7 @@ Commit UpdateReadAt(std::string key, Timestamp read_at) {
 }
 
 // A follower's client read the key after the put, and now updates it on that evidence.
-class Scenario18 : public testing::Test {
+class StaleEvidence : public testing::Test {
  protected:
   Pending<Result<Receipt>> Update() { return follower_.SubmitAsync(UpdateReadAt("k", read_at_)); }
 
@@ -128,7 +95,7 @@ class Scenario18 : public testing::Test {
   Timestamp read_at_ = cluster_.Put("k", "loaded");
 };
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhileTheDeleteIsInFlight) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhileTheDeleteIsInFlight) {
   SimStore::Trap slow_log(cluster_.store(), {StoreOp::kCreate, "log/"}, Fate::kHold);
   auto deleted = cluster_.leader().SubmitAsync(Write(OpKind::kDelete, "k"));
   cluster_.RunFor(20ms);
@@ -141,26 +108,26 @@ TEST_F(Scenario18, StaleUpdateIsRefusedWhileTheDeleteIsInFlight) {
   EXPECT_EQ(Outcome(updated.get()), "CONFLICT");
 }
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheDeleteIsInIngest) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhenTheDeleteIsInIngest) {
   cluster_.Cycle();
   cluster_.Delete("k");
   cluster_.CatchUp();
   EXPECT_EQ(Outcome(Update().get()), "CONFLICT");
 }
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheDeleteIsCheckpointed) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhenTheDeleteIsCheckpointed) {
   cluster_.Delete("k");
   cluster_.Cycle(2);
   EXPECT_EQ(Outcome(Update().get()), "CONFLICT");
 }
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheDeleteIsPurged) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhenTheDeleteIsPurged) {
   cluster_.MoveHorizonPast(cluster_.Delete("k"));
   cluster_.Cycle(2);
   EXPECT_EQ(Outcome(Update().get()), "TOOOLD");
 }
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheFollowerHasNotReceivedTheDelete) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhenTheFollowerHasNotReceivedTheDelete) {
   cluster_.CatchUp();
   cluster_.Block(cluster_.leader(), follower_);
   const Timestamp deleted = cluster_.Delete("k");
@@ -172,7 +139,7 @@ TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheFollowerHasNotReceivedTheDelete) {
   EXPECT_EQ(Outcome(updated.get()), "CONFLICT");
 }
 
-TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheDeleteIsPrunedAfterTheFollowerLooked) {
+TEST_F(StaleEvidence, StaleUpdateIsRefusedWhenTheDeleteIsPrunedAfterTheFollowerLooked) {
   Pause pause("write.observed");
   auto updated = Update();
   pause.WaitUntilReached();
@@ -183,7 +150,7 @@ TEST_F(Scenario18, StaleUpdateIsRefusedWhenTheDeleteIsPrunedAfterTheFollowerLook
   EXPECT_EQ(Outcome(updated.get()), "CONFLICT");
 }
 
-TEST(Scenario19, PromotedFollowerHoldsNoTraceOfThousandsOfStaleUpdates) {
+TEST(Promotion, PromotedFollowerHoldsNoTraceOfThousandsOfStaleUpdates) {
   constexpr int kShipments = 3000;
   TestCluster cluster;
   TestNode& follower = cluster.follower(0);

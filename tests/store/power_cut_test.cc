@@ -70,7 +70,7 @@ Names LostAfterAcknowledgement() {
   return machine.Lost(acknowledged);
 }
 
-// Scenario 39: a root, and a record in a new epoch's directory, are visible but unsynced.
+// A root, and a record in a new epoch's directory, are visible but unsynced.
 Names LostAfterFinding(GetOptions options) {
   Machine machine;
   const Names found = {"roots/2", "log/2-b/7"};

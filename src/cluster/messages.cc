@@ -1,0 +1,42 @@
+#include "cluster/messages.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace varve {
+namespace {
+
+// A commit that broke a rule would reach the log, and no node could apply it.
+bool IsSound(const Forward& forward) {
+  return std::ranges::all_of(
+      forward.proposals, [](const Proposal& proposal) { return Validate(proposal.command).ok(); });
+}
+
+bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok(); }
+bool IsSound(const Probe& probe) { return varve::IsSound(probe.wall_time); }
+bool IsSound(const ProbeReply& reply) {
+  return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min;
+}
+// Its record is checked as a stored one is.
+bool IsSound(const Push& /*push*/) { return true; }
+bool IsSound(const Roster& /*roster*/) { return true; }
+
+template <typename Message>
+Result<Message> DecodeSound(const Bytes& bytes) {
+  Result<Message> message = Decode<Message>(bytes);
+  if (message.ok() && !std::visit([](const auto& body) { return IsSound(body); }, *message)) {
+    return Error{ErrorCode::kCorrupt, "impossible message"};
+  }
+  return message;
+}
+
+}  // namespace
+
+Result<ToLeader> DecodeToLeader(const Bytes& message) { return DecodeSound<ToLeader>(message); }
+
+Result<ToFollower> DecodeToFollower(const Bytes& message) {
+  return DecodeSound<ToFollower>(message);
+}
+
+}  // namespace varve

@@ -1,0 +1,72 @@
+// Wall clocks that are wrong by an hour.
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+// The pin, the token and the history would each be gone if an hour had really passed.
+class WrongClock : public testing::TestWithParam<Duration> {
+ protected:
+  void SetUp() override {
+    cluster_.Put("k", "new");
+    newest_ = cluster_.Put("k", "newer");
+    cluster_.Pin(newest_, 10min);
+    cluster_.Cycle();
+  }
+
+  void ExpectNothingLost() {
+    for (int i = 0; i < 5; ++i, cluster_.RunFor(2s)) {
+      const Timestamp ts = cluster_.Put("other", "v");
+      EXPECT_GT(ts, std::exchange(newest_, ts));
+      cluster_.Cycle();
+    }
+    EXPECT_EQ(CountPins(cluster_.leader()), 1);
+    EXPECT_EQ(cluster_.leader().Submit(Increment("n", "token"))->ts, tokened_);
+    EXPECT_EQ(cluster_.leader().Get("k", history_), "old");
+  }
+
+  TestCluster cluster_{{.settings = {.retention = 10min, .checkpoint_interval = 1h}}};
+  Timestamp history_ = cluster_.Put("k", "old");
+  Timestamp tokened_ = cluster_.leader().Submit(Increment("n", "token"))->ts;
+  Timestamp newest_;
+};
+
+TEST_P(WrongClock, OnTheNextLeaderLosesNothing) {
+  TestNode& next = cluster_.follower(0);
+  cluster_.follower(1).options().may_lead = false;
+  cluster_.follower(1).Restart();
+  next.StepWallClock(GetParam());
+  cluster_.leader().Kill();
+  ASSERT_EQ(&cluster_.leader(), &next);
+  ExpectNothingLost();
+  EXPECT_LT(next.Now() - history_, 1min);
+}
+
+TEST_P(WrongClock, SteppedOnTheLeaderLosesNothing) {
+  cluster_.leader().StepWallClock(GetParam());
+  ExpectNothingLost();
+  EXPECT_LT(cluster_.leader().Now() - history_, 1min);
+}
+
+TEST_P(WrongClock, SteppedOnEveryNodeLosesNothing) {
+  for (TestNode& node : cluster_.nodes()) node.StepWallClock(GetParam());
+  ExpectNothingLost();
+  EXPECT_EQ(cluster_.probe("clock.majority_step"), GetParam() > 0s ? 1 : 0);
+}
+
+TEST_P(WrongClock, OnTheFirstNodeUpAfterAPowerCutLosesNothing) {
+  cluster_.CutPower();
+  TestNode& first = cluster_.nodes().front();
+  first.StepWallClock(GetParam());
+  first.Restart();
+  ExpectNothingLost();
+  EXPECT_EQ(cluster_.probe("clock.cold_start_step"), GetParam() > 0s ? 1 : 0);
+  RestartAll(cluster_);
+  ExpectNothingLost();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, WrongClock, testing::Values(-1h, 1h),
+                         [](const auto& info) { return info.param < 0s ? "Slow" : "Fast"; });
+
+}  // namespace
+}  // namespace varve::sim

@@ -1,0 +1,290 @@
+// Deposed leaders, slow candidates, and elections at bad moments.
+#include "base/envelope.h"
+#include "log/roots.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::AnyOf;
+
+std::vector<Root> AllRoots(TestCluster& cluster) {
+  std::vector<Root> roots;
+  for (const std::string& name : cluster.store().Names("roots/")) {
+    roots.push_back(*Unseal<Root>(cluster.cluster_id(), name, *cluster.store().Read(name)));
+  }
+  return roots;
+}
+
+void ExpectNeverLeads(TestCluster& cluster, const TestNode& node) {
+  EXPECT_FALSE(cluster.world().RunUntil([&] { return node.view()->leading; }, 10s));
+}
+
+TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded) {
+  TestCluster cluster({.settings = kShortRetention});
+  TestNode& deposed = cluster.leader();
+  cluster.Put("k", "old");
+  cluster.RunFor(3s);
+  Pause sweep("collect.before_sweep", deposed.name());
+  cluster.Checkpoint();
+  sweep.WaitUntilReached();
+  TestClient writer = deposed.Connect();
+  TestClient reader = deposed.Connect();
+  cluster.RunFor(1ms);
+  deposed.Freeze();
+  cluster.Put("k", "new");
+  cluster.Put("large", Large('x'));
+  CollectWithoutStragglers(cluster);
+
+  deposed.Isolate();
+  auto write = writer.SubmitAsync(Write(OpKind::kPut, "k", "from the deposed"));
+  auto read = reader.GetAsync("k");
+  sweep.Release();
+  deposed.Thaw();
+  EXPECT_THAT(Outcome(write.get()), AnyOf("UNKNOWN", "NOLEADER"));
+  EXPECT_EQ(read.get(), "LAGGING");
+  cluster.Heal();
+  RestartAll(cluster);
+  cluster.ExpectMatchesOracle();
+}
+
+TEST(DeposedLeader, CreatesThatLandAfterTheFenceAndAfterCollectionAreHarmless) {
+  TestCluster cluster;
+  TestNode& deposed = cluster.leader();
+  SimStore::Trap after_fence(cluster.store(), Creates("log/", deposed, 2), Fate::kHold);
+  SimStore::Trap after_collection(cluster.store(), Creates("log/", deposed), Fate::kHold);
+  std::vector<Pending<Result<Receipt>>> writes;
+  for (int i = 0; i < 4; ++i, cluster.RunFor(5ms)) {
+    writes.push_back(deposed.SubmitAsync(Write(OpKind::kPut, "k", "late")));
+  }
+  ASSERT_EQ(after_collection.caught().size(), 2);
+  deposed.Kill();
+  cluster.Put("other", "v");
+
+  after_fence.Release();
+  cluster.RunFor(10ms);
+  ASSERT_TRUE(cluster.store().Read(after_fence.caught().back()));
+  deposed.Restart();
+  cluster.ExpectMatchesOracle();
+  CollectWithoutStragglers(cluster);
+  ASSERT_FALSE(cluster.store().Read(after_fence.caught().back()));
+
+  after_collection.Release();
+  cluster.RunFor(10ms);
+  ASSERT_TRUE(cluster.store().Read(after_collection.caught().back()));
+  RestartAll(cluster);
+  cluster.ExpectMatchesOracle();
+  CollectWithoutStragglers(cluster);
+  EXPECT_FALSE(cluster.store().Read(after_collection.caught().back()));
+}
+
+// A candidate has chosen its slot, but the leader then fills that slot, and it is collected.
+class SlowCandidate : public testing::Test {
+ protected:
+  void SetUp() override {
+    candidate_.Isolate();
+    bystander_.Freeze();
+    leader_.Freeze();
+    WaitUntilCaught(cluster_, fence_);
+    candidate_.Freeze();
+    leader_.Thaw();
+    cluster_.RunFor(100ms);
+    bystander_.Thaw();
+    cluster_.Put("k", "v");
+    CollectWithoutStragglers(cluster_);
+    ASSERT_FALSE(cluster_.store().Read(fence_.caught().front()));
+  }
+
+  void WakeCandidate() {
+    fence_.Release();
+    cluster_.WaitUntil([&] { return cluster_.store().Read(fence_.caught().front()).has_value(); },
+                       "the fence to land");
+    candidate_.Thaw();
+    ExpectNeverLeads(cluster_, candidate_);
+    EXPECT_EQ(cluster_.probe("tailer.fence_below_floor"), 1);
+    cluster_.Heal();
+    cluster_.CatchUp();
+    cluster_.ExpectMatchesOracle();
+  }
+
+  TestCluster cluster_;
+  TestNode& leader_ = cluster_.leader();
+  TestNode& candidate_ = cluster_.follower(0);
+  TestNode& bystander_ = cluster_.follower(1);
+  SimStore::Trap fence_{cluster_.store(), Creates("log/", candidate_), Fate::kHold};
+};
+
+TEST_F(SlowCandidate, NeverLeadsFromACollectedSlot) { WakeCandidate(); }
+
+TEST_F(SlowCandidate, FindsTheFloorUnfallenUnderANewLeaderThatWaitsForASlowNode) {
+  const Root before = AllRoots(cluster_).back();
+  const ViewPtr slow_reader = leader_.view();
+  cluster_.Promote(bystander_);
+  cluster_.Cycle();
+  ASSERT_GT(AllRoots(cluster_).back().number, before.number);
+  WakeCandidate();
+  EXPECT_TRUE(std::ranges::is_sorted(AllRoots(cluster_), {}, &Root::floor));
+}
+
+// The parameter is what becomes of the first attempt at a record.
+class RetriedCreate : public testing::TestWithParam<Fate> {};
+
+TEST_P(RetriedCreate, CommitsOnceAndLeavesNoGap) {
+  TestCluster cluster;
+  const int64_t epoch = EpochOf(cluster.leader());
+  SimStore::Trap first(cluster.store(), Creates("log/", cluster.leader(), 1), GetParam());
+  EXPECT_EQ(cluster.leader().Submit(Increment("n"))->number, 1);
+  first.Release();
+  EXPECT_EQ(cluster.follower().Submit(Increment("n"))->number, 2);
+  EXPECT_EQ(cluster.probe("store.create_retried"), 1);
+  EXPECT_EQ(EpochOf(cluster.leader()), epoch);
+  RestartAll(cluster);
+  EXPECT_EQ(cluster.leader().Get("n"), "2");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RetriedCreate,
+                         testing::Values(Fate::kLoseReply, Fate::kFail, Fate::kLandLate));
+
+TEST(Lease, IsNotRenewedByARetry) {
+  // With one record in flight, no later create can tell the leader of a fence before the retry
+  // ends.
+  TestCluster cluster({.node = {.tuning = {.records_in_flight = 1}}});
+  TestNode& old = cluster.leader();
+  cluster.Put("k", "old");
+  old.Isolate();
+  SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kLoseReply);
+  cluster.Put("k", "new");
+  ASSERT_GT(lost.caught().size(), 1);
+  lost.Release();
+  const SimStore::Trap retry(cluster.store(), Creates("log/", old, 1), Fate::kNormal);
+  const SimStore::Trap later(cluster.store(), Creates("log/", old), Fate::kHold);
+  WaitUntilCaught(cluster, later);
+
+  ASSERT_EQ(cluster.probe("store.found_own_create"), 1);
+  ASSERT_TRUE(old.view()->leading);
+  EXPECT_EQ(old.Get("k"), "LAGGING");
+}
+
+TEST(Lease, ThatIsShortenedByARecordWhoseReplyIsLostServesNothingStale) {
+  TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 3s}});
+  TestNode& old = cluster.leader();
+  cluster.Put("k", "old");
+  const SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kHoldReply);
+  auto shortened = old.SubmitAsync(SetSetting{"lease", 100ms});
+  cluster.RunFor(10ms);
+  old.Isolate();
+  ASSERT_EQ(old.Get("k"), "old");
+
+  cluster.Put("k", "new");
+  ASSERT_EQ(cluster.leader().view()->state->settings.lease, 100ms);
+  ASSERT_EQ(old.view()->state->settings.lease, 3s);
+  EXPECT_EQ(old.Get("k"), "LAGGING");
+}
+
+// The parameters are where the leader dies, and where its successor does.
+class DeathInACheckpoint : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
+
+TEST_P(DeathInACheckpoint, AndThenInMidPromotionLosesNothing) {
+  TestCluster cluster({.nodes = 4, .settings = kShortRetention});
+  cluster.Put("deleted", "v");
+  cluster.Put("large", Large('x'));
+  cluster.RunFor(3s);
+  cluster.Cycle();
+  cluster.Delete("deleted");
+  cluster.Put("large", Large('y'));
+  TestNode& leader = cluster.leader();
+  Pause first(std::get<0>(GetParam()), leader.name());
+  auto cut = leader.SubmitAsync(CutNow{});
+  first.WaitUntilReached();
+  leader.Kill();
+  Pause second(std::get<1>(GetParam()));
+  cluster.node(second.WaitUntilReached()).Kill();
+
+  cluster.Put("after", "v");
+  cluster.ExpectMatchesOracle();
+  CollectWithoutStragglers(cluster);
+  EXPECT_EQ(cluster.store().Names("manifests/").size(), 1);
+  RestartAll(cluster);
+  cluster.ExpectMatchesOracle();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    All, DeathInACheckpoint,
+    testing::Combine(
+        testing::Values("checkpoint.flushed", "checkpoint.manifest_saved", "pickup.loaded",
+                        "checkpoint.committed", "checkpoint.root_written", "collect.before_sweep"),
+        testing::Values("election.before_fence", "election.fenced", "checkpoint.manifest_saved")));
+
+TEST(Promotion, BeforeAnyCheckpointKeepsEveryWrite) {
+  TestCluster cluster({.nodes = 0});
+  const Pause no_checkpoint("checkpoint.flushed");
+  TestNode& first = cluster.AddNode();
+  TestNode& second = cluster.AddNode({.may_lead = false});
+  cluster.Put("k", "v");
+  ASSERT_EQ(first.view()->committed_checkpoint.id, CheckpointId{0});
+  first.Kill();
+  second.options().may_lead = true;
+  second.Restart();
+  EXPECT_EQ(cluster.leader().Get("k"), "v");
+  cluster.Cycle();
+  cluster.ExpectMatchesOracle();
+}
+
+TEST(Handover, ThereAndBackDisturbsNeitherAnIdleClientNorAnOpenScan) {
+  TestCluster cluster;
+  TestNode& a = cluster.leader();
+  for (int i = 0; i < 3; ++i) cluster.Put(Shipment(i), "loaded");
+  TestClient idle = a.Connect();
+  ASSERT_EQ(idle.Submit(Increment("n"))->number, 1);
+  Cursor cursor(When::Latest(), {.range = {.prefix = "shipment/"}, .limit = 1});
+  for (TestNode* next : {&cluster.follower(), &a}) {
+    ASSERT_EQ(Outcome(cursor.Next(a)), "OK");
+    cluster.Promote(*next);
+    cluster.Put(Shipment(2), "sailed under " + next->name());
+    cluster.Cycle();
+  }
+  EXPECT_EQ(cursor.Finish(a), cluster.Expected(cursor.ts(), {.range = {.prefix = "shipment/"}}));
+  EXPECT_EQ(idle.Submit(Increment("n"))->number, 2);
+  EXPECT_EQ(idle.Get(Shipment(2)), "sailed under " + a.name());
+}
+
+TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
+  TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 10s}});
+  TestNode& old = cluster.leader();
+  cluster.Put("k", "old");
+  const WorldTime lease_end = cluster.world().now() + 9s;
+  const SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kHoldReply);
+  auto handover = old.SubmitAsync(HandOver{cluster.follower().name()});
+  cluster.RunFor(10ms);
+  old.Isolate();
+  cluster.Put("k", "new");
+  ASSERT_LT(cluster.world().now(), lease_end);
+  EXPECT_EQ(old.Get("k"), "LAGGING");
+}
+
+TEST(UnreachableLeader, ThatStillReachesTheStoreIsReplacedInTime) {
+  TestCluster cluster;
+  const WorldTime began = cluster.world().now();
+  cluster.leader().Isolate();
+  cluster.leader();
+  EXPECT_LT(cluster.world().now() - began, 10s);
+  EXPECT_GE(cluster.probe("leader.yields_to_complaints"), 1);
+  cluster.follower().Put("k", "v");
+  cluster.ExpectMatchesOracle();
+}
+
+TEST(UnreachableLeader, ThatLosesOnlyTheStoreIsReplacedAndThenFollows) {
+  TestCluster cluster;
+  TestNode& old = cluster.leader();
+  TestNode& follower = cluster.follower();
+  old.CutOffFromStore();
+  follower.Put("k", "v");
+  EXPECT_NE(&cluster.leader(), &old);
+  EXPECT_THAT(old.Get("k"), AnyOf("v", "LAGGING"));
+  cluster.Heal();
+  cluster.CatchUp();
+  cluster.ExpectMatchesOracle();
+}
+
+}  // namespace
+}  // namespace varve::sim

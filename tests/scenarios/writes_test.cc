@@ -1,0 +1,184 @@
+// Writes that race each other, a fence, or their own copies.
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+TEST(Writes, RacingInsertsAndDeletesHaveOneWinnerEach) {
+  TestCluster cluster({.settings = kConstantCycles});
+  StallAtRandom(cluster, 150ms);
+  for (int round = 0; round < 60; ++round) {
+    const OpKind kind = round % 2 == 0 ? OpKind::kInsert : OpKind::kDelete;
+    std::vector<Pending<Result<Receipt>>> racers;
+    for (TestNode& node : cluster.nodes()) {
+      racers.push_back(node.SubmitAsync(Write(kind, "k", round % 2 == 0 ? node.name() : "")));
+    }
+    ASSERT_THAT(
+        (std::array{Outcome(racers[0].get()), Outcome(racers[1].get()), Outcome(racers[2].get())}),
+        UnorderedElementsAre("OK", "CONFLICT", "CONFLICT"));
+  }
+  EXPECT_GT(cluster.probe("judge.rests_on_write_in_flight"), 0);
+  EXPECT_GT(cluster.probe("admission.looked_again"), 0);
+  cluster.ExpectMatchesOracle();
+}
+
+// The leader is A, and B is the only other node that may lead.
+class Failover : public testing::Test {
+ protected:
+  void SetUp() override {
+    origin_.options().may_lead = false;
+    origin_.Restart();
+    cluster_.CatchUp();
+  }
+
+  TestCluster cluster_;
+  TestNode& a_ = cluster_.leader();
+  TestNode& b_ = cluster_.follower(0);
+  TestNode& origin_ = cluster_.follower(1);
+};
+
+TEST_F(Failover, RefusalThatRestsOnADiscardedWriteIsNeverSeen) {
+  SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHold);
+  auto discarded = a_.SubmitAsync(Write(OpKind::kInsert, "k", "discarded"));
+  cluster_.RunFor(10ms);
+  auto second = origin_.SubmitAsync(Write(OpKind::kInsert, "k", "second"));
+  cluster_.RunFor(10ms);
+  ASSERT_EQ(cluster_.probe("judge.rests_on_write_in_flight"), 1);
+  ASSERT_FALSE(second.ready());
+  a_.Kill();
+
+  EXPECT_EQ(Outcome(second.get()), "OK");
+  EXPECT_EQ(Outcome(discarded.get()), "UNKNOWN");
+  held.Release();
+  cluster_.Cycle();
+  cluster_.ExpectMatchesOracle();
+}
+
+TEST_F(Failover, TokenAppliesAWriteOnceAcrossALeaderChangeAndACheckpoint) {
+  SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHoldReply);
+  auto lost = a_.SubmitAsync(Increment("n", "token"));
+  cluster_.RunFor(10ms);
+  a_.Kill();
+  ASSERT_EQ(Outcome(lost.get()), "UNKNOWN");
+  ASSERT_EQ(&cluster_.leader(), &b_);
+  ASSERT_EQ(b_.Get("n"), "1");
+
+  const Timestamp committed = origin_.Submit(Increment("n", "token"))->ts;
+  cluster_.Cycle(2);
+  held.Release();
+  RestartAll(cluster_);
+  EXPECT_EQ(origin_.Submit(Increment("n", "token"))->ts, committed);
+  EXPECT_EQ(cluster_.probe("judge.token_repeated"), 2);
+  EXPECT_EQ(origin_.Get("n"), "1");
+  EXPECT_EQ(origin_.Get("n", committed - 1us), kAbsent);
+}
+
+TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknowledged) {
+  SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHoldReply);
+  auto write = origin_.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  cluster_.RunFor(10ms);
+  const std::string record = held.caught().back();
+  const SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, record, origin_.name()},
+                             Fate::kNormal);
+  WaitUntilCaught(cluster_, reads);
+  cluster_.RunFor(20ms);
+  // The leader still holds its lease, and has not heard of the write.
+  ASSERT_TRUE(cluster_.store().Read(record));
+  ASSERT_EQ(a_.Get("k"), kAbsent);
+  EXPECT_FALSE(write.ready());
+
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  EXPECT_EQ(a_.Get("k"), "LAGGING");  // It has still not heard, and has been fenced.
+  EXPECT_EQ(b_.Get("k"), "v");
+  held.Release();
+  cluster_.CatchUp();
+  for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k"), "v") << node.name();
+}
+
+TEST_F(Failover, ForwardLeftInAPausedLeadersSocketIsAppliedOnceEvenIfItLeadsAgain) {
+  a_.Freeze();
+  ASSERT_EQ(Outcome(origin_.Submit(Increment("n"))), "OK");
+  ASSERT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 1);
+  a_.Thaw();
+  cluster_.RunFor(500ms);
+  cluster_.Promote(a_);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(a_.Get("n"), "1");
+}
+
+TEST_F(Failover, ForwardThatArrivesInItsLeadersNextEpochIsDropped) {
+  cluster_.Block(origin_, a_);
+  auto write = origin_.SubmitAsync(Increment("n"));
+  cluster_.RunFor(10ms);
+  cluster_.Promote(b_);
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  ASSERT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 1);
+  cluster_.Promote(a_);
+  cluster_.Heal();
+  cluster_.RunFor(5s);
+  EXPECT_EQ(origin_.Get("n"), "1");
+}
+
+// The parameter is how many of the two writes' records land before the fence.
+class PipelineAcrossAFence : public Failover, public testing::WithParamInterface<int> {};
+
+TEST_P(PipelineAcrossAFence, HasTheOutcomeOfRunningInOrder) {
+  cluster_.Put("k", "first");
+  const SimStore::Trap landing(cluster_.store(), Creates("log/", a_, GetParam()), Fate::kHoldReply);
+  const SimStore::Trap lost(cluster_.store(), Creates("log/", a_), Fate::kHold);
+  TestClient client = origin_.Connect();
+  auto inserted = client.SubmitAsync(Write(OpKind::kInsert, "k", "second"));
+  cluster_.RunFor(10ms);
+  auto deleted = client.SubmitAsync(Write(OpKind::kDelete, "k"));
+  cluster_.RunFor(10ms);
+  ASSERT_EQ(landing.caught().size() + lost.caught().size(), 2);
+  a_.Kill();
+
+  EXPECT_EQ(Outcome(inserted.get()), "CONFLICT");
+  EXPECT_EQ(Outcome(deleted.get()), "OK");
+  EXPECT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 2 - GetParam());
+  EXPECT_EQ(client.Get("k"), kAbsent);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, PipelineAcrossAFence, testing::Values(0, 1, 2));
+
+TEST(Writes, WatchOnAnAbsentKeySeesItComeAndGoInAnyLayer) {
+  TestCluster cluster;
+  Commit exec = Write(OpKind::kPut, "other", "v");
+  exec.ops.push_back({.kind = OpKind::kCheck, .key = "k", .read_at = cluster.follower().Now()});
+  cluster.Put("k", "v");
+  cluster.Delete("k");
+  EXPECT_EQ(Outcome(cluster.follower().Submit(exec)), "CONFLICT");
+  cluster.Cycle(2);
+  EXPECT_EQ(Outcome(cluster.follower().Submit(exec)), "CONFLICT");
+}
+
+// The parameter is the size of each value.
+class LargestCommit : public testing::TestWithParam<size_t> {};
+
+TEST_P(LargestCommit, GoesThroughASlowStoreWithNoElectionAndNoResend) {
+  TestCluster cluster;
+  const int64_t epoch = EpochOf(cluster.leader());
+  cluster.store().conditions() = {
+      .least_latency = 40ms, .most_latency = 80ms, .bytes_per_second = 8 * kMiB};
+  const size_t ops = std::min(kMaxCommitOps, kMaxValueBytes / GetParam());
+  const Bytes value(Large('v', GetParam()));
+  Commit commit;
+  for (size_t i = 0; i < ops; ++i) {
+    commit.ops.push_back({OpKind::kPut, Shipment(static_cast<int>(i)), value});
+  }
+
+  EXPECT_EQ(Outcome(cluster.follower().Submit(commit)), "OK");
+  EXPECT_EQ(cluster.follower(1).Get(commit.ops.back().key), value.view());
+  EXPECT_EQ(EpochOf(cluster.leader()), epoch);
+  EXPECT_EQ(cluster.probe("forwarder.resent_in_epoch"), 0);
+  EXPECT_EQ(cluster.probe("store.create_retried"), 0);
+}
+
+// The smallest values that make up the limit, and the largest that go through the log.
+INSTANTIATE_TEST_SUITE_P(All, LargestCommit, testing::Values(kMaxValueBytes / kMaxCommitOps, 1023));
+
+}  // namespace
+}  // namespace varve::sim
