@@ -1,7 +1,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS varve COMPONENT program)
-install(FILES ../README.md ../CHANGELOG.md ../LICENSE TYPE DOC COMPONENT program OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE TYPE DOC COMPONENT program)
 install(DIRECTORY ../docs TYPE DOC COMPONENT program)
 
 # These name absolute paths and a system user, so only the Debian package has them.
