@@ -48,6 +48,9 @@ add_subdirectory(packaging)
 
 add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
 target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)
+add_executable(shape_bench EXCLUDE_FROM_ALL bench/shape/main.cc bench/shape/job_driver.cc
+               bench/shape/derived_blob_store.cc)
+target_link_libraries(shape_bench PRIVATE varve_leader varve_bench PkgConfig::jemalloc)
 
 if(VARVE_PEERS)
   add_subdirectory(bench/peers EXCLUDE_FROM_ALL)

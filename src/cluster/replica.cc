@@ -11,6 +11,7 @@ namespace varve {
 namespace {
 
 Counter pruned_bytes("pruned_bytes", "Bytes of ingest that pickups have pruned");
+Counter pickup_time("pickup_microseconds", "Time spent loading and warming checkpoints");
 Counter jumps("checkpoint_jumps",
               "Times this node skipped part of the log by loading a checkpoint");
 
@@ -117,7 +118,9 @@ Task<> Replica::PickupLoop() {
   for (;;) {
     co_await committed_.Wait();
     for (Backoff backoff(20ms, 1s); view_.checkpoint->id() < view_.committed_checkpoint.id;) {
+      const Instant began = Now();
       const auto checkpoint = co_await Load(view_.committed_checkpoint);
+      pickup_time.Add(Elapsed(began, Now()) / 1us);
       PAUSE_POINT("pickup.loaded");
       const Status adopted = checkpoint.ok() ? Adopt(*checkpoint) : checkpoint.error();
       if (!adopted.ok() && !pickup_failing_) {
