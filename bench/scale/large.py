@@ -116,6 +116,7 @@ def _trial(plan: Plan, rows: int) -> Trial:
         load_peaks = [node.take_peak_memory() for node in cluster.nodes]
         stored_bytes = sum(cluster.stored_sizes())
         before = cluster.totals()
+        cluster.leader.call("CHECKPOINT")  # So that even a short run has a pickup.
         job.sleep_until(calm_s)
         return Trial(
             load_peaks=load_peaks,
