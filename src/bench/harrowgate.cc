@@ -125,6 +125,7 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
   schedule_.start = Now() + kTimeToConnect;
   schedule_.measured_from = schedule_.start + scenario().warm_up;
   schedule_.end = schedule_.measured_from + scenario().length;
+  results_.timed_from = Executor::Current().WallTime() + kTimeToConnect + scenario().warm_up;
   std::vector<Crew::Job> jobs;
   const double share = scenario().document_share;
   const uint64_t connections = scenario().connections;

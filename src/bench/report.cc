@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kWorstSecondLimit = 5ms;
 constexpr Duration kReadTailLimit = 10ms;
 constexpr Duration kWriteLimit = 50ms;
+constexpr Duration kStallLimit = 100ms;
 constexpr double kLeastCommitShare = 0.9;
 // A generator that is this late for 1% of its requests would miss the limit with any server.
 constexpr Duration kSendDelayLimit = kWorstSecondLimit;
@@ -69,6 +70,21 @@ void AddSeconds(const Results& results, Json& summary) {
   summary["worst_second"] = worst;
   summary["worst_second_on_a_node"] = worst_on_node;
   summary["read_p99_ms_by_second"] = series;
+}
+
+void AddStalls(const Results& results, Json& summary) {
+  constexpr std::array kNames = {"latest_reads", "past_reads", "writes", "document_reads",
+                                 "document_writes"};
+  summary["timed_from_ts"] = results.timed_from.value;
+  Json& stalls = summary["stalls"] = Json::array();
+  for (const auto& [where, stall] : results.stalls) {
+    const auto& [second, node, kind] = where;
+    stalls.push_back({{"second", second + 1},
+                      {"node", NameOf(results, node)},
+                      {"kind", kNames.at(static_cast<size_t>(kind))},
+                      {"longest_ms", stall.longest_ms},
+                      {"failed", stall.failed}});
+  }
 }
 
 void AddNodes(const Results& results, Json& summary) {
@@ -221,6 +237,13 @@ void Results::Add(const Tallies& tallies) {
     second.reads.resize(std::max(second.reads.size(), tally.nodes.size()));
     for (size_t node = 0; node < tally.nodes.size(); ++node) {
       second.reads[node].Merge(tally.Waits(node, kReads));
+      for (const Kind kind : kAllKinds) {
+        const Histogram& waits = tally.nodes[node][static_cast<size_t>(kind)];
+        if (waits.failures() == 0 && waits.LongestMs() < Ms(kStallLimit)) continue;
+        Stall& stall = stalls[{number, node, kind}];
+        stall.longest_ms = std::max(stall.longest_ms, waits.LongestMs());
+        stall.failed += waits.failures();
+      }
     }
   }
 }
@@ -244,6 +267,7 @@ Json Summarize(const Results& results) {
   AddCounts(results, summary);
   AddNodes(results, summary);
   AddSeconds(results, summary);
+  AddStalls(results, summary);
   summary["generator"] = {{"cores", results.generator_cores},
                           {"send_delay_p99_ms", results.total.send_delay.PercentileMs(0.99)}};
   AddVerdict(results, summary);

@@ -1,8 +1,10 @@
 // What a run measured, and what that amounts to.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -29,6 +31,14 @@ struct Results {
     Histogram send_delay;
   };
   std::vector<Second> seconds;
+  Timestamp timed_from;  // By the generator's wall clock.
+
+  // Where a request failed or was very slow, by second, node and kind.
+  struct Stall {
+    double longest_ms = 0;
+    uint64_t failed = 0;
+  };
+  std::map<std::tuple<int64_t, size_t, Kind>, Stall> stalls;
 
   std::vector<NodeRecord> nodes;
   std::vector<ScanRecord> scans;

@@ -75,6 +75,9 @@ def test_no_answer_is_wrong_through_a_fault(tmp_path, fault):
         assert summary["leader_changes"] > 0
     else:
         assert struck["longest_wait_ms"] > 1000
+        assert any(
+            s["node"] == struck["name"] and s["longest_ms"] > 1000 for s in summary["stalls"]
+        )
 
 
 def test_whole_records_moves_only_documents(tmp_path):
