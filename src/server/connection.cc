@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "base/counter.h"
+#include "base/limits.h"
 #include "server/worker.h"
 
 namespace varve::resp {
@@ -68,6 +69,12 @@ bool Connection::IsStale() {
 std::string_view Connection::Inspect() {
   seconds_logged_out_ = interpreter_.client().needs_login() ? seconds_logged_out_ + 1 : 0;
   if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
+
+  // A write that has waited this long for its turn could outlast its token, as after a pause.
+  const bool held_up = std::exchange(last_consumed_, consumed_) == consumed_ &&
+                       (!interpreter_.idle() || awaiting_reader_);
+  seconds_held_up_ = held_up ? seconds_held_up_ + 1 : 0;
+  if (seconds_held_up_ >= kTransferTimeout / 1s) DistrustInput();
 
   const uint64_t activity = received_ + consumed_ - stream_.queued_bytes();
   const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();

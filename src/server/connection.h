@@ -71,7 +71,9 @@ class Connection final : private Stream::Handler {
 
   // For Inspect.
   uint64_t last_activity_ = 0;
+  uint64_t last_consumed_ = 0;
   int seconds_still_ = 0;
+  int seconds_held_up_ = 0;
   int seconds_logged_out_ = 0;
 
   TaskScope tasks_;

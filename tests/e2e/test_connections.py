@@ -190,6 +190,17 @@ def test_writes_that_waited_through_a_long_pause_are_refused(start_node, connect
         assert wire.pipeline(("SET", "fresh", 1), ("GET", "stale")) == ["OK", None]
 
 
+def test_a_write_held_up_for_long_behind_unread_replies_is_refused(start_node, connect):
+    node = start_node()
+    node.call("SET", "large", bytes(4 << 20))
+    wire = connect(node)
+    wire.send(frame("GET", "large") * 16 + frame("PUT", "stale", 1, "TOKEN", "t"))
+    time.sleep(50)  # The wait itself is what is tested. A longer one would outlast the token.
+    assert [len(wire.read()) for _ in range(16)] == [4 << 20] * 16
+    assert wire.read().word == "LAGGING"
+    assert wire.pipeline(("SET", "fresh", 1), ("GET", "stale")) == ["OK", None]
+
+
 def test_a_drain_answers_every_write_that_it_applies(cluster, connect):
     node, other = cluster.followers()
     db, idle = connect(node), connect(node)

@@ -14,14 +14,14 @@ constexpr size_t kMaxQueuedCommands = 100'000;
 constexpr size_t kMaxQueuedBytes = 2 * kMaxValueBytes;
 
 Counter commands("commands", "Requests taken from clients");
-Counter stale_writes("stale_writes", "Writes refused because they waited through a long pause");
+Counter stale_writes("stale_writes", "Writes refused because they waited too long in a buffer");
 
 Error StaleWrite() {
   stale_writes.Add();
   return MakeError(ErrorCode::kLagging,
-                   "this node was paused for over {} s, and the write may have waited that long; "
-                   "nothing was applied, so send it again",
-                   kLongPause / 1s);
+                   "the write may have waited over {} s while this node was paused, or {} s behind "
+                   "an earlier request; nothing was applied, so send it again",
+                   kLongPause / 1s, kTransferTimeout / 1s);
 }
 
 }  // namespace
