@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
+#include "server/commands/deadline.h"
 #include "server/commands/glob.h"
 #include "server/commands/values.h"
 
@@ -62,10 +63,12 @@ Task<Status> RunGetRange(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t start, ParseNumber(call.request[2]));
   CO_ASSIGN_OR_RETURN(const int64_t end, ParseNumber(call.request[3]));
   const std::vector<std::string> key = Strings(call.request, 1, 2);
+  const Instant deadline = Now() + kAnswerTimeout;
   CO_ASSIGN_OR_RETURN(const Entries sized, co_await call.Get(key, kNoValue));
   call.when = When::At(sized.ts);
   const auto size = static_cast<int64_t>(sized.entries.front().value_size);
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(key, ResolveEnds(start, end, size)));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await Within(deadline, call.Get(key, ResolveEnds(start, end, size))));
   CO_RETURN_IF_ERROR(AdmitValues(call, found));
   call.reply.Bulk(found.entries.front().value);
   co_return kOk;
