@@ -43,13 +43,14 @@ std::deque<Request> PlanRequests(std::span<const BlobPointer> pointers) {
   return requests;
 }
 
-Task<Result<Bytes>> Send(Store& store, const Request& request) {
+Task<Result<Bytes>> Send(Store& store, const Request& request, Instant deadline) {
   const std::string name = ObjectName(ObjectKind::kBlob, request.blob);
   const GetOptions range{Lane::kBulk, request.begin, request.end - request.begin};
   Backoff backoff(10ms, 250ms);
   for (int attempt = 1;; ++attempt, co_await backoff.Wait()) {
     Result<Bytes> stored = co_await store.Get(name, range);
-    if (!stored.Is(ErrorCode::kUnavailable) || attempt == kAttempts) co_return stored;
+    if (!stored.Is(ErrorCode::kUnavailable) || (attempt >= kAttempts && Now() >= deadline))
+      co_return stored;
   }
 }
 
@@ -70,14 +71,15 @@ Result<std::string> Open(ClusterId cluster, const BlobPointer& pointer, const Re
 }  // namespace
 
 Task<std::vector<Result<std::string>>> FetchValues(Storage storage,
-                                                   std::span<const BlobPointer> pointers) {
+                                                   std::span<const BlobPointer> pointers,
+                                                   Instant deadline) {
   std::vector<Result<std::string>> values(pointers.size(), std::string());
   std::deque<Request> requests = PlanRequests(pointers);
   std::deque<Future<Result<Bytes>>> replies;
   TaskScope scope;
   for (; !requests.empty(); requests.pop_front(), replies.pop_front()) {
     while (replies.size() < std::min(requests.size(), kRequestsInFlight)) {
-      replies.push_back(Start(scope, Send(*storage.store, requests[replies.size()])));
+      replies.push_back(Start(scope, Send(*storage.store, requests[replies.size()], deadline)));
     }
     const Result<Bytes> stored = co_await replies.front();
     for (const size_t i : requests.front().values) {

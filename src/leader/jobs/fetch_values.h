@@ -11,8 +11,10 @@
 namespace varve {
 
 // The values that these point to, checked, and in the same order. They come from the store, past
-// the caches, many at once, and neighbours share a request.
+// the caches, many at once, and neighbours share a request. A request that the store does not
+// answer is sent again a few times, and until `deadline`.
 Task<std::vector<Result<std::string>>> FetchValues(Storage storage,
-                                                   std::span<const BlobPointer> pointers);
+                                                   std::span<const BlobPointer> pointers,
+                                                   Instant deadline = kLongAgo);
 
 }  // namespace varve

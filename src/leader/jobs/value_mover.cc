@@ -14,6 +14,8 @@ namespace {
 Counter rewritten_bytes("blob_rewritten_bytes", "Bytes of blobs that compaction wrote");
 
 constexpr size_t kTurnRows = 1024;
+// A value that is left behind keeps all of its draining blob, so a passing outage is waited out.
+constexpr Duration kDrainPatience = 1min;
 
 }  // namespace
 
@@ -81,7 +83,9 @@ Task<> ValueMover::Fetch() {
     rows.push_back(&row);
     pointers.push_back(*DecodeBlobPointer(row.payload));
   }
-  std::vector<Result<std::string>> values = co_await FetchValues(uploader_.storage(), pointers);
+  const Instant deadline = draining_.empty() ? kLongAgo : Now() + kDrainPatience;
+  std::vector<Result<std::string>> values =
+      co_await FetchValues(uploader_.storage(), pointers, deadline);
   bool warned = false;
   for (size_t i = 0; i < rows.size(); ++i) {
     HeldRow& row = *rows[i];
