@@ -172,8 +172,9 @@ Holds Downstream::holds() const {
 std::vector<Timestamp> Downstream::wall_times() const {
   std::vector<Timestamp> times = {Executor::Current().WallTime()};
   for (const Peer& peer : peers_) {
-    if (peer.report && IsLive(peer))
-      times.push_back(peer.report->wall_time + Elapsed(peer.heard_at, Now()));
+    // A node that has lately gone quiet still counts, or a leader that is cut off would be its own
+    // majority.
+    if (peer.report) times.push_back(peer.report->wall_time + Elapsed(peer.heard_at, Now()));
   }
   return times;
 }

@@ -77,9 +77,11 @@ Instant Follower::PollTime() const {
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
                                                  : std::min(lease / 20, kLongestPollInterval));
   // A push is due every quarter of a lease.
-  const bool pushed = upstream_ && upstream_->established() && !tail.handover &&
-                      Now() < upstream_->replied_at() + kComplaintInterval;
-  return std::min(pushed ? std::max(due, tail.read_at + lease / 2) : due, ElectionTime());
+  const Instant pushed_until =
+      upstream_ && upstream_->established() && !tail.handover
+          ? std::min(tail.read_at + lease / 2, upstream_->replied_at() + kComplaintInterval)
+          : kLongAgo;
+  return std::min(std::max(due, pushed_until), ElectionTime());
 }
 
 Task<Result<bool>> Follower::ReadStore() {
@@ -119,9 +121,12 @@ void Follower::Report(const Error& error) {
 
 void Follower::ComplainIfUnheard() {
   const Instant now = Now();
-  const bool log_is_growing = now < tailer_.fresh_at() + kComplaintInterval;
   // After a fence, the silence was the last leader's.
-  if (!upstream_ || log_moved_ || !log_is_growing ||
+  if (!upstream_ || log_moved_) return;
+  // A busy leader's pushes overtake every read of the store, which then proves nothing.
+  const bool log_is_growing =
+      now < tailer_.fresh_at() + kComplaintInterval || upstream_->pushed_steadily();
+  if (!log_is_growing ||
       now < std::max(upstream_->replied_at(), complained_at_) + kComplaintInterval)
     return;
   PROBE("follower.complained");

@@ -25,7 +25,7 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
 
 }  // namespace
 
-Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now) {
+Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now) {
   const Freshness& freshness = view.freshness;
   const bool is_latest = now < freshness.lease_until || request.arrived < freshness.vouched_at;
   Timestamp ts = request.when.ts;
@@ -40,6 +40,7 @@ Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, 
       if (!freshness.clock && view.Lag(now) > kMaxLag)
         return WaitOrRefuse(request, view, freshness.fresh_at, now);
       ts = view.EstimateTime(std::max(request.arrived, freshness.clock_at)).ts - request.when.ago;
+      ts = request.aged_ts = std::min(request.aged_ts, ts);
       break;
     case When::Kind::kAt:
       break;

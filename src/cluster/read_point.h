@@ -25,10 +25,13 @@ struct ReadRequest {
   Instant arrived;
   // A node that has just started is given time to catch up before its lag counts.
   Instant node_started;
+  // The earliest timestamp that a View has made of `when.ago`. Each later View's clock is further
+  // on, and may stay ahead of its log, so a read that followed them could wait for ever.
+  Timestamp aged_ts = Timestamp::Max();
 };
 
 // The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
 // View may do, and otherwise with the error for the client. Read `now` after taking the View.
-Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now);
+Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now);
 
 }  // namespace varve

@@ -200,6 +200,7 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
 
 Task<Status> Session::StepDown(std::string successor) {
   co_await writes_.Drain();
+  const Leadership before = *gateway_.TakeView()->leadership;
   CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await Submit(HandOver{successor}));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
@@ -215,6 +216,10 @@ Task<Status> Session::StepDown(std::string successor) {
   if (!successor.empty() && view->leadership->name != successor) {
     co_return MakeError(ErrorCode::kInvalid, "{} did not take over, and {} leads instead",
                         Quoted(successor), view->leadership->name);
+  }
+  if (before.epoch.number == receipt.number && view->leadership->name == before.name) {
+    co_return MakeError(ErrorCode::kInvalid, "no other node took over, and {} leads again",
+                        before.name);
   }
   co_return kOk;
 }

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "cluster/complaints.h"
 
 namespace varve {
 namespace {
@@ -97,7 +98,14 @@ void Upstream::OnMessage(const Bytes& message) {
   std::visit([this](const auto& body) { this->On(body); }, *decoded);
 }
 
+bool Upstream::pushed_steadily() const {
+  return Now() < pushed_at_ + kComplaintInterval &&
+         pushed_at_ >= pushed_since_ + kComplaintInterval;
+}
+
 void Upstream::On(const Push& push) {
+  if (heard_at_ >= pushed_at_ + kComplaintInterval) pushed_since_ = heard_at_;
+  pushed_at_ = heard_at_;
   if (node_.replica.full()) {
     PROBE("upstream.push_dropped");
     return;

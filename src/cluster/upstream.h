@@ -23,6 +23,9 @@ class Upstream {
   // When it last did, or when this object was made.
   Instant replied_at() const { return replied_at_; }
 
+  // Whether records have been pushed, with no long gap, for as long as a complaint takes.
+  bool pushed_steadily() const;
+
   // Gives the View the freshness of each reply whose records have been applied (F3, F4).
   void CreditReplies();
 
@@ -52,6 +55,8 @@ class Upstream {
   bool established_ = false;
   Instant heard_at_;
   Instant replied_at_;
+  Instant pushed_at_ = kLongAgo;
+  Instant pushed_since_ = kLongAgo;
 
   uint64_t last_probe_id_ = 0;
   Instant probed_at_ = kLongAgo;

@@ -1,0 +1,97 @@
+// Faults that were found by reading the code, each forced directly.
+#include "tests/scenarios/test_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+// Both followers still get pushes, but the leader hears nothing from them.
+void DeafenLeader(TestCluster& cluster, const TestNode& leader) {
+  for (const TestNode& node : cluster.nodes()) {
+    if (&node != &leader) cluster.Block(node, leader);
+  }
+}
+
+TEST(ReviewFindings, ReadOfAMomentAgoDoesNotChaseTheClock) {
+  TestCluster cluster;
+  cluster.Put("k", "v");
+  cluster.store().conditions() = {.least_latency = 200ms, .most_latency = 210ms};
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.follower().Get("k", When::Ago(10ms)), "v");
+}
+
+TEST(ReviewFindings, BusyLeaderThatPushesButHearsNobodyIsReplaced) {
+  TestCluster cluster;
+  cluster.store().conditions() = {.least_latency = 20ms, .most_latency = 22ms};
+  TestNode& deaf = cluster.leader();
+  TestClient writer = deaf.Connect();
+  DeafenLeader(cluster, deaf);
+  for (Duration waited{}; waited < 10s && deaf.view()->leading; waited += 5ms) {
+    std::ignore = writer.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+    cluster.RunFor(5ms);
+  }
+  EXPECT_FALSE(deaf.view()->leading);
+}
+
+TEST(ReviewFindings, LongLeaseDoesNotDelayComplaints) {
+  TestCluster cluster({.settings = {.lease = 1min}});
+  TestNode& deaf = cluster.leader();
+  const Epoch epoch = deaf.view()->leadership->epoch;
+  DeafenLeader(cluster, deaf);
+  cluster.RunFor(10s);
+  EXPECT_NE(deaf.view()->leadership->epoch, epoch);
+}
+
+TEST(ReviewFindings, StallOfTheStoreIsNoCauseForComplaint) {
+  TestCluster cluster({.settings = {.lease = 2s}});
+  cluster.RunFor(3s);
+  cluster.store().SetStalled(true);
+  cluster.RunFor(4s);
+  cluster.store().SetStalled(false);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.probe("follower.complained"), 0);
+}
+
+TEST(ReviewFindings, LeaderThatBrieflyHearsNobodyDoesNotStepToItsOwnWrongClock) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  leader.StepWallClock(1h);
+  cluster.RunFor(3s);
+  const Timestamp before = cluster.Put("k", "v");
+  leader.Isolate();
+  cluster.RunFor(1500ms);
+  cluster.Heal();
+  EXPECT_LT(cluster.Put("k", "v") - before, 1min);
+}
+
+TEST(ReviewFindings, StepDownFailsIfTheSameNodeLeadsAgain) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& leader = cluster.leader();
+  cluster.RunFor(1s);
+  cluster.follower().CutOffFromStore();
+  EXPECT_EQ(Outcome(leader.StepDown()), "ERR");
+  EXPECT_TRUE(leader.view()->leading);
+}
+
+TEST(ReviewFindings, BlobIsStillDrainedAfterTheStoreFailedDuringItsDraining) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 500ms}});
+  const std::string value(64 * kKiB, 'v');
+  Commit puts;
+  Commit deletes;
+  for (int i = 0; i < 10; ++i) {
+    puts.ops.push_back({OpKind::kPut, fmt::format("k{}", i), Bytes::Copy(value)});
+    if (i > 0) deletes.ops.push_back({OpKind::kDelete, fmt::format("k{}", i)});
+  }
+  ASSERT_EQ(Outcome(cluster.leader().Submit(puts)), "OK");
+  ASSERT_EQ(Outcome(cluster.leader().Submit(deletes)), "OK");
+
+  SimStore::Trap outage(cluster.store(), {.op = StoreOp::kGet, .prefix = "blobs/"}, Fate::kFail);
+  cluster.WaitUntil([&] { return !outage.caught().empty(); }, "draining");
+  cluster.RunFor(2s);
+  outage.Release();
+  cluster.RunFor(20s);
+  EXPECT_LT(cluster.store().TotalBytes("blobs/"), 2 * value.size());
+  EXPECT_EQ(cluster.follower().Get("k0"), value);
+}
+
+}  // namespace
+}  // namespace varve::sim
