@@ -1,6 +1,7 @@
 """Measures Varve against its targets for large data. Exits with 1 if one is missed."""
 
 import argparse
+import signal
 import sys
 import tempfile
 from collections.abc import Callable
@@ -42,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that nodes and stores go.
     missed = False
     with tempfile.TemporaryDirectory(prefix="varve-scale-", dir=arguments.dir) as directory:
         plan = Plan(Path(directory), arguments.size, arguments.length, arguments.rate)

@@ -10,17 +10,18 @@ from .figures import Figure, Figures
 from .plan import MIB, Plan
 
 SIZES = (1024, 4095, 4096, 16_384, 65_536)
-VALUES_IN_A_COMMIT = 8
-BYTES_IN_A_CHECKPOINT = 8 * MIB
+BYTES_IN_A_COMMIT = MIB // 4
+COMMITS_IN_A_CHECKPOINT = 32
 OVERWRITES_OF_EACH_KEY = 3
 READS = 500
 
 
 def _write(cluster: Cluster, keys: Sequence[str], size: int) -> None:
-    for first in range(0, len(keys), VALUES_IN_A_COMMIT):
-        values = {key: random.randbytes(size) for key in keys[first : first + VALUES_IN_A_COMMIT]}
+    count = BYTES_IN_A_COMMIT // size
+    for commit, first in enumerate(range(0, len(keys), count), 1):
+        values = {key: random.randbytes(size) for key in keys[first : first + count]}
         cluster.follower.call("MSET", *(word for pair in values.items() for word in pair))
-        if first * size % BYTES_IN_A_CHECKPOINT < VALUES_IN_A_COMMIT * size:
+        if commit % COMMITS_IN_A_CHECKPOINT == 0:
             cluster.leader.call("CHECKPOINT")
     cluster.leader.call("CHECKPOINT")
 

@@ -90,6 +90,15 @@ TEST(BlobCollection, TooManySmallBlobsAreRepacked) {
   tree.ExpectReadsMatch();
 }
 
+TEST(BlobCollection, RepackingCopiesLoneValuesBeforeAnOlderBlobOfMany) {
+  TestTree tree(kSmall);
+  const std::string shared = PutTogether(tree, {0, 1, 2, 3, 4, 5, 6, 7});
+  for (uint64_t i = 0; i < kSmall.small_blobs; ++i) tree.Put(Key(10 + i), tree.Noise(kValueBytes));
+  tree.Cycle();
+  EXPECT_LT(tree.objects().Names("blobs/").size(), kSmall.small_blobs);
+  EXPECT_TRUE(tree.objects().Read(shared));
+}
+
 TEST(BlobCollection, SmallValuesThatCameByBlobAreFlushedIntoTheirRows) {
   TestTree tree(kSmall);
   PutTogether(tree, {5, 4, 3, 2, 1}, 100);

@@ -40,15 +40,23 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& c
   }
 }
 
-// The young are left, since a value that dies in a blob of its own is never copied.
-void ChooseOldestSmall(Blobs candidates, const StorageTuning& tuning,
-                       std::vector<ObjectId>& chosen) {
+// Every blob that goes shortens the manifest as much, so those with the least to copy go first. The
+// young count as larger, since a value that dies in a blob of its own is never copied.
+void ChooseCheapestSmall(Blobs candidates, const StorageTuning& tuning,
+                         std::vector<ObjectId>& chosen) {
   std::erase_if(candidates, [&](const BlobInfo* blob) {
     return blob->repacked || !IsSmallBlob(blob->size, tuning);
   });
   if (candidates.size() <= tuning.small_blobs) return;
-  candidates.resize(candidates.size() - tuning.small_blobs * 3 / 4);
-  for (const BlobInfo* blob : candidates) chosen.push_back(blob->id);
+  std::vector<std::pair<double, ObjectId>> by_cost;
+  by_cost.reserve(candidates.size());
+  for (const BlobInfo* blob : candidates) {
+    const auto age = static_cast<double>(candidates.size() - by_cost.size());
+    by_cost.emplace_back(static_cast<double>(blob->live_bytes) / age, blob->id);
+  }
+  std::ranges::sort(by_cost);
+  by_cost.resize(by_cost.size() - tuning.small_blobs * 3 / 4);
+  for (const auto& [cost, id] : by_cost) chosen.push_back(id);
 }
 
 }  // namespace
@@ -66,7 +74,7 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
   }
   std::vector<ObjectId> chosen;
   ChooseEmptiest(candidates, manifest.tree, chosen);
-  ChooseOldestSmall(std::move(candidates), tuning, chosen);
+  ChooseCheapestSmall(std::move(candidates), tuning, chosen);
   return chosen;
 }
 

@@ -16,8 +16,9 @@ inline bool IsSmallBlob(uint64_t size, const StorageTuning& tuning) {
 // The bytes of the values that no row points to.
 uint64_t DeadBytes(const BlobInfo& blob);
 
-// The emptiest blobs, if dead values are a large share of all blobs, and the oldest small ones, if
-// those are too many. Only blobs whose ticket is closed are chosen (B2), and none twice.
+// The emptiest blobs, if dead values are a large share of all blobs, and the small ones that are
+// cheapest to repack, if those are too many. Only blobs whose ticket is closed are chosen (B2), and
+// none twice.
 std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning);
 
 // Marks these blobs, and the tables that may point to any draining blob.
