@@ -43,6 +43,7 @@ def steady(plan: Plan) -> Figures:
         for second in range(seconds // 2, seconds + 1, SECONDS_BETWEEN_SAMPLES):
             job.sleep_until(second)
             samples.append(_sample(cluster))
+        cluster.leader.call("CHECKPOINT")
         rises = cluster.rises(loaded)
         yield wrong_answers(job.finish())
         live = _count(cluster, "document/") * MEAN_DOCUMENT_BYTES + (
