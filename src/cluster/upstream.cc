@@ -55,6 +55,9 @@ Task<> Upstream::ProbeUntilBroken() {
     if (now >= heard_at_ + kSilenceLimit) {
       PROBE("upstream.silent_link");
       Break();
+    } else if (link_->queued_bytes() > node_.shared.tuning.queue_bytes + kMaxPeerMessageBytes) {
+      // More than all the undecided writes, so it is clogged with expired ones (W7).
+      Break();
     } else if (const Instant due = NextProbeTime(); now < due) {
       co_await demand.signal().WaitUntil(std::min(due, heard_at_ + kSilenceLimit));
     } else {
