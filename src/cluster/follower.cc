@@ -156,6 +156,9 @@ Task<Status> Follower::Campaign() {
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   if (tailer_.next() != position || tailer_.has_gap()) co_return kOk;
 
+  if (!HasTimeLeft(node_.replica.view().applied)) {
+    co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
+  }
   if (!fence_ || fence_->position != position) {
     const Member& self = node_.shared.self;
     const Epoch epoch{position.epoch.number + 1, Executor::Current().Random()};
@@ -176,7 +179,9 @@ Task<Status> Follower::Campaign() {
 }
 
 bool Follower::elected() const {
-  return fence_ && fence_->next().epoch == node_.replica.view().leadership->epoch;
+  // The fence may have confirmed a record that Campaign had not yet seen applied.
+  const View& view = node_.replica.view();
+  return fence_ && fence_->next().epoch == view.leadership->epoch && HasTimeLeft(view.applied);
 }
 
 }  // namespace varve

@@ -43,4 +43,8 @@ bool IsSound(const ClusterState& state) {
          std::ranges::all_of(state.pins, sound);
 }
 
+bool HasTimeLeft(ClusterTime time) {
+  return IsSound(ClusterTime{{2 * time.ts.value}, 2 * time.gained});
+}
+
 }  // namespace varve

@@ -71,5 +71,7 @@ struct ClusterTime {
 bool IsSound(Timestamp ts);
 bool IsSound(ClusterTime time);
 bool IsSound(const ClusterState& state);
+// Whether a clock that goes on from this sound time stays sound for thousands of years.
+bool HasTimeLeft(ClusterTime time);
 
 }  // namespace varve

@@ -37,6 +37,23 @@ TEST_P(LeftBehind, FollowerClaimsNoFreshnessAndRecoversUnaided) {
 
 INSTANTIATE_TEST_SUITE_P(All, LeftBehind, testing::Bool());
 
+TEST(DelayedReply, MakesAFollowerNoFresherThanWhenItAsked) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestNode& node = cluster.follower();
+  node.CutOffFromStore();
+  cluster.Block(leader, node);
+  cluster.RunFor(500ms);
+  cluster.Block(node, leader);
+  cluster.RunFor(900ms);
+  const Instant released_at = node.process().Now();
+  const Instant fresh_at = node.view()->freshness.fresh_at;
+  cluster.network().Heal();
+  cluster.Block(node, leader);
+  cluster.WaitUntil([&] { return node.view()->freshness.fresh_at > fresh_at; }, "a reply", 90ms);
+  EXPECT_LT(node.view()->freshness.fresh_at, released_at - 800ms);
+}
+
 TEST(StalledRecentRead, DoesNotAnswerFromItsOldViewOnceTheNodeHasCaughtUp) {
   TestCluster cluster;
   TestNode& node = cluster.follower();

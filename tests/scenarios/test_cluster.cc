@@ -215,7 +215,7 @@ void TestCluster::CatchUp() {
   const Timestamp applied = leader().view()->applied_ts();
   const auto caught_up = [applied](const TestNode* node) {
     const ViewPtr view = node->view();
-    return view->applied_ts() >= applied && view->Lag(node->process().Now()) < 1s;
+    return view->applied_ts() >= applied && node->process().Now() - view->freshness.vouched_at < 1s;
   };
   WaitUntil([&] { return std::ranges::all_of(HealthyNodes(), caught_up); }, "nodes to catch up");
 }

@@ -178,7 +178,7 @@ class TestCluster : public Deployment {
   void Cycle(int times = 1);
   // Shortens the retention, and cycles until every healthy node's horizon is above `ts`.
   void MoveHorizonPast(Timestamp ts);
-  // Waits until every healthy node has applied all that the leader has.
+  // Waits until every healthy node has applied all that the leader has, and is in touch with it.
   void CatchUp();
   // Hands leadership to `node`, unless it has it.
   void Promote(TestNode& node);

@@ -80,9 +80,12 @@ TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknow
   auto write = origin_.SubmitAsync(Write(OpKind::kPut, "k", "v"));
   cluster_.RunFor(10ms);
   const std::string record = held.caught().back();
-  const SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, record, origin_.name()},
-                             Fate::kNormal);
-  WaitUntilCaught(cluster_, reads);
+  // With no pushes, the origin turns to the store, and reads past the record.
+  LogPosition next = *ParseRecordName(record);
+  next.slot = next.slot + 1;
+  const SimStore::Trap beyond(cluster_.store(), {StoreOp::kGet, RecordName(next), origin_.name()},
+                              Fate::kNormal);
+  WaitUntilCaught(cluster_, beyond);
   cluster_.RunFor(20ms);
   // The leader still holds its lease, and has not heard of the write.
   ASSERT_TRUE(cluster_.store().Read(record));
@@ -108,17 +111,43 @@ TEST_F(Failover, ForwardLeftInAPausedLeadersSocketIsAppliedOnceEvenIfItLeadsAgai
   EXPECT_EQ(a_.Get("n"), "1");
 }
 
-TEST_F(Failover, ForwardThatArrivesInItsLeadersNextEpochIsDropped) {
-  cluster_.Block(origin_, a_);
+TEST_F(Failover, ForwardThatIsSentAgainOverANewLinkIsAppliedOnce) {
+  SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHold);
   auto write = origin_.SubmitAsync(Increment("n"));
   cluster_.RunFor(10ms);
+  cluster_.network().BreakLinks(origin_.name());
+  cluster_.RunFor(100ms);
+  ASSERT_EQ(cluster_.probe("forwarder.resent_in_epoch"), 1);
+  held.Release();
+  EXPECT_EQ(Outcome(write.get()), "OK");
+  EXPECT_EQ(origin_.Submit(Increment("n"))->number, 2);
+}
+
+TEST_F(Failover, ForwardWhoseVerdictItsOriginJumpsOverIsUnknownAndNotSentAgain) {
+  b_.options().tuning = {.backlog_bytes = 1, .retire_patience = 10ms};
+  b_.Restart();
+  cluster_.CatchUp();
+  origin_.CutOffFromStore();
+  cluster_.Block(a_, origin_);
+  auto write = origin_.SubmitAsync(Increment("n"));
+  cluster_.RunFor(20ms);
   cluster_.Promote(b_);
-  ASSERT_EQ(Outcome(write.get()), "OK");
-  ASSERT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 1);
-  cluster_.Promote(a_);
-  cluster_.Heal();
-  cluster_.RunFor(5s);
-  EXPECT_EQ(origin_.Get("n"), "1");
+  cluster_.Cycle(3);
+  cluster_.store().SetCutOff(origin_.name(), false);
+
+  EXPECT_EQ(Outcome(write.get()), "UNKNOWN");
+  EXPECT_EQ(cluster_.probe("forwarder.verdict_skipped"), 1);
+  EXPECT_EQ(origin_.Submit(Increment("n"))->number, 2);
+}
+
+TEST_F(Failover, FollowerThatHearsOnlyTheDeposedLeaderServesNothingStale) {
+  cluster_.Put("k", "old");
+  origin_.CutOffFromStore();
+  const SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHold);
+  b_.Put("k", "new");
+  ASSERT_TRUE(a_.view()->leading);
+  EXPECT_EQ(origin_.Get("k"), "LAGGING");
+  EXPECT_GT(cluster_.probe("downstream.probe_waits_for_lease"), 0);
 }
 
 // The parameter is how many of the two writes' records land before the fence.
