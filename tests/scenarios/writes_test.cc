@@ -76,16 +76,15 @@ TEST_F(Failover, TokenAppliesAWriteOnceAcrossALeaderChangeAndACheckpoint) {
 }
 
 TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknowledged) {
+  origin_.Put("other", "v");  // No heartbeat is due.
   SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHoldReply);
   auto write = origin_.SubmitAsync(Write(OpKind::kPut, "k", "v"));
   cluster_.RunFor(10ms);
-  const std::string record = held.caught().back();
-  // With no pushes, the origin turns to the store, and reads past the record.
-  LogPosition next = *ParseRecordName(record);
-  next.slot = next.slot + 1;
-  const SimStore::Trap beyond(cluster_.store(), {StoreOp::kGet, RecordName(next), origin_.name()},
-                              Fate::kNormal);
-  WaitUntilCaught(cluster_, beyond);
+  ASSERT_EQ(held.caught().size(), 1);
+  const std::string record = held.caught().front();
+  const SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, record, origin_.name()},
+                             Fate::kNormal);
+  WaitUntilCaught(cluster_, reads);
   cluster_.RunFor(20ms);
   // The leader still holds its lease, and has not heard of the write.
   ASSERT_TRUE(cluster_.store().Read(record));
