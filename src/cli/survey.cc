@@ -1,6 +1,7 @@
 #include "cli/survey.h"
 
 #include <algorithm>
+#include <set>
 
 #include <nlohmann/json.hpp>
 
@@ -20,7 +21,11 @@ Duration Lag(const client::Info& info) {
 
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
+  std::set<std::string_view> names;
   for (const NodeReport& node : report.nodes) {
+    if (!names.insert(node.name).second) {
+      report.problems.push_back("two nodes are named " + node.name);
+    }
     if (!node.info.ok()) {
       report.problems.push_back(node.name + " does not answer");
       continue;

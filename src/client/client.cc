@@ -76,6 +76,10 @@ Task<Result<std::vector<NodeEntry>>> Client::Discover() {
     current_ = (current_ + 1) % connections_.size();
     reply = co_await connection().Call({"NODES"});
   }
+  if (reply.Is(ErrorCode::kUnknown) && !credentials_.tls) {
+    co_return MakeError(ErrorCode::kUnavailable, "{}. If it uses TLS, give --tls or --tls-ca",
+                        reply.error().message);
+  }
   CO_RETURN_IF_ERROR(reply);
   CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> nodes, ParseNodes(reply->view()));
   for (const NodeEntry& node : nodes) Learn(node.address);

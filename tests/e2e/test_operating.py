@@ -59,6 +59,16 @@ def test_status_fails_when_a_node_is_missing(cluster):
     wait_for_members(leader, 2)
 
 
+def test_status_fails_when_two_nodes_share_a_name(start_cluster):
+    cluster = start_cluster(1)
+    first = cluster.nodes[0]
+    twin = cluster.add_node(name=first.name)
+    assert twin.call("INCR", "writes") == 1
+    wait_until(lambda: f"two nodes are named {first.name}" in status(first).stderr)
+    twin.stop()
+    wait_for_members(first, 1)
+
+
 def test_a_cluster_with_no_leader_is_alive_but_not_ready(start_cluster):
     cluster = start_cluster(1)
     follower = cluster.add_node(never_lead=True)
@@ -162,5 +172,6 @@ def test_clients_and_peers_speak_tls(start_cluster, tmp_path):
     wait_for_members(follower, 2, "--tls-ca", certificate)
     assert follower.info()["varve_link_received_bytes"] > 0
     assert "certificate" in status(follower, "--tls").stderr
+    assert "give --tls" in status(follower).stderr
     with pytest.raises(redis.ConnectionError):
         follower.client(ssl=False).ping()
