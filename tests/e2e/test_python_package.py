@@ -42,6 +42,8 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     hull = ["Hull delivered 1", "Hull in-transit 1"]
     assert report() == [*hull, "Leeds loaded 3"]
     assert report(before) == [*hull, "Leeds booked 1", "Leeds loaded 2"]
+    cluster.leader().call("PUT", "shipment/7", "as in the README")
+    assert report() == ["? unreadable 1", *hull, "Leeds loaded 3"]
 
 
 def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):

@@ -13,12 +13,19 @@ from collections import Counter
 import varve
 
 
+def depot_and_status(value: bytes) -> tuple[str, str]:
+    try:
+        shipment = json.loads(value)
+        return shipment["depot"], shipment["status"]
+    except (ValueError, KeyError, TypeError):
+        return "?", "unreadable"
+
+
 def report(db: varve.Client, at: varve.When = "LATEST") -> None:
     counts: Counter[tuple[str, str]] = Counter()
     with db.snapshot(at) as snapshot:
         for row in snapshot.scan(prefix="shipment/"):
-            shipment = json.loads(row.value)
-            counts[shipment["depot"], shipment["status"]] += 1
+            counts[depot_and_status(row.value)] += 1
     print(f"{counts.total()} shipments at timestamp {snapshot.ts}")
     for (depot, status), count in sorted(counts.items()):
         print(f"{depot:<12} {status:<12} {count:>9}")
