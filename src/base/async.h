@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <concepts>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -35,6 +37,12 @@ Task<> CallAndForward(Function function, Promise<T> promise) {
   promise.Set(co_await function());
 }
 
+template <typename T>
+Task<> Keep(Task<T> task, std::optional<T>& result, const std::optional<Promise<Unit>>& done) {
+  result.emplace(co_await task);
+  if (done) done->Set({});
+}
+
 }  // namespace internal
 
 // Starts `task` in `scope` now, so that the caller can await it later.
@@ -56,14 +64,26 @@ auto RunOn(Executor& executor, Function function) {
   return promise.future();
 }
 
-// The task's result, or kUnavailable if it is not done by `deadline`, when it is cancelled.
+// The task's result, or kUnavailable if it is not done by the time that `deadline` gives, when it
+// is cancelled. The deadline may move later meanwhile. A task that never waits costs no timer.
+template <typename T, std::invocable Deadline>
+Task<Result<T>> Within(Deadline deadline, Task<Result<T>> task) {
+  std::optional<Result<T>> result;
+  std::optional<Promise<Unit>> done;
+  TaskScope scope;
+  scope.Spawn(internal::Keep(std::move(task), result, done));
+  while (!result) {
+    co_await done.emplace().future().OrAt(deadline(), {});
+    if (!result && Now() >= deadline()) {
+      co_return Error{ErrorCode::kUnavailable, "the store did not answer in time; try again"};
+    }
+  }
+  co_return *std::move(result);
+}
+
 template <typename T>
 Task<Result<T>> Within(Instant deadline, Task<Result<T>> task) {
-  TaskScope scope;
-  auto result = Start(scope, std::move(task));
-  if (result.ready()) co_return result.Take();
-  co_return co_await std::move(result).OrAt(
-      deadline, Error{ErrorCode::kUnavailable, "the store did not answer in time; try again"});
+  return Within([deadline] { return deadline; }, std::move(task));
 }
 
 // Wakes the tasks of one thread when something that they watch may have changed.

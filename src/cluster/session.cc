@@ -49,15 +49,11 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, const std::vector<std::st
 
 }  // namespace
 
-template <typename T, typename Function>
-Task<Result<T>> Session::Read(When when, Function read) {
-  if (!writes_.idle()) co_await writes_.Drain();
+Task<Result<Snapshot>> Session::Open(When when, Instant began) {
   NodeShared& node = gateway_.shared();
-  const Instant began = Now();
   const Instant deadline = began + kRequestTimeout;
-  ReadRequest request{when, arrived_.value_or(began), node.started_at};
-  if (when.kind == When::Kind::kAgo) request.arrived = began;
-
+  ReadRequest request{when, when.kind == When::Kind::kAgo ? began : arrived_.value_or(began),
+                      node.started_at};
   for (;;) {
     PAUSE_POINT("read.before_view");
     ViewPtr view = gateway_.TakeView();
@@ -70,45 +66,53 @@ Task<Result<T>> Session::Read(When when, Function read) {
     }
     const Instant now = Now();
     const Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
-    if (!ts.ok()) {
-      // A stalled reader's View may be stale while the node is not.
-      if (view.get() != gateway_.TakeView().get() && now < deadline) continue;
-      if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
-      if (now >= deadline) {
-        co_return MakeError(ErrorCode::kLagging,
-                            "this node could not catch up within {} ms; it has applied timestamp "
-                            "{}. Try another node",
-                            kRequestTimeout / 1ms, view->applied_ts());
-      }
-      view.reset();
-      if (when.kind == When::Kind::kLatest) node.probe_demand.Request(request.arrived);
-      co_await gateway_.WaitForView(
-          [&request](const View& next) {
-            return !ChooseTimestamp(request, next, Now()).Is(ErrorCode::kNotYet);
-          },
-          deadline);
-      continue;
-    }
+    if (ts.ok()) co_return Snapshot::At(std::move(view), *ts);
 
-    const CheckpointId tried = view->checkpoint->id();
-    std::optional<Result<T>> result;
-    {
-      CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), *ts));
-      result = co_await Within(deadline, read(snapshot));
+    // A stalled reader's View may be stale while the node is not.
+    if (view != gateway_.TakeView() && now < deadline) continue;
+    if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
+    if (now >= deadline) {
+      co_return MakeError(ErrorCode::kLagging,
+                          "this node could not catch up within {} ms; it has applied timestamp {}. "
+                          "Try another node",
+                          kRequestTimeout / 1ms, view->applied_ts());
     }
-    if (!result->Is(ErrorCode::kNotFound) && !result->Is(ErrorCode::kCorrupt))
-      co_return *std::move(result);
+    view.reset();
+    if (when.kind == When::Kind::kLatest) node.probe_demand.Request(request.arrived);
+    co_await gateway_.WaitForView(
+        [&request](const View& next) {
+          return !ChooseTimestamp(request, next, Now()).Is(ErrorCode::kNotYet);
+        },
+        deadline);
+  }
+}
+
+template <typename T, typename Function>
+Task<Result<T>> Session::Read(When when, Function read) {
+  if (!writes_.idle()) co_await writes_.Drain();
+  const Instant began = Now();
+  for (;;) {
+    CheckpointId tried;
+    Error error;
+    {
+      CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await Open(when, began));
+      const auto deadline = [&] {
+        return began + std::max(kRequestTimeout, TransferTime(snapshot.transfer_bytes()));
+      };
+      Result<T> result = co_await Within(deadline, read(snapshot));
+      if (!result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kCorrupt)) co_return result;
+      tried = snapshot.view().checkpoint->id();
+      error = result.error();
+    }
 
     // V6: the object may have been collected because this node was slow to move on.
     PROBE("read.object_missing");
     const auto moved_on = [tried](const View& next) { return next.checkpoint->id() > tried; };
-    if (result->Is(ErrorCode::kNotFound))
-      co_await gateway_.WaitForView(moved_on, std::min(deadline, began + kPickupPatience));
-    if (!moved_on(*gateway_.TakeView()) || Now() >= began + 2 * kPickupPatience) {
-      Error error = result->error();
-      if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
-      co_return error;
+    if (error.code == ErrorCode::kNotFound) {
+      error.code = ErrorCode::kUnavailable;
+      co_await gateway_.WaitForView(moved_on, began + kPickupPatience);
     }
+    if (!moved_on(*gateway_.TakeView()) || Now() >= began + 2 * kPickupPatience) co_return error;
   }
 }
 

@@ -64,6 +64,8 @@ class Session {
   Task<Status> StepDown(std::string successor);
 
  private:
+  // Waits for a View that may answer a read at `when`, whose turn came at `began`.
+  Task<Result<Snapshot>> Open(When when, Instant began);
   // Runs `read` on a snapshot at `when`. If an object has gone, tries again on a newer checkpoint.
   template <typename T, typename Function>
   Task<Result<T>> Read(When when, Function read);

@@ -12,8 +12,6 @@
 namespace varve {
 namespace {
 
-// A write is given this much more time for each MiB that it carries.
-constexpr Duration kTimePerMiB = 500ms;
 // After this, the leader does the lookup.
 constexpr Duration kLookupPatience = 1s;
 
@@ -51,8 +49,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command) {
   const Instant turn_deadline =
       unanswered_ > 1 ? std::max(last_deadline_, now + kRequestTimeout) : now + kRequestTimeout;
   submission.deadline = last_deadline_ =
-      std::min(turn_deadline + kTimePerMiB * static_cast<int64_t>(proposal.bytes() / kMiB),
-               now + kTransferTimeout);
+      std::min(turn_deadline + TransferTime(proposal.bytes()), now + kTransferTimeout);
 
   std::optional<OpenTickets::Hold> ticket;
   Status prepared = kOk;

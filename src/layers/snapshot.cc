@@ -62,6 +62,7 @@ Task<Result<Entry>> Snapshot::Get(std::string_view key, ValueRange part) const {
   CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row->payload.view()));
   Entry entry{.version = row->ts, .value_size = pointer.value_size};
   if (part.size > 0 && part.offset < pointer.value_size) {
+    transfer_bytes_ += std::min(part.size, pointer.value_size - part.offset);
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
                                                             part.offset, part.size));
   }

@@ -20,6 +20,8 @@ class Snapshot {
 
   Timestamp ts() const { return ts_; }
   const View& view() const { return *view_; }
+  // The bytes of values that its reads have set out to fetch, for their time limit.
+  uint64_t transfer_bytes() const { return transfer_bytes_; }
 
   // The key's newest row, deletes included, without fetching a large value. A delete at or below
   // the horizon may be gone.
@@ -39,6 +41,7 @@ class Snapshot {
 
   ViewPtr view_;
   Timestamp ts_;
+  mutable uint64_t transfer_bytes_ = 0;
 };
 
 }  // namespace varve

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -114,6 +115,12 @@ void Stream::ResumeReading() {
   if (reading() && (state_ == State::kConnected || state_ == State::kOpen)) {
     Await(awaited() | EPOLLIN);
   }
+}
+
+size_t Stream::UnreadBytes() const {
+  int count = 0;
+  ioctl(descriptor().number(), FIONREAD, &count);
+  return count;
 }
 
 std::string Stream::RemoteAddress() const {

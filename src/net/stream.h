@@ -62,6 +62,7 @@ class Stream final : private Pollable {
   size_t queued_bytes() const { return plain_.size() + wire_.size(); }
   // Whether bytes are waiting in the socket. It costs a system call.
   bool HasUnreadInput() const { return descriptor().Readable(); }
+  size_t UnreadBytes() const;
   // HOST:PORT of the other end, or empty if there is no connection.
   std::string RemoteAddress() const;
   // See TlsSession. Empty without TLS.

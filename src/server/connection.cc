@@ -66,15 +66,22 @@ bool Connection::IsStale() {
   return request_start_ < stale_before_;
 }
 
+// A write that has waited for its turn this long could outlast its token, as after a pause.
+void Connection::WatchBacklog() {
+  const uint64_t next_to_run = parsed_ == Outcome::kRequest ? request_start_ : consumed_;
+  std::erase_if(arrived_by_second_, [&](uint64_t arrived) { return arrived <= next_to_run; });
+  if (std::ssize(arrived_by_second_) >= kTransferTimeout / 1s) {
+    DistrustInput();
+  } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
+    arrived_by_second_.push_back(received_ + stream_.UnreadBytes());
+  }
+}
+
 std::string_view Connection::Inspect() {
   seconds_logged_out_ = interpreter_.client().needs_login() ? seconds_logged_out_ + 1 : 0;
   if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
 
-  // A write that has waited this long for its turn could outlast its token, as after a pause.
-  const bool held_up = std::exchange(last_consumed_, consumed_) == consumed_ &&
-                       (!interpreter_.idle() || awaiting_reader_);
-  seconds_held_up_ = held_up ? seconds_held_up_ + 1 : 0;
-  if (seconds_held_up_ >= kTransferTimeout / 1s) DistrustInput();
+  WatchBacklog();
 
   const uint64_t activity = received_ + consumed_ - stream_.queued_bytes();
   const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();

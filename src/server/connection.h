@@ -46,6 +46,7 @@ class Connection final : private Stream::Handler {
   bool replies_backed_up() const;
   bool past_last_request() const;
   bool IsStale();
+  void WatchBacklog();
 
   Worker& worker_;
   MemoryBudget::Share share_;
@@ -71,9 +72,9 @@ class Connection final : private Stream::Handler {
 
   // For Inspect.
   uint64_t last_activity_ = 0;
-  uint64_t last_consumed_ = 0;
+  // How much input had reached the machine at each recent second, while some of it has yet to run.
+  std::vector<uint64_t> arrived_by_second_;
   int seconds_still_ = 0;
-  int seconds_held_up_ = 0;
   int seconds_logged_out_ = 0;
 
   TaskScope tasks_;

@@ -190,6 +190,18 @@ def test_writes_that_waited_through_a_long_pause_are_refused(start_node, connect
         assert wire.pipeline(("SET", "fresh", 1), ("GET", "stale")) == ["OK", None]
 
 
+def test_a_write_far_behind_replies_that_are_read_slowly_is_refused(start_node, connect):
+    node = start_node()
+    node.call("SET", "large", bytes(4 << 20))
+    wire = connect(node)
+    wire.send(frame("GET", "large") * 64 + frame("PUT", "stale", 1, "TOKEN", "t"))
+    for index in range(64):
+        assert len(wire.read()) == 4 << 20
+        time.sleep(1 if index < 48 else 0)  # The wait itself is what is tested.
+    assert wire.read().word == "LAGGING"
+    assert wire.pipeline(("SET", "fresh", 1), ("GET", "stale")) == ["OK", None]
+
+
 def test_a_write_held_up_for_long_behind_unread_replies_is_refused(start_node, connect):
     node = start_node()
     node.call("SET", "large", bytes(4 << 20))
