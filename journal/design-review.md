@@ -40,15 +40,15 @@ These come from reading. None was reproduced.
 - **F7.** A node that has heard no leader since it started takes its election for a cold start, and
   steps to its own clock even if other nodes are live. So does a leader that nobody reaches in its
   first 2 s. Pins, tokens and history survive a step, but timestamps then run ahead of wall time.
-- **G2.** A new leader sweeps at once what its first checkpoint condemns, without waiting for holders of
-  older ones. V6 keeps them correct.
 
-Two more were on this list, and have been fixed since.
+Three more were on this list, and have been fixed since.
 
 - The 40 s for W6 applied to one request, so a deep pipeline that was read steadily but slowly could
   still outlast a token. A limit on the backlog's size would have refused bulk loads. Instead a
   backlogged connection notes each second how many bytes have reached its socket, which bounds the age
   of the request that runs next.
+- A new leader swept at once what its first checkpoint condemned, so a node that was one pickup behind
+  had to jump, and its writes got `UNKNOWN`. The leader now waits for such nodes too (G2).
 - A large value had to be fetched within the 3.5 s of any read. The limit now grows with the bytes.
 
 ## Replacements

@@ -44,10 +44,11 @@ Task<> Collector::RootLoop() {
     while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
     Retire();
     const Manifest& newest = kept_.back().checkpoint->manifest();
-    const Root root{.checkpoint = newest.ref,
-                    .cut_slot = newest.cut.slot,
-                    .confirmed = kept_.back().confirmed,
-                    .floor = kept_.front().checkpoint->manifest().cut.slot};
+    const Root root{
+        .checkpoint = newest.ref,
+        .cut_slot = newest.cut.slot,
+        .confirmed = kept_.back().confirmed,
+        .floor = inherited_retired_ ? kept_.front().checkpoint->manifest().cut.slot : Slot{}};
     const Result<Root> standing = co_await roots_.Publish(root);
     if (!standing.ok()) {
       spdlog::warn("writing a root failed, and will be tried again: {}", standing.error());
@@ -64,6 +65,7 @@ Task<> Collector::RootLoop() {
 
 Task<> Collector::SweepLoop() {
   while (!rooted_) co_await root_written_.Wait();
+  for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
     const std::pair goal(kept_.front().checkpoint->id(), floor_);
@@ -86,11 +88,14 @@ Task<> Collector::SweepLoop() {
 
 void Collector::Retire() {
   const CheckpointId held = census_.holds().oldest_checkpoint;
-  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_) {
-    if (held < kept_[1].checkpoint->id()) {
-      if (Now() < kept_[1].at + patience_) break;
-      PROBE("collect.slow_node_left_behind");
-    }
+  const auto reached = [&](const Committed& committed) {
+    if (held >= committed.checkpoint->id()) return true;
+    if (Now() < committed.at + patience_) return false;
+    PROBE("collect.slow_node_left_behind");
+    return true;
+  };
+  inherited_retired_ = inherited_retired_ || reached(kept_.front());
+  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ && reached(kept_[1])) {
     kept_.pop_front();
   }
 }

@@ -42,6 +42,8 @@ class Collector {
   std::deque<Committed> kept_;
   std::optional<CheckpointId> rooted_;
   Slot floor_;
+  // Nobody is waited for any more on account of the checkpoints before this epoch's first.
+  bool inherited_retired_ = false;
   Signal added_;
   Signal root_written_;
   TaskScope tasks_;
