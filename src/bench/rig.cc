@@ -49,7 +49,8 @@ Status Rig::MakeDirectory() {
 Task<Result<Target>> Rig::Start() {
   CO_RETURN_IF_ERROR(MakeDirectory());
   if (options_.node_threads == 0) {
-    options_.node_threads = std::clamp<size_t>(UsableCores() / options_.nodes, 1, 4);
+    // The generator and the nodes' other threads need the other half.
+    options_.node_threads = std::clamp<size_t>(UsableCores() / 2 / options_.nodes, 1, 4);
   }
   const LocalClusterOptions options{
       .directory = directory_,

@@ -6,7 +6,7 @@ namespace varve::bench {
 namespace {
 
 // Waking more often would cost more than the requests. The delay counts in their waits.
-constexpr Duration kTick = 100us;
+constexpr Duration kTick = 200us;
 constexpr int kSendsPerTurn = 128;
 constexpr size_t kMaxUnansweredPerConnection = 1024;
 

@@ -9,6 +9,12 @@
 #include "cli/options.h"
 #include "cli/subcommands.h"
 
+// jemalloc's settings. Huge pages spare reads most misses of the TLB, and few arenas keep down what
+// they waste. Pruned ingest stays long enough to hold the next generation, and a thread of
+// jemalloc's own returns the rest to the system.
+extern "C" const char* const malloc_conf =  // NOLINT(readability-identifier-naming)
+    "thp:always,narenas:4,dirty_decay_ms:30000,background_thread:true";
+
 namespace varve {
 namespace {
 

@@ -28,6 +28,11 @@ ViewPtr Gateway::TakeView() {
   return turn_view_;
 }
 
+void Gateway::RequestProbe(Instant arrived) {
+  probe_after_ = std::max(probe_after_, arrived);
+  EndTurnSoon();
+}
+
 void Gateway::Submit(Submission submission) {
   outbox_.push_back(std::move(submission));
   EndTurnSoon();
@@ -41,6 +46,8 @@ Task<> Gateway::EndTurn() {
   co_await Yield();
   turn_ending_ = false;
   turn_view_.reset();
+  if (probe_after_ != kLongAgo)
+    shared().probe_demand.Request(std::exchange(probe_after_, kLongAgo));
   if (outbox_.empty()) co_return;
   shared().environment.protocol->Post(
       [&node = node_, submissions = std::exchange(outbox_, {})]() mutable {

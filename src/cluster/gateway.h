@@ -31,6 +31,10 @@ class Gateway {
   // same one again as time passes.
   Task<> WaitForView(std::function<bool(const View&)> test, Instant deadline);
 
+  // Asks, at the end of the turn, for a probe sent after `arrived`. So one probe serves all the
+  // turn's reads.
+  void RequestProbe(Instant arrived);
+
   // Hands the turn's submissions to the protocol thread together, in order.
   void Submit(Submission submission);
 
@@ -53,6 +57,7 @@ class Gateway {
   ViewPtr turn_view_;
   uint64_t turn_version_ = 0;
   std::vector<Submission> outbox_;
+  Instant probe_after_ = kLongAgo;
   bool turn_ending_ = false;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   Signal waiter_added_;

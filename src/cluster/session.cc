@@ -78,7 +78,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began) {
                           kRequestTimeout / 1ms, view->applied_ts());
     }
     view.reset();
-    if (when.kind == When::Kind::kLatest) node.probe_demand.Request(request.arrived);
+    if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
     co_await gateway_.WaitForView(
         [&request](const View& next) {
           return !ChooseTimestamp(request, next, Now()).Is(ErrorCode::kNotYet);

@@ -21,6 +21,9 @@ constexpr Duration kStallPatience = 5s;
 constexpr Duration kClockCheckInterval = 250ms;
 // Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
 constexpr size_t kMaxGenerations = 8;
+// Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
+constexpr int64_t kNodesPerSpacing = 4;
+constexpr int64_t kMostSpacings = 8;
 
 }  // namespace
 
@@ -168,14 +171,16 @@ void Sequencer::AddVerdict(Verdict verdict) {
 Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.has_room()) return Instant::max();
   if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
+  const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
   if (!open_.verdicts.empty() || open_.checkpoint) {
+    const Duration spacing =
+        std::min(heartbeat, tuning_.record_spacing *
+                                std::clamp<int64_t>(nodes_ / kNodesPerSpacing, 1, kMostSpacings));
     // Spread the creates in flight evenly, so that a write never waits long for the next one.
     const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
-    return sealed_at_ + (writer_.in_flight() == 0 ? tuning_.record_spacing / 2
-                                                  : std::max(tuning_.record_spacing, share));
+    return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
   }
-  return std::min(sealed_at_ + std::min(state_.settings.lease / 4, kLongestHeartbeat),
-                  horizons_moved_at_ + state_.settings.checkpoint_interval);
+  return std::min(sealed_at_ + heartbeat, horizons_moved_at_ + state_.settings.checkpoint_interval);
 }
 
 void Sequencer::Seal() {
@@ -202,7 +207,9 @@ void Sequencer::Seal() {
 void Sequencer::FollowWallClocks() {
   if (sealed_at_ - followed_at_ < kClockCheckInterval) return;
   followed_at_ = sealed_at_;
-  if (clock_.Follow(census_.wall_times(), census_.settled())) {
+  const std::vector<Timestamp> wall_times = census_.wall_times();
+  nodes_ = std::ssize(wall_times);
+  if (clock_.Follow(wall_times, census_.settled())) {
     PROBE("clock.majority_step");
     state_.last_step_ts = clock_.Read().ts;
     state_changed_ = true;

@@ -69,6 +69,7 @@ class Sequencer {
   size_t open_bytes_ = 0;
   std::deque<Batch> in_flight_;
   Instant sealed_at_ = kLongAgo;
+  int64_t nodes_ = 1;
   Duration create_time_{};  // A moving average.
   Instant followed_at_;
   Instant horizons_moved_at_ = kLongAgo;

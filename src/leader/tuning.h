@@ -10,7 +10,7 @@ struct Tuning {
   // A batch larger than this is split over several records.
   size_t record_bytes = 1 * kMiB;
   size_t records_in_flight = 4;
-  // The least time between two records, unless the first was full.
+  // The least time between two records, unless the first was full. Large clusters multiply it.
   Duration record_spacing = 1ms;
 
   // The leader cuts early when the open generation reaches the first size, and holds writes when

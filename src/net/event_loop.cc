@@ -109,6 +109,7 @@ void EventLoop::Post(Callback callback) {
   posted_.push_back(std::move(callback));
   // Under the lock, since the callback may be what lets this loop be destroyed.
   if (std::exchange(sleeping_, false)) eventfd_write(waker_.number(), 1);
+  pause_ended_.notify_one();
 }
 
 void EventLoop::PostAt(Instant when, Callback callback) {
@@ -129,10 +130,21 @@ Timestamp EventLoop::WallTime() const {
 }
 
 void EventLoop::Turn() {
-  Poll();
+  if (PauseUntilPoll()) Poll();
   RunTimers();
   RunPosted();
   EndTurn();
+}
+
+// Only sockets wait for the pacer. False if there is other work to do first.
+bool EventLoop::PauseUntilPoll() {
+  const Instant now = Now();
+  Instant end = pacer_.next_poll();
+  if (end <= now) return true;
+  if (!deferred_.empty()) return false;
+  if (!timers_.empty()) end = std::min(end, timers_.front().when);
+  std::unique_lock lock(mutex_);
+  return !pause_ended_.wait_for(lock, end - now, [this] { return !posted_.empty(); });
 }
 
 void EventLoop::Poll() {
@@ -144,10 +156,14 @@ void EventLoop::Poll() {
     sleeping_ = false;
   }
   unserved_ = std::span(events_).first(std::max(count, 0));
+  if (unserved_.size() < events_.size()) pacer_.OnPoll(Now());
   while (!unserved_.empty()) {
     const epoll_event event = unserved_.front();
     unserved_ = unserved_.subspan(1);
-    if (auto* target = static_cast<Pollable*>(event.data.ptr)) target->OnReady(event.events);
+    if (auto* target = static_cast<Pollable*>(event.data.ptr)) {
+      pacer_.OnReady(target->mark_);
+      target->OnReady(event.events);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -16,6 +17,7 @@
 
 #include "base/executor.h"
 #include "net/descriptor.h"
+#include "net/pacer.h"
 
 namespace varve {
 
@@ -54,6 +56,7 @@ class Pollable : public boost::intrusive::list_base_hook<
   EventLoop* loop_ = nullptr;
   Descriptor descriptor_;
   uint32_t awaited_ = 0;
+  Pacer::Mark mark_;
 };
 
 // The production executor. Each turn it serves ready descriptors, due timers and posted callbacks,
@@ -129,6 +132,7 @@ class EventLoop final : public Executor {
   }
 
   void Turn();
+  bool PauseUntilPoll();
   void Poll();
   bool PrepareToSleep();
   void RunTimers();
@@ -146,6 +150,7 @@ class EventLoop final : public Executor {
 
   std::array<epoll_event, 128> events_{};
   std::span<epoll_event> unserved_;
+  Pacer pacer_;
   PollableList deferred_;
   std::vector<Timer> timers_;  // A heap, with the earliest first.
   uint64_t timers_set_ = 0;
@@ -154,6 +159,7 @@ class EventLoop final : public Executor {
 
   std::mutex mutex_;  // Guards the members below.
   std::vector<Callback> posted_;
+  std::condition_variable pause_ended_;
   bool sleeping_ = false;
   bool stopped_ = false;
 };

@@ -1,0 +1,43 @@
+#include "net/pacer.h"
+
+#include <vector>
+
+#include <gtest/gtest.h>
+
+namespace varve {
+namespace {
+
+class PacerTest : public testing::Test {
+ protected:
+  // Offers events for a second, on each connection in turn, and gives the pause that results.
+  Duration PauseAfter(size_t connections, Duration between_events) {
+    std::vector<Pacer::Mark> marks(connections);
+    const Instant end = now_ + 1s;
+    for (size_t event = 0; now_ < end; ++event) {
+      now_ += between_events;
+      pacer_.OnPoll(now_);
+      pacer_.OnReady(marks[event % connections]);
+    }
+    return Elapsed(now_, pacer_.next_poll());
+  }
+
+ private:
+  Pacer pacer_;
+  Instant now_{1h};
+};
+
+TEST_F(PacerTest, ManyBusyConnectionsAreTakenInBatches) { EXPECT_GT(PauseAfter(200, 40us), 0us); }
+
+TEST_F(PacerTest, FewConnectionsNeverWait) { EXPECT_EQ(PauseAfter(32, 5us), 0us); }
+
+TEST_F(PacerTest, ManyQuietConnectionsNeverWait) { EXPECT_EQ(PauseAfter(2000, 500us), 0us); }
+
+TEST_F(PacerTest, ThePauseIsBounded) { EXPECT_LT(PauseAfter(20'000, 2us), 1ms); }
+
+TEST_F(PacerTest, ThePauseEndsWithTheLoad) {
+  ASSERT_GT(PauseAfter(200, 40us), 0us);
+  EXPECT_EQ(PauseAfter(1, 40us), 0us);
+}
+
+}  // namespace
+}  // namespace varve
