@@ -11,6 +11,7 @@ from typing import Any
 
 from . import commands, network
 from .client import PASSWORD, PORT, Client, Request
+from .clocks import WallClocks
 from .history import Info, Mishap, Outage, Recorder, now
 from .system import spawn
 
@@ -27,6 +28,7 @@ class Cluster:
     ) -> None:
         self.nodes = nodes
         self.recorder = recorder
+        self.clocks = WallClocks(directory / "clocks", nodes)
         self._varve = varve
         self._store = store
         self._directory = directory
@@ -43,6 +45,12 @@ class Cluster:
         """The node that last said that it leads the newest epoch."""
         return max(self._infos.values(), key=lambda info: (info.leads, info.epoch)).call.node
 
+    def newest_ts(self) -> int:
+        return max(info.applied_ts for info in self._infos.values())
+
+    def horizon(self) -> int:
+        return max(info.horizon_ts for info in self._infos.values())
+
     async def watch(self, node: str) -> None:
         """Records the node's INFO for ever."""
         client = Client(self.recorder, [node])
@@ -53,7 +61,8 @@ class Cluster:
     async def start(self, node: str) -> None:
         self._running[node] = await spawn(
             self._directory / f"{node}.log",
-            *(*network.inside(node), self._varve, "serve", "--store", self._store, "--name", node),
+            *(*network.inside(node), *self.clocks.of(node)),
+            *(self._varve, "serve", "--store", self._store, "--name", node),
             *("--listen", f"{node}:{PORT}", "--password-file", self._password_file),
             *("--cache-dir", self.cache(node), "--threads", 2),
             *("--cache-memory", "16MiB", "--cache-disk", "64MiB"),

@@ -68,28 +68,56 @@ def pin(when: When, seconds: int) -> Request:
     )
 
 
+def repin(pin_id: int, seconds: int) -> Request:
+    return Request(["REPIN", pin_id, seconds], lambda call, _: history.Repin(call, pin_id, seconds))
+
+
+def pins(ids: list[int]) -> Request:
+    """Adds the live pins' ids to the list."""
+
+    def event(call: Call, reply: Any) -> history.Plain:
+        ids.extend(pin_id for pin_id, _, _ in reply or [])
+        return history.Plain(call)
+
+    return Request(["PINS"], event)
+
+
 def unpin(pin_id: int) -> Request:
     return Request(["UNPIN", pin_id], lambda call, _: history.Unpin(call, pin_id))
 
 
+def versions(key: str, limit: int) -> Request:
+    def event(call: Call, reply: Any) -> history.Versions:
+        found = [(version, checksum(value)) for version, value in reply or []]
+        return history.Versions(call, key, limit, found)
+
+    return Request(["HISTORY", key, "LIMIT", limit], event)
+
+
 def info() -> Request:
+    names = ["epoch", "applied_ts", "horizon_ts", "checkpoints_adopted", "oldest_pin_ts"]
+    names += ["checkpoint_id", "checkpoint_ts"]
+
     def event(call: Call, reply: Any) -> history.Info:
         if reply is None:
-            return history.Info(call, False, 0, 0, 0, 0)
+            return history.Info(call, False, *(0 for _ in names))
         fields = dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
-        names = ("epoch", "applied_ts", "horizon_ts", "checkpoints_adopted")
         numbers = (int(fields["varve_" + name]) for name in names)
         return history.Info(call, fields["varve_role"] == "leader", *numbers)
 
     return Request(["INFO"], event)
 
 
-def digest(ts: int) -> Request:
+def checkpoint() -> Request:
+    return Request(["CHECKPOINT"], lambda call, reply: history.Checkpoint(call, reply or 0))
+
+
+def digest(when: When, prefix: str = "") -> Request:
     def event(call: Call, reply: Any) -> history.Digest:
-        _, rows, text = reply or (0, 0, b"")
+        ts, rows, text = reply or (0, 0, b"")
         return history.Digest(call, ts, rows, text.decode())
 
-    return Request(["DIGEST", ts], event)
+    return Request(["DIGEST", when, "PREFIX", prefix] if prefix else ["DIGEST", when], event)
 
 
 def stepdown(successor: list[str]) -> Request:

@@ -11,12 +11,12 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import commands, judge, load, network
+from . import commands, judge, load, network, worker
 from .client import Client, record_stalls
 from .cluster import RECOVERY_SECONDS, Cluster, StuckError
-from .history import DOCUMENTS, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, now
+from .history import DOCUMENTS, MIB, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, Space, now
 from .nemesis import Nemesis
-from .stores import Disk, Minio
+from .stores import Disk, Minio, size_of_files
 from .system import CommandError, call, spawn
 
 _READERS_PER_PROCESS = 700
@@ -36,12 +36,30 @@ def _parse_options() -> argparse.Namespace:
     add("--readers", type=int, default=200, help="reading connections")
     add("--rate", type=int, default=1500, help="their reads a second, all together")
     add("--lease", default="500ms", help="the cluster's lease")
-    add("--seconds", type=int, default=0, help="run for at least this long")
+    add("--seconds", type=int, default=0, help="run for at least this long, and then check space")
     add("--faults", type=int, default=0, help="at least this many, and one of each kind")
     add("--only", nargs="+", metavar="KIND", help="only these kinds of fault")
     add("--seed", type=int, default=random.randrange(10**6), help="fixes the order of the faults")
     add("--out", type=Path, help="a new directory for the history and the nodes' logs")
     return parser.parse_args()
+
+
+async def _fall_idle(cluster: Cluster, files: Path) -> None:
+    """Leaves the store mostly dead, and records its size as the horizon passes the last write."""
+    node, key = cluster.nodes[0], DOCUMENTS + "ballast"
+    ballast = random.randbytes(64 * MIB)
+    await cluster.insist(node, commands.commit("ballast-put", [("PUT", key, ballast)]))
+    last = await cluster.insist(node, commands.commit("ballast-del", [("DEL", key, None)]))
+    pins: list[int] = []
+    await cluster.insist(node, commands.pins(pins))
+    for pin in pins:
+        await cluster.insist(node, commands.unpin(pin))
+    end = now() + RECOVERY_SECONDS * SECOND
+    while now() < end:
+        if cluster.horizon() >= last.ts:
+            end = min(end, now() + 20 * load.CHECKPOINT_INTERVAL)
+        cluster.recorder.add(Space(now(), last.ts, await asyncio.to_thread(size_of_files, files)))
+        await asyncio.sleep(0.1)
 
 
 async def _audit(cluster: Cluster) -> None:
@@ -63,7 +81,7 @@ async def _audit(cluster: Cluster) -> None:
 
 
 async def _strike_under_load(
-    options: argparse.Namespace, nodes: list[str], nemesis: Nemesis
+    options: argparse.Namespace, cluster: Cluster, nemesis: Nemesis
 ) -> None:
     processes = -(-options.readers // _READERS_PER_PROCESS)
     shares = {f"readers{n}": len(range(n, options.readers, processes)) for n in range(processes)}
@@ -72,10 +90,14 @@ async def _strike_under_load(
     workers = [
         await spawn(
             options.out / "clients.log",
-            *(sys.executable, "-m", load.__name__, options.out, name, readers, gap, *nodes),
+            *(sys.executable, "-m", worker.__name__, options.out, name, readers, gap),
+            *cluster.nodes,
         )
-        for name, readers in {"writers": 0, **shares}.items()
+        for name, readers in {worker.WRITERS: 0, worker.SIDE_WRITERS: 0, **shares}.items()
     ]
+    wrong_clocks = asyncio.create_task(
+        cluster.clocks.go_wrong(cluster.recorder, options.seed, cluster.leader, cluster.newest_ts)
+    )
     end = now() + options.seconds * SECOND
     try:
         await asyncio.sleep(3)
@@ -84,14 +106,15 @@ async def _strike_under_load(
                 break
             await nemesis.strike(kind)
     finally:
-        await asyncio.gather(*(worker.communicate(b"\n") for worker in workers))
-    if any(worker.returncode for worker in workers):
+        wrong_clocks.cancel()
+        await asyncio.gather(*(process.communicate(b"\n") for process in workers))
+    if any(process.returncode for process in workers):
         raise RuntimeError(f"a client process failed: see {options.out}/clients.log")
 
 
 async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
     nodes = await network.create(options.nodes)
-    recorder.add(Setup(nodes, load.RETENTION))
+    recorder.add(Setup(nodes, load.RETENTION, load.CHECKPOINT_INTERVAL))
     data = options.out / "store"
     data.mkdir()
     (options.out / "caches").mkdir()
@@ -103,9 +126,15 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
     url = minio.URL if minio else str(data / "varve")
     await call(
         *(options.varve, "init", "--store", url, "--retention", f"{load.RETENTION // SECOND}s"),
-        *("--checkpoint-interval", "500ms", "--lease", options.lease),
+        *(
+            "--checkpoint-interval",
+            f"{load.CHECKPOINT_INTERVAL // 1000}ms",
+            "--lease",
+            options.lease,
+        ),
     )
     cluster = Cluster(recorder, options.varve, url, options.out, nodes)
+    await cluster.clocks.build()
     nemesis = Nemesis(cluster, disk, minio, options.seed)
     nemesis.kinds = [kind for kind in nemesis.kinds if kind.name in (options.only or [kind.name])]
     if not nemesis.kinds:
@@ -116,7 +145,9 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
     try:
         await asyncio.gather(*map(cluster.start, nodes))
         await cluster.recover()
-        await _strike_under_load(options, nodes, nemesis)
+        await _strike_under_load(options, cluster, nemesis)
+        if options.seconds:
+            await _fall_idle(cluster, data / ("s3/varve" if minio else "varve"))
         await _audit(cluster)
     except StuckError:
         print("The cluster is stuck, so the run ends here.")

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
 SECOND = 1_000_000
+MIB = 1 << 20
 SUFFIX = ".jsonl.gz"
 
 # Each write also puts an empty value under this prefix and its token. The final audit reads those
@@ -35,6 +36,10 @@ def now() -> int:
 
 def checksum(value: bytes | None) -> int | None:
     return None if value is None else len(value) << 32 | zlib.crc32(value)
+
+
+def size_of(checksum: int | None) -> int:
+    return (checksum or 0) >> 32
 
 
 class Call(NamedTuple):
@@ -100,9 +105,64 @@ class Pin(NamedTuple):
     ts: int
 
 
+class Repin(NamedTuple):
+    call: Call
+    id: int
+    seconds: int
+
+
 class Unpin(NamedTuple):
     call: Call
     id: int
+
+
+class Versions(NamedTuple):
+    """A HISTORY."""
+
+    call: Call
+    key: str
+    limit: int
+    versions: list[tuple[int, int | None]]
+
+
+class Plain(NamedTuple):
+    """A command whose reply matters only if it is an error."""
+
+    call: Call
+
+
+class Count(NamedTuple):
+    """A GET or INCR of a counter, or an EXEC that increments it. A nil reply is 0."""
+
+    call: Call
+    verb: str
+    key: str
+    value: int
+
+
+class Balances(NamedTuple):
+    call: Call
+    whole: bool  # These are all the accounts, which start empty.
+    amounts: list[int]
+
+
+class Values(NamedTuple):
+    """An MGET."""
+
+    call: Call
+    keys: list[str]
+    values: list[int | None]
+
+
+class Listing(NamedTuple):
+    """A SCAN, with all the keys that its iteration has given."""
+
+    call: Call
+    first_sent: int
+    first_done: int
+    prefix: str
+    cursor: int
+    keys: list[str]
 
 
 class Info(NamedTuple):
@@ -112,6 +172,9 @@ class Info(NamedTuple):
     applied_ts: int
     horizon_ts: int
     pickups: int
+    oldest_pin_ts: int  # Or 0.
+    checkpoint_id: int
+    checkpoint_ts: int
 
 
 class Digest(NamedTuple):
@@ -121,6 +184,11 @@ class Digest(NamedTuple):
     hex: str
 
 
+class Checkpoint(NamedTuple):
+    call: Call
+    id: int
+
+
 class Stepdown(NamedTuple):
     call: Call
 
@@ -128,6 +196,7 @@ class Stepdown(NamedTuple):
 class Setup(NamedTuple):
     nodes: list[str]
     retention: int
+    checkpoint_interval: int
 
 
 class Fault(NamedTuple):
@@ -136,6 +205,21 @@ class Fault(NamedTuple):
     start: int
     effective: int  # It was in full effect from then until `end`.
     end: int
+
+
+class WrongClock(NamedTuple):
+    nodes: list[str]
+    error: int
+    start: int
+    end: int
+
+
+class Space(NamedTuple):
+    """The store's size, once the writes had stopped and no pin was left."""
+
+    at: int
+    last_write_ts: int
+    size: int
 
 
 class Outage(NamedTuple):
@@ -168,8 +252,9 @@ class Audit(NamedTuple):
     ts: int
 
 
-Exchange = Write | Read | Page | Step | Pin | Unpin | Info | Digest | Stepdown
-Event = Exchange | Setup | Fault | Outage | Mishap | Stall | Audit
+SideExchange = Repin | Checkpoint | Versions | Plain | Count | Balances | Values | Listing
+Exchange = Write | Read | Page | Step | Pin | Unpin | Info | Digest | Stepdown | SideExchange
+Event = Exchange | Setup | Fault | WrongClock | Space | Outage | Mishap | Stall | Audit
 _TYPES: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 

@@ -7,9 +7,24 @@ import sys
 from pathlib import Path
 
 from .findings import PROMISES, Findings
-from .history import RECEIPTS, SECOND, SUFFIX, Audit, Event, Page, Pin, Unpin, Write, events
+from .history import (
+    RECEIPTS,
+    SECOND,
+    SUFFIX,
+    Audit,
+    Digest,
+    Event,
+    Page,
+    Pin,
+    SideExchange,
+    Unpin,
+    Write,
+    events,
+)
 from .judge_cluster import judge_cluster
+from .judge_plain import judge_plain
 from .judge_replies import LatestReads, ReplyJudge
+from .judge_retention import judge_retention, judge_space
 from .judge_writes import judge_writes
 from .oracle import Oracle, Staircase
 from .timeline import Timeline
@@ -31,6 +46,13 @@ MINIMUMS = {
     "rows scanned": 1000,
     "pipelined steps": 200,
     "error: TOOOLD": 20,
+    "increments": 100,
+    "transactions": 50,
+    "broken watches": 5,
+    "totals of the accounts": 30,
+    "SCAN iterations": 5,
+    "histories": 50,
+    "wrong clocks": 1,
 }
 
 # Set before the processes that judge the files are forked, so that they share it.
@@ -74,7 +96,7 @@ def judge(directory: Path) -> Findings:
     writers: list[Event] = [
         event
         for event in itertools.chain(*map(events, directory.glob("writers*")))
-        if isinstance(event, (Write, Pin, Unpin))
+        if isinstance(event, Write | Pin | Unpin | Digest | SideExchange)
     ]
     oracle, timeline = _known = _rebuild(harness, writers), Timeline(harness + writers)
     with multiprocessing.get_context("fork").Pool(6) as pool:
@@ -82,6 +104,9 @@ def judge(directory: Path) -> Findings:
         judge_cluster(harness, timeline, findings)
         if oracle:
             judge_writes(oracle, findings)
+            judge_plain(writers, oracle, timeline, findings)
+            judge_retention(writers, oracle, timeline, findings)
+            judge_space(harness, timeline, findings)
         parts = pending.get()
     for part, _ in parts:
         findings.merge(part)

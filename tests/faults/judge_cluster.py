@@ -3,7 +3,7 @@
 import itertools
 
 from .findings import Findings
-from .history import SECOND, Audit, Digest, Event, Fault, Mishap, Stall
+from .history import SECOND, Audit, Digest, Event, Fault, Mishap, Stall, WrongClock
 from .oracle import Staircase
 from .timeline import Timeline
 
@@ -21,6 +21,7 @@ def judge_cluster(harness: list[Event], timeline: Timeline, findings: Findings) 
     if len({(digest.rows, digest.hex) for digest in digests}) > 1:
         findings.violation("durability", "the nodes' digests differ", *digests)
     findings.counts["audits"] += any(isinstance(event, Audit) for event in harness)
+    findings.counts["wrong clocks"] += sum(isinstance(event, WrongClock) for event in harness)
     _judge_horizon(timeline, findings)
     stalls = [event for event in harness if isinstance(event, Stall)]
     for fault in timeline.faults:
@@ -36,8 +37,12 @@ def judge_cluster(harness: list[Event], timeline: Timeline, findings: Findings) 
 
 def _judge_horizon(timeline: Timeline, findings: Findings) -> None:
     earlier = Staircase(((info.applied_ts, info.horizon_ts) for info in timeline.infos), max)
+    on_connection: dict[int, int] = {}
     for info in timeline.infos:
         horizon = info.horizon_ts
+        if horizon < (last := on_connection.get(info.call.connection, 0)):
+            findings.violation("horizon", f"the same process had said {last}", info)
+        on_connection[info.call.connection] = horizon
         if horizon > max(0, info.applied_ts - timeline.setup.retention):
             findings.violation("horizon", "it is within the retention", info)
         if horizon < earlier.at(info.applied_ts):

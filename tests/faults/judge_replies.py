@@ -9,20 +9,25 @@ from .history import (
     ABANDONED,
     DOCUMENTS,
     LOST,
+    MIB,
     SECOND,
     TIMEOUT,
     Call,
+    Checkpoint,
     Digest,
     Event,
     Info,
     Page,
     Pin,
     Read,
+    Repin,
+    SideExchange,
     Stall,
     Step,
     Unpin,
     When,
     Write,
+    size_of,
 )
 from .judge_cluster import stalled
 from .judge_writes import IN_DOUBT
@@ -82,6 +87,10 @@ class ReplyJudge:
                 self._judge_call(event.call, timed=not isinstance(event, Digest))
                 if self._oracle and isinstance(event, (Read, Write, Page, Step, Pin)):
                     self._judge_answer(self._oracle, event)
+            elif isinstance(event, SideExchange) and not (
+                isinstance(event, Repin) and event.call.error == "NOPIN"
+            ):
+                self._judge_call(event.call, timed=not isinstance(event, Checkpoint))
         for promise, limit, call in self._slow:
             # A paused node's turn starts when it wakes.
             outages = self._timeline.outages(call.node, call.turn, call.done)
@@ -174,6 +183,7 @@ class ReplyJudge:
                 self.findings.violation("exact-reads", f"expected {expected}", read)
             elif row[2] and row[0].startswith(DOCUMENTS):
                 self.findings.counts["large values read"] += 1
+                self.findings.counts["values of over 1.5 MiB read"] += size_of(row[1]) > 1.5 * MIB
 
     def _judge_page(self, oracle: Oracle, page: Page) -> None:
         self.findings.counts["pages"] += 1

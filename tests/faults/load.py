@@ -1,20 +1,18 @@
-"""One process of clients. It runs until its standard input closes."""
+"""The clients that read, write, scan and pin."""
 
-import argparse
 import asyncio
 import collections
 import itertools
 import random
-import sys
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 from . import commands
-from .client import Client, Request, record_stalls
+from .client import Client, Request
 from .commands import Change
 from .history import DOCUMENTS, RECEIPTS, SECOND, Page, Read, Recorder, When, now
 
 RETENTION = 2 * SECOND
+CHECKPOINT_INTERVAL = SECOND // 2
 ROWS = "row/"
 PIN_SECONDS = 15
 WRITERS = 48
@@ -54,7 +52,7 @@ async def scan(
     return False
 
 
-def _row_key() -> str:
+def row_key() -> str:
     """Most requests go to a few keys. The rest are often in a checkpoint only."""
     return f"{ROWS}{random.randrange(random.choice((8, 64, 3000))):04}"
 
@@ -90,6 +88,20 @@ class Load:
 
         self.tasks.create_task(loop(Client(self._recorder, self._nodes)))
 
+    def start_readers(self, count: int, gap_seconds: float) -> None:
+        for _ in range(count):
+            # A few slow readers send their next request well into each fault.
+            self.repeat(self.read, gap_seconds * random.choice((1, 1, 1, 8)))
+
+    def start_writers(self) -> None:
+        for _ in range(WRITERS):
+            self.repeat(self.write, 0.12)
+        for _ in range(6):
+            self.repeat(self.pipeline, 0.3)
+        for _ in range(3):
+            self.repeat(self.scan, 0.2)
+        self.repeat(self.pinned_scan, 3)
+
     def _when(self) -> When:
         """Past timestamps lie on both sides of the horizon, and on and just before commits."""
         kind = random.random()
@@ -106,7 +118,7 @@ class Load:
         self._versions.extend(version for _, _, version in read.rows[:1] if version)
 
     async def read(self, client: Client) -> None:
-        key = _document_key if random.random() < 0.005 else _row_key
+        key = _document_key if random.random() < 0.005 else row_key
         requests = [
             commands.get(self._when(), [key() for _ in range(random.choice((1, 1, 1, 3)))])
             for _ in range(random.choice((1, 1, 1, 3)))
@@ -116,7 +128,7 @@ class Load:
 
     async def write(self, client: Client) -> None:
         """Reads some keys, perhaps long ago, and pipelines writes that rest on what it saw."""
-        keys = list({_row_key() for _ in range(3)})
+        keys = list({row_key() for _ in range(3)})
         keys += [_document_key()] * (random.random() < 0.04)
         seen: Read = await client.ask(commands.get(self._when(), keys))
         self._note(seen)
@@ -200,40 +212,3 @@ def _changes(key: str, version: int) -> list[Change]:
         return [check]
     change: Change = (verb, key, None if verb in ("DELETE", "DEL") else _value(key))
     return [check, change] if random.random() < 0.25 else [change]
-
-
-class _StoppedError(Exception):
-    pass
-
-
-async def _main(options: argparse.Namespace) -> None:
-    recorder = Recorder(options.directory, options.name)
-    load = Load(recorder, options.nodes, options.name)
-    try:
-        async with load.tasks:
-            load.tasks.create_task(record_stalls(recorder))
-            for _ in range(options.readers):
-                # A few slow readers send their next request well into each fault.
-                load.repeat(load.read, options.gap * random.choice((1, 1, 1, 8)))
-            if not options.readers:
-                for _ in range(WRITERS):
-                    load.repeat(load.write, 0.12)
-                for _ in range(6):
-                    load.repeat(load.pipeline, 0.3)
-                for _ in range(3):
-                    load.repeat(load.scan, 0.2)
-                load.repeat(load.pinned_scan, 3)
-            await asyncio.to_thread(sys.stdin.read)
-            raise _StoppedError
-    except* _StoppedError:
-        recorder.close()
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("name")
-    parser.add_argument("readers", type=int, help="0 for writers and scanners instead")
-    parser.add_argument("gap", type=float, help="mean seconds between a reader's requests")
-    parser.add_argument("nodes", nargs="+")
-    asyncio.run(_main(parser.parse_args()))

@@ -63,9 +63,23 @@ class Oracle:
             return key, None, 0
         return key, values[index], stamps[index]
 
-    def rows(self, first: str, before: str, ts: int) -> Iterator[Row]:
+    def keys(self, first: str, before: str) -> list[str]:
+        """Those that were ever written."""
         span = slice(bisect.bisect_left(self._keys, first), bisect.bisect_left(self._keys, before))
-        return (row for key in self._keys[span] if (row := self.row(key, ts))[2])
+        return self._keys[span]
+
+    def rows(self, first: str, before: str, ts: int) -> Iterator[Row]:
+        return (row for key in self.keys(first, before) if (row := self.row(key, ts))[2])
+
+    def versions(self, key: str, ts: int) -> Iterator[tuple[int, int | None]]:
+        """Newest first, with deletes."""
+        stamps, values = self._versions.get(key, ((), ()))
+        return ((stamps[i], values[i]) for i in reversed(range(bisect.bisect_right(stamps, ts))))
+
+    def moments(self, keys: list[str], sent: int, done: int) -> list[int]:
+        """A timestamp for each state of these keys that a linearizable request may have seen."""
+        floor, ceiling = self.floor.at(sent), self.ceiling.at(done)
+        return [floor, *(ts for key in keys for ts in self.changes(key, floor, ceiling - 1))]
 
     def changes(self, key: str, after_ts: int, through_ts: int) -> list[int]:
         """When the key was written or deleted."""

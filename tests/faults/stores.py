@@ -19,6 +19,15 @@ _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
+def size_of_files(directory: Path) -> int:
+    total = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += Path(parent, name).stat().st_size
+    return total
+
+
 class Disk:
     """An ext4 filesystem in an unlinked sparse file, which the kernel frees when the run ends."""
 

@@ -5,24 +5,33 @@ import pytest
 from .findings import PROMISES
 from .history import (
     LOST,
+    MIB,
     RECEIPTS,
     SECOND,
     TIMEOUT,
     Audit,
+    Balances,
     Call,
+    Checkpoint,
+    Count,
     Digest,
     Fault,
     Info,
+    Listing,
     Mishap,
     Outage,
     Page,
     Pin,
     Read,
     Recorder,
+    Repin,
     Setup,
+    Space,
     Stall,
     Step,
     Unpin,
+    Values,
+    Versions,
     Write,
 )
 from .judge import judge, main
@@ -59,8 +68,29 @@ def page(rows, next_key=None, *, reverse=False, limit=10):
     return Page(call(25), ts(25), ts(25), "a", "n", reverse, False, limit, next_key, rows)
 
 
-def info(sent, horizon, *, node="a", leads=False):
-    return Info(call(sent, node=node), leads, 1, ts(sent), ts(horizon), 0)
+def info(sent, horizon, *, node="a", leads=False, pin=0):
+    return Info(call(sent, node=node), leads, 1, ts(sent), ts(horizon), 0, pin and ts(pin), 0, 0)
+
+
+def infos(first, last, horizon, pin=0):
+    """Ten a second, so that the clock cannot have stepped."""
+    return [info(tenth / 10, horizon, pin=pin) for tenth in range(first * 10, last * 10 + 1)]
+
+
+def count(sent, verb, value, error="", takes=0.01):
+    return Count(call(sent, error, takes=takes), verb, "n", value)
+
+
+def listing(sent, keys):
+    return Listing(call(50), call(sent).sent, call(sent).done, "k", 0, keys)
+
+
+def versions(sent, *found, limit=9):
+    return Versions(call(sent), "k", limit, [(ts(at), value) for at, value in found])
+
+
+def space(at, mebibytes):
+    return Space(at * SECOND, ts(90), mebibytes * MIB)
 
 
 def fault(kind, start, end):
@@ -88,13 +118,14 @@ def record(directory, extra, committed):
     receipts = {**COMMITTED, **committed}
     rows = sorted((RECEIPTS + token, 0, ts(at)) for token, at in receipts.items() if at)
     audit = Page(call(99), ts(99), ts(99), RECEIPTS, "s", False, False, 99, None, rows)
-    of_harness = (Fault, Outage, Mishap, Digest, Info)
+    of_harness = (Fault, Outage, Mishap, Info, Space)
     files = {
-        "harness": [Setup(["a", "b"], 2 * SECOND), audit, Audit(ts(99))],
+        "harness": [Setup(["a", "b"], 2 * SECOND, SECOND // 2), audit, Audit(ts(99))],
         "writers": list(TRUTH),
     }
     for event in extra:
-        files["harness" if isinstance(event, of_harness) else "writers"].append(event)
+        in_audit = isinstance(event, Digest) and event.call.sent >= 99 * SECOND
+        files["harness" if in_audit or isinstance(event, of_harness) else "writers"].append(event)
     for name, history in files.items():
         recorder = Recorder(directory, name)
         for event in history:
@@ -172,6 +203,46 @@ LIES = [
     case("horizon within the retention", "horizon", info(24, 23)),
     case("pinned read refused", "pins", PIN, Read(too_old(25, 15, 21), ts(15), 0, [])),
     case("horizon passes a pin", "pins", PIN, info(24, 16)),
+    case("one process's horizon moves back", "horizon",
+         info(24, 21)._replace(call=call(24, connection=7)),
+         info(23, 20)._replace(call=call(25, connection=7))),
+    case("pin below an earlier horizon", "horizon", info(20, 16, node="b"), PIN),
+    case("a step of the clock ages history", "horizon",
+         info(31, 35)._replace(applied_ts=ts(40))),
+    case("horizon stands still", "trailing", *infos(40, 44, 38)),
+    case("horizon stays behind a newer pin", "trailing", *infos(40, 44, 38, pin=39)),
+    case("horizon passes a renewed pin", "pins", PIN, Repin(call(30), 1, 20), info(45, 16)),
+    case("live pin not renewed", "pins", PIN, Repin(call(30, "NOPIN"), 1, 20)),
+    case("released pin renewed", "pins", PIN, Unpin(call(22), 1), Repin(call(23), 1, 20)),
+    case("expired pin renewed", "pins", PIN, *infos(30, 60, 15, pin=15), Repin(call(91), 1, 20)),
+    case("space never comes back", "space", info(93, 90), space(94, 60)),
+    case("space comes back late", "space", info(93, 90), space(99, 60), space(100, 1)),
+    case("HISTORY skips a version", "history", versions(35, (30, None), (10, OLD))),
+    case("HISTORY is stale", "history", versions(35, (20, NEW), (10, OLD))),
+    case("HISTORY has a wrong value", "history", versions(25, (20, OLD), (10, OLD))),
+    case("HISTORY stops short", "history", info(31, 15), versions(25, (20, NEW))),
+    case("HISTORY omits a recent delete", "history", info(91, 25), versions(35)),
+    case("HISTORY passes the horizon", "history", info(24, 21), versions(25, (20, NEW), (10, OLD))),
+    case("HISTORY is over its limit", "history", versions(25, (20, NEW), (10, OLD), limit=1)),
+    case("checkpoint misses a write", "checkpoints", Checkpoint(call(25), 7),
+         info(26, 1)._replace(checkpoint_id=8, checkpoint_ts=ts(19))),
+    case("digests differ under load", "exact-reads", Digest(call(25), ts(25), 0, "aa"),
+         Digest(call(26), ts(25), 0, "bb")),
+    case("digest counts a row too many", "exact-reads", Digest(call(25), ts(25), 1, "aa")),
+    case("stale MGET", "plain-reads", Values(call(25), ["j", "k"], [OLD, OLD])),
+    case("torn MGET", "plain-reads", Values(call(9, takes=2), ["j", "k"], [None, OLD])),
+    case("SCAN sees a later delete", "plain-reads", listing(25, [])),
+    case("SCAN repeats a key", "plain-reads", listing(25, ["k", "k"])),
+    case("increment lost", "counters", count(40, "INCR", 1), count(41, "GET", 0)),
+    case("increments give one value", "counters", count(40, "INCR", 1, takes=2),
+         count(41, "INCR", 1)),
+    case("increment applied twice", "counters", count(40, "INCR", 0, "UNKNOWN"),
+         count(41, "GET", 2)),
+    case("refused increment applies", "counters", count(40, "INCR", 0, "NOLEADER"),
+         count(41, "GET", 1)),
+    case("nil EXEC applies", "counters", count(40, "EXEC", 0), count(41, "GET", 1)),
+    case("half a transfer", "transactions", Balances(call(40), True, [-5, 0])),
+    case("slow plain command", "answers", count(40, "GET", 0, takes=4.1)),
     case("cut-off follower serves", "cut-off", fault("cut-off-follower", 40, 48),
          get(call(46), "LATEST", 46)),
     case("stranded leader serves", "cut-off", fault("strand-leader", 40, 48),
@@ -206,6 +277,22 @@ TRUTHS = [
     case("refused once unpinned", None, PIN, Unpin(call(22), 1), info(31, 21),
          Read(too_old(25, 15, 21), ts(15), 0, [])),
     case("pin loses a race with the horizon", None, Pin(too_old(25, 20, 21), "RECENT", 9, 0, 0)),
+    case("horizon held by a pin", None, *infos(40, 44, 38, pin=38)),
+    case("horizon held after a step", None, *infos(40, 40, 38), *infos(50, 52, 38)),
+    case("pin renewed, and then expired", None, PIN, Repin(call(30), 1, 20),
+         Repin(call(49, "NOPIN"), 1, 20)),
+    case("pin outlasts a stopped clock", None, PIN, Repin(call(91), 1, 20)),
+    case("space comes back", None, info(93, 90), space(91, 60), space(95, 60), space(96, 1)),
+    case("histories", None, info(31, 21), info(91, 40), versions(25, (20, NEW)), versions(50),
+         versions(15, (10, OLD)), versions(30.5, (30, None), limit=1)),
+    case("checkpoint and digests", None, Checkpoint(call(25, takes=9), 7),
+         info(26, 1)._replace(checkpoint_id=6, checkpoint_ts=ts(19)),
+         info(35, 1)._replace(checkpoint_id=7, checkpoint_ts=ts(20)),
+         Digest(call(25), ts(25), 0, "aa"), Digest(call(26), ts(25), 0, "aa")),
+    case("plain reads", None, Values(call(9, takes=2), ["j", "k"], [OLD, OLD]),
+         listing(25, ["k"]), listing(35, []), Balances(call(40), True, [-5, 5])),
+    case("increments", None, count(40, "INCR", 3, takes=3), count(41, "EXEC", 1),
+         count(41.5, "EXEC", 0), count(42, "INCR", 0, "UNKNOWN"), count(44, "GET", 3)),
     case("slow while paused", None, Outage("a", 40 * SECOND, 47 * SECOND, False),
          get(call(40, takes=8), "LATEST", 40)),
     case("slow while the client stalled", None, get(call(40, takes=4.5), "LATEST", 40),

@@ -4,7 +4,7 @@ import collections
 from collections.abc import Iterable
 from typing import TypeVar
 
-from .history import SECOND, Call, Event, Fault, Info, Outage, Pin, Setup, Unpin
+from .history import SECOND, Call, Event, Fault, Info, Outage, Pin, Repin, Setup, Unpin
 from .oracle import Staircase
 
 T = TypeVar("T")
@@ -70,11 +70,13 @@ class Timeline:
 
 
 def _pin_lives(history: list[Event]) -> Iterable[tuple[int, int, Pin]]:
-    released = {e.id: e.call.sent for e in reversed(history) if isinstance(e, Unpin)}
+    unpins = sorted((e for e in history if isinstance(e, Unpin)), key=lambda e: e.call.sent)
+    released = {unpin.id: unpin.call.sent for unpin in reversed(unpins)}
+    granted = {e.id: e for e in history if isinstance(e, (Pin, Repin)) and not e.call.error}
     for pin in history:
         if isinstance(pin, Pin) and not pin.call.error:
             # A pin expires by the cluster's clock, which may be slewing.
-            expiry = pin.call.sent + pin.seconds * SECOND * 9 // 10
+            expiry = granted[pin.id].call.sent + granted[pin.id].seconds * SECOND * 9 // 10
             yield pin.call.done, min(expiry, released.get(pin.id, expiry)), pin
 
 
