@@ -13,7 +13,7 @@ tests/faults/check DIRECTORY         check a recorded history again
 ```
 
 It exits with 1 if a promise broke, and with 2 if the run is void because too little succeeded.
-`tests/faults/findings.py` lists the 19 promises, and `nemesis.py` the faults. The cluster has a
+`tests/faults/findings.py` lists the 26 promises, and `nemesis.py` the faults. The cluster has a
 retention of 2 s, a checkpoint every 500 ms, a lease of 500 ms and small caches, so that reads meet
 the horizon and pickups all the time.
 
@@ -39,6 +39,28 @@ compared with running them in order.
 All processes share one monotonic clock. The newest timestamp acknowledged before a request was sent,
 and the oldest commit sent after its reply, bound the states that it may have seen. That turns
 linearizability, staleness and the grounds for a `CONFLICT` into look-ups.
+
+Plain commands name no timestamp. An `MGET`, a `HISTORY` or a whole `SCAN` iteration must match the
+map at some moment between those bounds. Transfers by `MULTI` and `EXEC` must keep the accounts' total,
+and some set balances from what they read under `WATCH`. Each also increments a counter, which shows
+whether it applied, and how often. These clients have their own process, so that hashing a 64 MiB value
+delays no other.
+
+## Clocks, the horizon and space
+
+Wall clocks go wrong by 3 s, 90 s or 2 h, on one node or on all, while the other faults go on. So the
+run is no longer for it, and a node may start cold or take over with a wrong clock. libfaketime was
+tried first, and hung `varve --version` in a recursive `clock_gettime`, probably from jemalloc's
+start-up. `wall_clock.c` is preloaded instead. Pins, tokens and the retention are all judged in real
+time, so a step that ages one of them shows.
+
+A step holds the horizon, and a client cannot see a small one. So the limit of two checkpoint intervals
+is judged only where the nodes reported timestamps at most 250 ms apart for the last 3 s, and no pin
+held the horizon. That leaves about 500 samples a minute.
+
+A run with `--seconds` ends by writing and deleting 64 MiB, releasing every pin and falling idle. Within
+10 intervals of the horizon passing the delete, the store must be at most twice the live rows and 4 MiB.
+In the first three such runs that took under 0.1 s.
 
 ## Faults that clean up after themselves
 
@@ -70,6 +92,11 @@ that the missing floor check lets through. The third was missed again with the l
 both peers and store: on a busy machine, the successor's first commit came after the old lease had run
 out anyway. Those three need the simulator or the models.
 
+Seven more bugs were put into one build by hand: `WATCH` ignored, `SCAN` pages each at `LATEST`, `HISTORY`
+without the value at the horizon, `REPIN` doing nothing, a horizon 0.9 s late, no sweep, and a horizon
+that follows a step at once. A run of one minute reported the first six. The last shows only if no pin
+holds the horizon at the step, and a run of two minutes reported it.
+
 ## What it found
 
 In the engine:
@@ -99,13 +126,16 @@ In the checker:
 On a 32-core machine that was busy with builds (load average 50 to 85), a short run takes about 80 s on
 a directory and 95 s on MinIO. Six minutes with the soak's settings made 107 faults, 70,060 commits and
 1,407,897 checked reads. They took 2.3 cores, left 77 MB, and were checked in 15 s. A value is recorded
-as its length and CRC, and each file is checked by its own process.
+as its length and CRC, and each file is checked by its own process. With the plain commands and wrong
+clocks added, one seed's short run took 74.6 s, against 74.3 s without them, run side by side. Seven
+minutes with the soak's settings then took 2.1 cores, left 90 MB, and were checked in 18 s.
 
 ## Limits
 
 - A wait is reduced by the time for which the client's own process was not running. That keeps the 4 s
   and 10 s limits strict on a quiet machine and fair on a busy one. The report prints the total.
 - A pin is held to nine tenths of its life, since it expires by the cluster's clock.
-- Not checked here: how closely the horizon trails the retention, that space is given back, wrong wall
-  clocks, damaged objects, `HISTORY`, `REPIN`, the plain Redis commands, and values over 1.5 MB.
+- Not checked here: damaged objects, `PINS`, `READONLY`, `CONFIG SET`, reads at `-30s` or a date, who
+  leads after `STEPDOWN`, a token on a different write, and conditional plain writes such as `SET NX`.
+- The short run does not check space, and seldom writes a value of the full 64 MiB.
 - MinIO is paused, filled and cut off, but its power is not cut: by default it does not sync.
