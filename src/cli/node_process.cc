@@ -47,6 +47,7 @@ Task<Result<Identity>> NodeProcess::OpenStorage() {
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(const Identity identity, co_await OpenStorage());
+  const Tuning tuning{.compress_pushes = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
                                                 PeerSecurity{identity.secret, options_.server.tls});
@@ -57,7 +58,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                                                .background = &background_,
                                                .flush = &flush_,
                                                .compaction = &compaction_},
-                               ports.self);
+                               ports.self, tuning);
   });
   CO_RETURN_IF_ERROR(co_await RunOn(protocol_, [this] { return node_->Start(); }));
 

@@ -38,6 +38,16 @@ struct Push {
   Bytes object;
 };
 
+// The same, with the object in a zstd frame.
+struct CompressedPush {
+  LogPosition position;
+  Bytes frame;
+};
+
+CompressedPush Compress(const Push& push);
+// Fails with kCorrupt.
+Result<Push> Decompress(const CompressedPush& push);
+
 // Sent only under a lease that was checked after the probe arrived (F3).
 struct ProbeReply {
   uint64_t id = 0;
@@ -51,7 +61,7 @@ struct Roster {
   std::vector<Member> members;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, CompressedPush>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

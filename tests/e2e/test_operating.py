@@ -153,6 +153,23 @@ def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
     assert not any(password in text for text in shown)
 
 
+def test_records_are_compressed_for_peers_beyond_loopback(start_cluster, tmp_path):
+    (tmp_path / "password").write_text("sesame")
+    cluster = start_cluster(
+        0, password_file=tmp_path / "password", client_options={"password": "sesame"}
+    )
+    for _ in range(2):
+        node = cluster.add_node(advertise="127.0.0.1")
+        node.options["peer_listen"] = f"0.0.0.0:{node.peer_port}"
+        node.restart()
+    leader, follower = cluster.leader(), cluster.follower()
+    rows = {f"shipment/{number}": b"at the depot, " * 50 for number in range(1000)}
+    follower.client().mset(rows)
+    assert follower.client().mget(list(rows)) == list(rows.values())
+    assert int(leader.info()["varve_pushed_bytes"]) < 100_000
+    assert int(follower.info()["varve_store_read_bytes"]) < 100_000
+
+
 def test_clients_and_peers_speak_tls(start_cluster, tmp_path):
     certificate, key = tmp_path / "node.pem", tmp_path / "node.key"
     make = (
