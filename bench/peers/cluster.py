@@ -72,6 +72,7 @@ class Cluster:
     reads_the_past: ClassVar[bool] = False
     writes_anywhere: ClassVar[bool] = False
     stores_rows: ClassVar[bool] = True
+    strands_writes: ClassVar[bool] = False
     user: ClassVar[str | None] = None
 
     def __init__(self, setup: Setup, directory: Path) -> None:

@@ -28,6 +28,7 @@ class Crew:
 class Generator:
     def __init__(self, cluster: Cluster, threads: int) -> None:
         self._setup = setup = cluster.setup
+        self._strands_writes = cluster.strands_writes
         command = on_cores(
             setup.generator_cores(),
             BUILD / "bench/peers/peers_generator",
@@ -51,6 +52,7 @@ class Generator:
             "seconds": seconds,
             "warm_up": warm_up,
             "write_share": write_share,
+            "may_strand": self._strands_writes and any(crew.job == "write" for crew in crews),
         }
         psutil.cpu_percent(percpu=True)
         print(json.dumps(step), file=self._process.stdin, flush=True)

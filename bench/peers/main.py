@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import random
+import resource
 import subprocess
 import sys
 import tempfile
@@ -17,9 +18,6 @@ from workloads import WORKLOADS, take_turn
 
 from cluster import BUILD, CORES_PER_NODE, NODES, Setup
 
-# Each system's best connection count for each workload, as --tune last found it.
-CONNECTIONS = Path(__file__).with_name("connections.json")
-
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser("bench/compare", description=__doc__)
@@ -30,8 +28,7 @@ def parse_options() -> argparse.Namespace:
     add("--value-bytes", type=int, default=600)
     add("--seconds", type=float, default=3, help="of each run, after a sixth of that to warm up")
     add("--repeats", type=int, default=3, help="0 only installs, and reports what is merged")
-    add("--connections", type=int, nargs="+", help="counts to try, in place of the best known")
-    add("--tune", action="store_true", help="try a range of connection counts")
+    add("--connections", type=int, help="in place of a search for each system's best count")
     add("--generator-threads", type=int, default=16)
     add("--varve", type=Path, default=BUILD / "varve", help="the program to measure")
     add("--data", type=Path, default=Path(tempfile.gettempdir()), help="a directory on a disk")
@@ -47,33 +44,40 @@ def install(names: list[str], programs: Path) -> None:
             subprocess.run([*create, "--prefix", str(programs / name), package], check=True)
 
 
-def run_round(options: argparse.Namespace, programs: Path) -> Iterator[Figures]:
+def run_round(
+    options: argparse.Namespace, programs: Path, earlier: list[Figures]
+) -> Iterator[Figures]:
+    """Gives each system one turn, with the connection counts that earlier runs found."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < (needed := (len(NODES) + 1) * CORES_PER_NODE):
         sys.exit(f"The comparison needs at least {needed} cores, and has {len(cores)}.")
     seed = random.getrandbits(31)
     setup = Setup(options.rows, options.value_bytes, seed, cores, options.varve.resolve(), programs)
-    best = json.loads(CONNECTIONS.read_text())
+    found = {(run["system"], run["workload"]): run["connections"] for run in earlier}
     for name in options.systems:
         system = SYSTEMS[name]
         with take_turn(system, setup, options.data.resolve(), options.generator_threads) as turn:
             for workload in WORKLOADS.values():
                 if workload.name not in options.workloads or not workload.suits(system):
                     continue
-                counts = list(workload.tries)
-                if len(counts) > 1 and not options.tune:
-                    counts = options.connections or [best[name][workload.name]]
-                for connections in counts:
-                    yield turn.time(workload, connections, options.seconds)
+                connections = (
+                    workload.fixed_connections
+                    or options.connections
+                    or found.get((name, workload.name))
+                    or turn.find_best_connections(workload, options.seconds / 4)
+                )
+                yield turn.time(workload, connections, options.seconds)
 
 
 def main() -> None:
     options = parse_options()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     programs = BUILD / "peers/programs"
     install(options.systems, programs)
     runs = [run for path in options.merge for run in json.loads(path.read_text())["runs"]]
     for _ in range(options.repeats):
-        for run in run_round(options, programs):
+        for run in run_round(options, programs, runs):
             print(*(f"{key}={value}" for key, value in run.items()), file=sys.stderr)
             runs.append(run)
             if options.json:

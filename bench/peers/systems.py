@@ -67,22 +67,22 @@ class Ceiling(Cluster):
 
 
 class RedisLike(Cluster):
-    def start_with(self, program: str, follow: str, settings: dict[str, object]) -> None:
+    def start_with(self, command: list[object], follow: str) -> None:
         for node, port in enumerate(self.ports):
-            own = {"bind": HOST, "port": port, "dir": self.home(node), **settings}
+            own = {"bind": HOST, "port": port, "dir": self.home(node), **self.settings(node)}
             if node > 0:
                 own[follow] = f"{HOST} {self.ports[0]}"
             path = self.home(node) / "settings.conf"
             path.write_text("".join(f"{name} {value}\n" for name, value in own.items()))
-            self.spawn(node, self.programs / program, *self.config_flag(), path)
-            wait_until("a node", lambda port=port: ask(port, "PING"))  # type: ignore[misc]
+            self.spawn(node, *command, path)
+            wait_until("the leader", lambda: ask(self.ports[0], "PING"))
         wait_until(
             "the followers",
             lambda: all(ask(p, "INFO")["master_link_status"] == "up" for p in self.ports[1:]),
         )
 
-    def config_flag(self) -> list[str]:
-        return []
+    def settings(self, node: int) -> dict[str, object]:
+        raise NotImplementedError
 
 
 class Valkey(RedisLike):
@@ -90,7 +90,10 @@ class Valkey(RedisLike):
     conda_package = "valkey-server"
 
     def start(self) -> None:
-        settings: dict[str, object] = {
+        self.start_with([self.programs / "valkey-server"], "replicaof")
+
+    def settings(self, node: int) -> dict[str, object]:
+        return {
             "io-threads": CORES_PER_NODE,
             "appendonly": "yes",
             "appendfsync": "always",
@@ -99,15 +102,19 @@ class Valkey(RedisLike):
             "repl-diskless-sync-delay": 0,
             "client-output-buffer-limit": "replica 0 0 0",
         }
-        self.start_with("valkey-server", "replicaof", settings)
 
 
 class Kvrocks(RedisLike):
     name = protocol = conda_package = "kvrocks"
+    strands_writes = True  # 2.14 now and then never answers a WAIT.
 
     def start(self) -> None:
-        settings: dict[str, object] = {
-            "workers": CORES_PER_NODE,
+        self.start_with([self.programs / "kvrocks", "-c"], "slaveof")
+
+    def settings(self, node: int) -> dict[str, object]:
+        return {
+            # A worker blocks while it syncs, so the leader needs many to fill a group commit.
+            "workers": CORES_PER_NODE if node else 64,
             "rocksdb.write_options.sync": "yes",
             "replication-group-sync": "yes",
             "rocksdb.block_cache_size": CACHE_GIB * 1024,
@@ -116,10 +123,6 @@ class Kvrocks(RedisLike):
             "rocksdb.compression": "no",
             "rocksdb.write_buffer_size": 256,
         }
-        self.start_with("kvrocks", "slaveof", settings)
-
-    def config_flag(self) -> list[str]:
-        return ["-c"]
 
     def settle(self) -> None:
         for port in self.ports:

@@ -17,6 +17,7 @@ from cluster import Cluster, Setup, wait_until
 PIPELINE = 16
 BULK = 200
 WRITE_SHARE = 0.07
+CONNECTION_COUNTS = (16, 32, 64, 128, 256, 512, 1024)
 
 
 @dataclass(frozen=True)
@@ -24,11 +25,11 @@ class Workload:
     name: str
     title: str
     job: str
-    tries: tuple[int, ...]  # The connection counts that --tune chooses among.
     when: str = "recent"
     depth: int = 1
     write_share: float = 0
     value_bytes: int | None = None
+    fixed_connections: int | None = None
 
     def suits(self, system: type[Cluster]) -> bool:
         if not system.stores_rows:
@@ -48,28 +49,20 @@ class Workload:
         return [readers, writers] if self.write_share else [readers]
 
 
-COUNTS = (32, 64, 128, 256, 512)
 # In the order run. Reads of the past have newer versions to skip, and the shorter values come last.
 WORKLOADS = {
     workload.name: workload
     for workload in (
-        Workload("mixed", "Reads with 7% writes", "read", COUNTS, write_share=WRITE_SHARE),
-        Workload("mixed-latest", "The same, LATEST", "read", COUNTS, "latest", 1, WRITE_SHARE),
-        Workload("recent", "Point reads, RECENT", "read", COUNTS),
-        Workload("past", "Point reads at a timestamp", "read", COUNTS, "past"),
-        Workload("latest", "Point reads, LATEST", "read", COUNTS, "latest"),
-        Workload("pipelined", "Pipelined reads", "read", (16, 32, 64, 256), depth=PIPELINE),
-        Workload("scan", "One scan", "scan", (1,), "past"),
-        Workload("scan-keys", "One scan, keys only", "scan-keys", (1,), "past"),
-        Workload("writes", "Durable writes", "write", (256,)),
-        Workload(
-            "writes-pipelined",
-            "Pipelined 200-byte writes",
-            "write",
-            (16, 64, 256),
-            depth=PIPELINE,
-            value_bytes=200,
-        ),
+        Workload("mixed", "Reads with 7% writes", "read", write_share=WRITE_SHARE),
+        Workload("mixed-latest", "The same, LATEST", "read", "latest", write_share=WRITE_SHARE),
+        Workload("recent", "Point reads, RECENT", "read"),
+        Workload("past", "Point reads at a timestamp", "read", "past"),
+        Workload("latest", "Point reads, LATEST", "read", "latest"),
+        Workload("pipelined", "Pipelined reads", "read", depth=PIPELINE),
+        Workload("scan", "One scan", "scan", "past", fixed_connections=1),
+        Workload("scan-keys", "One scan, keys only", "scan-keys", "past", fixed_connections=1),
+        Workload("writes", "Durable writes", "write", fixed_connections=256),
+        Workload("writes-pipelined", "Pipelined writes", "write", depth=PIPELINE, value_bytes=200),
     )
 }
 
@@ -105,6 +98,16 @@ class Turn:
         crews = [Crew("read", [port], 8, BULK, when, keys=keys) for port in ports]
         checked("reading every row", self.generator.step(*crews))
 
+    def find_best_connections(self, workload: Workload, seconds: float) -> int:
+        """Doubles the count until the rate has clearly passed its peak."""
+        rates: dict[int, int] = {}
+        for count in CONNECTION_COUNTS:
+            rates[count] = self.time(workload, count, seconds)["rate"]
+            if count >= 256 and rates[count] < 0.9 * max(rates.values()):
+                break
+        print(f"{workload.name} by connections: {rates}", file=sys.stderr)
+        return max(rates, key=rates.__getitem__)
+
     def time(self, workload: Workload, connections: int, seconds: float) -> Figures:
         # A scan always runs to its end, which is long enough for the slow ones.
         scans = workload.job.startswith("scan")
@@ -120,6 +123,7 @@ class Turn:
             "workload": workload.name,
             "connections": connections,
             "rate": round(figures["reads"] + figures["writes"]),
+            "stranded": figures["stranded"],
             **{key: round(figures[key], 2) for key in ("p99_ms", "generator_busy", "node_busy")},
             "load_average": round(os.getloadavg()[0], 1),
         }

@@ -47,19 +47,26 @@ json RunAll(std::deque<Worker>& workers, double length_seconds) {
     outcomes.push_back(std::async(std::launch::async, &Worker::Run, &worker, length));
   }
   Tally tally;
+  size_t stranded = 0;
+  double reads = 0;
+  double writes = 0;
   double seconds = 0;
   double busiest_seconds = 0;
   for (auto& future : outcomes) {
     const Worker::Outcome outcome = future.get();
     tally.Merge(outcome.tally);
+    stranded += outcome.stranded;
+    reads += outcome.reads;
+    writes += outcome.writes;
     seconds = std::max(seconds, outcome.seconds);
     busiest_seconds = std::max(busiest_seconds, outcome.cpu_seconds);
   }
   const bench::Histogram& waits = tally.reads > 0 ? tally.read_waits : tally.write_waits;
-  return {{"reads", tally.reads / seconds},
-          {"writes", tally.writes / seconds},
+  return {{"reads", reads / seconds},
+          {"writes", writes / seconds},
           {"p99_ms", waits.PercentileMs(0.99)},
           {"generator_busy", busiest_seconds / seconds},
+          {"stranded", stranded},
           {"faults", tally.faults},
           {"first_fault", tally.first_fault}};
 }
@@ -74,7 +81,8 @@ json RunStep(const json& step, MakeDriver make_driver, size_t threads, Ledger& l
   for (const Crew& crew : crews) {
     if (write_share > 0) threads = std::min<size_t>(threads, crew.connections);
   }
-  while (workers.size() < threads) workers.emplace_back(write_share);
+  while (workers.size() < threads)
+    workers.emplace_back(write_share, step.at("may_strand").get<bool>());
   size_t dealt = 0;
   for (Crew& crew : crews) {
     for (size_t i = 0; i < crew.connections; ++i) {

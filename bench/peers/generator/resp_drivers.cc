@@ -115,7 +115,8 @@ class VarveDriver final : public RespDriver {
   size_t writes_per_reply_ = 1;
 };
 
-// A batch of writes ends with one `barrier`, which answers once a follower has synced them too.
+// A batch of writes is one command and one `barrier`, which answers once a follower has synced too.
+// The load needs no barrier.
 class RedisDriver final : public RespDriver {
  public:
   RedisDriver(Host& host, const Duty& duty, Words barrier)
@@ -125,16 +126,14 @@ class RedisDriver final : public RespDriver {
     batch_size_ = batch.size();
     if (duty_.scans()) {
       QueueScan("0");
-    } else if (duty_.job == Job::kLoad) {
-      Words words{"MSET"};
+    } else if (duty_.writes()) {
+      Words words{batch.size() == 1 ? "SET" : "MSET"};
       for (const Item& item : batch) words.insert(words.end(), {item.key, item.value});
       Queue(words);
-    } else if (duty_.job == Job::kWrite) {
-      for (const Item& item : batch) Queue({"SET", item.key, item.value});
+      if (duty_.job == Job::kWrite) Queue(barrier_);
     } else {
       for (const Item& item : batch) Queue({"GET", item.key});
     }
-    if (duty_.writes()) Queue(barrier_);
     Flush();
   }
 
@@ -148,10 +147,11 @@ class RedisDriver final : public RespDriver {
     if (!duty_.writes()) return host_.OnValue(reader.TextOrNil().value_or(""));
     if (reply.starts_with('+')) {
       reader.Text();
-      return;
-    }
-    for (size_t counts = reply.starts_with('*') ? reader.Array() : 1; counts > 0; --counts) {
-      if (reader.Integer() < 1) return host_.OnError("the write is not on two nodes");
+      if (duty_.job == Job::kWrite) return;
+    } else {
+      for (size_t counts = reply.starts_with('*') ? reader.Array() : 1; counts > 0; --counts) {
+        if (reader.Integer() < 1) return host_.OnError("the write is not on two nodes");
+      }
     }
     for (size_t i = 0; i < batch_size_; ++i) host_.OnWritten(0);
   }

@@ -5,7 +5,8 @@
 namespace varve::peers {
 namespace {
 
-constexpr Duration kPatience = 120s;
+constexpr Duration kPatience = 60s;
+constexpr Duration kStrandedAfter = 1s;
 // How many writes a thread may be ahead or behind, so that one slow sync does not stall its reads.
 constexpr double kSlackWrites = 50;
 
@@ -41,26 +42,38 @@ void Worker::Dispatch() {
   }
 }
 
+bool Worker::Poll(Clock::time_point stop_asking) {
+  const auto events = poller_.Wait(may_strand_ ? kStrandedAfter : kPatience);
+  if (events.empty() && !may_strand_) Quit("the server has stopped answering");
+  const bool in_time = Clock::now() < stop_asking;
+  for (const epoll_event& event : events) {
+    Caller& caller = *static_cast<Caller*>(event.data.ptr);
+    const bool was_busy = caller.busy();
+    caller.Receive();
+    if (!was_busy || caller.busy()) continue;
+    --busy_;
+    idle_[caller.crew().duty.writes()].push_back(&caller);
+    if (in_time) Dispatch();
+  }
+  return !events.empty();
+}
+
 Worker::Outcome Worker::Run(Duration length) {
   const Clock::time_point start = Clock::now();
+  const Clock::time_point end = start + length;
   const double cpu_before = ThreadCpuSeconds();
+  const bool scans = !callers_.empty() && callers_.front().crew().duty.scans();
   asked_ = {};
-  for (Dispatch(); busy_ > 0;) {
-    const auto events = poller_.Wait(kPatience);
-    if (events.empty()) Quit("the server has stopped answering");
-    const bool in_time = Clock::now() < start + length;
-    for (const epoll_event& event : events) {
-      Caller& caller = *static_cast<Caller*>(event.data.ptr);
-      const bool was_busy = caller.busy();
-      caller.Receive();
-      if (!was_busy || caller.busy()) continue;
-      --busy_;
-      idle_[caller.crew().duty.writes()].push_back(&caller);
-      if (in_time) Dispatch();
-    }
+  Dispatch();
+  while (busy_ > 0 && (scans || Clock::now() < end)) Poll(end);
+  Outcome outcome{.reads = tally_.reads, .writes = tally_.writes};
+  outcome.seconds = std::chrono::duration<double>((scans ? Clock::now() : end) - start).count();
+  outcome.cpu_seconds = ThreadCpuSeconds() - cpu_before;
+  while (busy_ > 0 && Poll(end)) {
   }
-  return {std::exchange(tally_, {}), std::chrono::duration<double>(Clock::now() - start).count(),
-          ThreadCpuSeconds() - cpu_before};
+  outcome.stranded = busy_;
+  outcome.tally = std::exchange(tally_, {});
+  return outcome;
 }
 
 }  // namespace varve::peers
