@@ -89,7 +89,8 @@ class Cluster:
         """Does the upkeep that an operator would after a bulk load."""
 
     def stop(self) -> None:
-        for process in self._processes:
+        while self._processes:
+            process = self._processes.pop()
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
 
@@ -98,7 +99,7 @@ class Cluster:
         return home
 
     def spawn(self, node: int, *command: object) -> None:
-        with (self.directory / f"node{node}.log").open("w") as log:
+        with (self.directory / f"node{node}.log").open("a") as log:
             self._processes.append(
                 subprocess.Popen(
                     on_cores(self.setup.node_cores(node), *command),

@@ -31,6 +31,7 @@ def parse_options() -> argparse.Namespace:
     add("--connections", type=int, help="in place of a search for each system's best count")
     add("--generator-threads", type=int, default=16)
     add("--varve", type=Path, default=BUILD / "varve", help="the program to measure")
+    add("--programs", type=Path, default=BUILD / "peers/programs", help="where to install peers")
     add("--data", type=Path, default=Path(tempfile.gettempdir()), help="a directory on a disk")
     add("--json", type=Path, help="write every run and verdict here")
     add("--merge", type=Path, nargs="+", default=[], help="earlier --json files to report with")
@@ -73,7 +74,7 @@ def main() -> None:
     options = parse_options()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    programs = BUILD / "peers/programs"
+    programs = options.programs.resolve()
     install(options.systems, programs)
     runs = [run for path in options.merge for run in json.loads(path.read_text())["runs"]]
     for _ in range(options.repeats):

@@ -154,7 +154,7 @@ class PostgreSql(Cluster):
             "listen_addresses": HOST,
             "port": self.ports[node],
             "unix_socket_directories": "",
-            "max_connections": 1100,
+            "max_connections": 1200,
             "shared_buffers": f"{CACHE_GIB}GB",
             "wal_buffers": "64MB",
             "wal_keep_size": "4GB",
@@ -235,8 +235,17 @@ class Etcd(Cluster):
     reads_the_past = True
 
     def start(self) -> None:
-        peers = [f"http://{HOST}:{free_port()}" for _ in NODES]
-        for node, port in enumerate(self.ports):
+        self.members = [(port, f"http://{HOST}:{free_port()}") for port in self.ports]
+        self.serve()
+
+    def settle(self) -> None:
+        """In 3.4 each read copies a buffer that a bulk load enlarges, and only a restart shrinks."""
+        self.stop()
+        self.serve()
+
+    def serve(self) -> None:
+        peers = [url for _, url in self.members]
+        for node, (port, _) in enumerate(self.members):
             settings: dict[str, object] = {
                 "name": f"node{node}",
                 "data-dir": self.home(node),

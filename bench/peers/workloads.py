@@ -35,7 +35,7 @@ class Workload:
         if not system.stores_rows:
             return (self.job, self.when, self.write_share) == ("read", "recent", 0)
         if self.when == "latest":
-            return system.name in ("varve", "etcd")
+            return system.name == "varve"
         return self.job != "read" or self.when != "past" or system.reads_the_past
 
     def crews(self, cluster: Cluster, connections: int) -> list[Crew]:
@@ -88,8 +88,13 @@ class Turn:
             crew = Crew("load", ports[:1], 16, BULK, value_bytes=setup.value_bytes, keys=keys)
             checked("loading", self.generator.step(crew))
         probes = [Crew("read", [port], 1, keys=(last, setup.rows)) for port in ports]
-        wait_until("the followers", lambda: not self.generator.step(*probes)["faults"])
+
+        def caught_up() -> bool:
+            return not self.generator.step(*probes)["faults"]
+
+        wait_until("the followers", caught_up)
         self.cluster.settle()
+        wait_until("the followers", caught_up)
         self.read_all(ports[1:], "recent")
         os.sync()
 

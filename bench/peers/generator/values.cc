@@ -7,8 +7,8 @@
 namespace varve::peers {
 namespace {
 
-// Far more than any system compresses at a time, so that bodies seldom overlap within a block.
-constexpr size_t kStarts = 4 << 20;
+// Fits a core's cache, yet bodies seldom overlap within a block that a system would compress.
+constexpr size_t kStarts = 512 << 10;
 
 }  // namespace
 
