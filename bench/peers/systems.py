@@ -239,7 +239,7 @@ class Etcd(Cluster):
         self.serve()
 
     def settle(self) -> None:
-        """In 3.4 each read copies a buffer that a bulk load enlarges, and only a restart shrinks."""
+        """In 3.4 each read copies a buffer that the load has enlarged. A restart shrinks it."""
         self.stop()
         self.serve()
 
