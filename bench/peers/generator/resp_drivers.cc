@@ -78,8 +78,8 @@ class VarveDriver final : public RespDriver {
 
  private:
   void AskForPage(std::string_view after) {
-    Words words{"RANGE", when_, "AFTER", after, "LIMIT", "10000"};
-    if (duty_.job == Job::kScanKeys) words.emplace_back("KEYSONLY");
+    Words words{"RANGE", when_, "AFTER", after};
+    if (duty_.job == Job::kScanKeys) words.insert(words.end(), {"KEYSONLY", "LIMIT", "10000"});
     Queue(words);
     Flush();
   }
