@@ -34,18 +34,22 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
   const World& world = Process::Current().world();
-Send([command = std::move(command), reply = std::move(reply), &world, sent = world.now()](Session& session, TaskScope& writes) mutable {
-// The real server refuses these above its sessions (W6).
-const bool stale = world.now() - sent > kLongPause;
-Future<Result<Receipt>> receipt = stale ? Future<Result<Receipt>>::Ready(Error{ErrorCode::kLagging, "the write waited through a long pause"}) : session.Submit(std::move(command));
-return Overlap(writes, Forward(std::move(receipt), std::move(reply)));
-});
-return future;
+  Send([command = std::move(command), reply = std::move(reply), &world, sent = world.now()](
+           Session& session, TaskScope& writes) mutable {
+    // The real server refuses these above its sessions (W6).
+    const bool stale = world.now() - sent > kLongPause;
+    Future<Result<Receipt>> receipt =
+        stale ? Future<Result<Receipt>>::Ready(
+                    Error{ErrorCode::kLagging, "the write waited through a long pause"})
+              : session.Submit(std::move(command));
+    return Overlap(writes, Forward(std::move(receipt), std::move(reply)));
+  });
+  return future;
 }
 
 Task<> Connection::Overlap(TaskScope& scope, Task<> task) {
-scope.Spawn(std::move(task));
-co_return;
+  scope.Spawn(std::move(task));
+  co_return;
 }
 
 Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {

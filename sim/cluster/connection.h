@@ -29,8 +29,8 @@ class Connection {
     auto reply = std::make_unique<Reply<Answer>>();
     Future<Answer> future = reply->promise.future();
     Send([call = std::move(call), reply = std::move(reply)](Session& session, TaskScope&) mutable {
- return Forward(call(session), std::move(reply));
-});
+      return Forward(call(session), std::move(reply));
+    });
     return future;
   }
 
@@ -48,10 +48,10 @@ class Connection {
   static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway);
   static Task<> ServeRequests(Socket& socket, Session& session);
   template <typename Awaitable, typename Answer>
-static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {
-reply->promise.Set(co_await answer);
-}
-static Task<> Overlap(TaskScope& scope, Task<> task);
+  static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {
+    reply->promise.Set(co_await answer);
+  }
+  static Task<> Overlap(TaskScope& scope, Task<> task);
   void Send(Request request);
 
   // Owned by the serving end.

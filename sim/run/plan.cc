@@ -101,8 +101,8 @@ Plan DrawPlan(Random& random, size_t nodes) {
   plan.fault_gap = 2 * plan.duration / random.Spread(2, 30);
   plan.longest_fault = long_run ? Duration(100s) : random.Spread(300ms, 12s);
   plan.stall_rate = random.OneOf({0.0, 0.01, 0.05});
-plan.calm = random.Chance(0.05);
-if (plan.calm) plan.store.fault_rate = 0;
+  plan.calm = random.Chance(0.05);
+  if (plan.calm) plan.store.fault_rate = 0;
   return plan;
 }
 

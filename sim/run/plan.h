@@ -23,8 +23,8 @@ struct Plan {
   size_t most_value_bytes = 0;
 
   // No faults at all, so the leader must change only when asked.
-bool calm = false;
-// The longest time between the starts of two faults, and the longest that one lasts.
+  bool calm = false;
+  // The longest time between the starts of two faults, and the longest that one lasts.
   Duration fault_gap{};
   Duration longest_fault{};
   // The share of tasks that meet trouble at a pause point.

@@ -31,12 +31,13 @@ Task<Result<const Operation*>> Insist(Client& client, Machine& machine, Call cal
 
 template <typename Function>
 Task<Status> InsistEverywhere(Stage& stage, Client& client, Function make) {
-TaskScope scope;
-std::vector<Future<Result<const Operation*>>> answers;
-answers.reserve(stage.machines.size());
-for (Machine& machine : stage.machines) answers.push_back(Start(scope, Insist(client, machine, make)));
-for (const auto& answer : answers) CO_RETURN_IF_ERROR(co_await answer);
-co_return kOk;
+  TaskScope scope;
+  std::vector<Future<Result<const Operation*>>> answers;
+  answers.reserve(stage.machines.size());
+  for (Machine& machine : stage.machines)
+    answers.push_back(Start(scope, Insist(client, machine, make)));
+  for (const auto& answer : answers) CO_RETURN_IF_ERROR(co_await answer);
+  co_return kOk;
 }
 
 Task<Status> LetHistoryGo(Stage& stage, Client& client) {
@@ -108,30 +109,33 @@ Task<Status> ReadMarkers(Stage& stage, Client& client) {
 }
 
 Task<Status> AwaitSpace(Stage& stage) {
-// Covers a value's share of its blob's header and checksums.
-constexpr uint64_t kValueOverheadBytes = 64;
-const Truth truth(stage.history);
-uint64_t live = 0;
-for (const PageRow& row : truth.oracle().Scan(Timestamp::Max())) {
-  if (row.value.size() > kNeverSeparatedBytes) live += row.value.size() + kValueOverheadBytes;
-}
-for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
- const uint64_t blobs = stage.store().TotalBytes("blobs/");
- // Dead values are at most half of the store.
- if (blobs <= 2 * live + stage.store().TotalBytes("tables/")) co_return kOk;
- if (Now() > deadline) co_return MakeError(ErrorCode::kUnavailable, "space is not given back: blobs hold {} bytes for {} live", blobs, live);
-}
+  // Covers a value's share of its blob's header and checksums.
+  constexpr uint64_t kValueOverheadBytes = 64;
+  const Truth truth(stage.history);
+  uint64_t live = 0;
+  for (const PageRow& row : truth.oracle().Scan(Timestamp::Max())) {
+    if (row.value.size() > kNeverSeparatedBytes) live += row.value.size() + kValueOverheadBytes;
+  }
+  for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
+    const uint64_t blobs = stage.store().TotalBytes("blobs/");
+    // Dead values are at most half of the store.
+    if (blobs <= 2 * live + stage.store().TotalBytes("tables/")) co_return kOk;
+    if (Now() > deadline)
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "space is not given back: blobs hold {} bytes for {} live", blobs, live);
+  }
 }
 
 }  // namespace
 
 Task<Status> Recover(Stage& stage, Client& client) {
-  CO_RETURN_IF_ERROR(co_await InsistEverywhere(stage, client, [&] { return CommitCall{&client.Prepare({})}; }));
+  CO_RETURN_IF_ERROR(
+      co_await InsistEverywhere(stage, client, [&] { return CommitCall{&client.Prepare({})}; }));
   CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
-const AdminCall outlast_digests{SetSetting{"retention", 1h}};
+  const AdminCall outlast_digests{SetSetting{"retention", 1h}};
   CO_RETURN_IF_ERROR(co_await Insist(client, stage.AnyMachine(), Call(outlast_digests)));
   // A new process has no cache, so it shows that collection spared all that is needed.
   Machine& restarted = stage.AnyMachine();

@@ -5,8 +5,8 @@
 namespace varve::sim {
 
 // What must happen once the faults have stopped: every node takes writes and reads again, the
-// garbage is collected, dead values give their space back, and all agree. Also reads the markers, to learn which writes committed.
-// Fails, saying which step did not finish.
+// garbage is collected, dead values give their space back, and all agree. Also reads the markers,
+// to learn which writes committed. Fails, saying which step did not finish.
 Task<Status> Recover(Stage& stage, Client& client);
 
 }  // namespace varve::sim

@@ -22,9 +22,11 @@ Task<Status> AwaitAnswers(const History& history) {
 }
 
 void CheckNoNeedlessElection(Stage& stage) {
-const auto handovers = std::ranges::count_if(stage.history.operations, &Operation::As<StepDownCall>);
-const int64_t epoch = stage.Leader().view()->leadership->epoch.number;
-if (epoch > 1 + handovers) stage.history.Violate("with no fault and {} handovers, epoch {} began", handovers, epoch);
+  const auto handovers =
+      std::ranges::count_if(stage.history.operations, &Operation::As<StepDownCall>);
+  const int64_t epoch = stage.Leader().view()->leadership->epoch.number;
+  if (epoch > 1 + handovers)
+    stage.history.Violate("with no fault and {} handovers, epoch {} began", handovers, epoch);
 }
 
 Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& nemesis,
@@ -34,7 +36,7 @@ Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& neme
   while (!workload.finished()) co_await Sleep(100ms);
   spdlog::info("faults and clients have stopped");
   CO_RETURN_IF_ERROR(co_await AwaitAnswers(stage.history));
-if (stage.plan.calm) CheckNoNeedlessElection(stage);
+  if (stage.plan.calm) CheckNoNeedlessElection(stage);
   co_return co_await Recover(stage, client);
 }
 

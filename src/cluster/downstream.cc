@@ -132,7 +132,7 @@ bool Downstream::IsLive(const Peer& peer) const {
 Task<> Downstream::RosterLoop() {
   for (;;) {
     peers_.remove_if([&](const Peer& peer) {
-      return (!peer.link && !peer.report) ||
+      return (!peer.link && !peer.member) ||
              Now() >= peer.heard_at + std::max(node_.shared.tuning.retire_patience, kSettleTime);
     });
     std::vector<Member> members = live_followers();
@@ -187,8 +187,10 @@ std::vector<Timestamp> Downstream::wall_times() const {
 Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
-    if (!peer.member || !peer.member->may_lead || !IsLive(peer)) continue;
-    if (!name.empty() && name != peer.member->name) continue;
+    if (!peer.member || !peer.member->may_lead) continue;
+    // A named node may be between two links. It needs none to take over.
+    const bool named = name == peer.member->name && Now() < peer.heard_at + kLiveWithin;
+    if (name.empty() ? !IsLive(peer) : !named) continue;
     if (best == nullptr || peer.heard_at > best->heard_at) best = &peer;
   }
   if (best != nullptr && best->member) return best->member->name;

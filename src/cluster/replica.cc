@@ -25,6 +25,18 @@ std::shared_ptr<T> ReleasedOn(Executor& executor, std::shared_ptr<T> object) {
           }};
 }
 
+// `prepared` and `previous` may be null.
+Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
+                                     CheckpointPtr previous) {
+  CheckpointPtr checkpoint = std::move(prepared);
+  if (!checkpoint || checkpoint->manifest().ref != ref) {
+    CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
+    checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
+  }
+  if (previous) co_await checkpoint->Warm(*previous);
+  co_return checkpoint;
+}
+
 }  // namespace
 
 Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views,
@@ -135,20 +147,11 @@ Task<> Replica::PickupLoop() {
   }
 }
 
-Task<Result<std::shared_ptr<const Checkpoint>>> Replica::Load(CheckpointRef ref) {
-  std::shared_ptr<const Checkpoint> prepared = std::move(prepared_);
-  co_return co_await RunOn(
+Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref) {
+  return RunOn(
       *environment_.background,
-      [storage = environment_.storage, ref, prepared,
-       previous = view_.checkpoint]() -> Task<Result<std::shared_ptr<const Checkpoint>>> {
-        std::shared_ptr<const Checkpoint> checkpoint = prepared;
-        if (!checkpoint || checkpoint->manifest().ref != ref) {
-          CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
-          checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
-        }
-        if (previous) co_await checkpoint->Warm(*previous);
-        co_return checkpoint;
-      });
+      [storage = environment_.storage, ref, prepared = std::move(prepared_),
+       previous = view_.checkpoint] { return OpenWarm(storage, ref, prepared, previous); });
 }
 
 Task<Status> Replica::LoadNewestRoot() {
@@ -160,7 +163,7 @@ Task<Status> Replica::LoadNewestRoot() {
   co_return kOk;
 }
 
-Status Replica::Adopt(const std::shared_ptr<const Checkpoint>& checkpoint) {
+Status Replica::Adopt(const CheckpointPtr& checkpoint) {
   if (checkpoint->id() <= view_.checkpoint->id()) return kOk;
   const auto first_kept =
       std::ranges::find(view_.generations, checkpoint->cut_ts(), &Generation::after_ts);
@@ -174,7 +177,7 @@ Status Replica::Adopt(const std::shared_ptr<const Checkpoint>& checkpoint) {
   return kOk;
 }
 
-void Replica::Jump(const std::shared_ptr<const Checkpoint>& checkpoint, const Root& root) {
+void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   const bool first = !view_.checkpoint;
   const Cut& cut = checkpoint->manifest().cut;
   applied_slot_ = cut.slot;
@@ -196,7 +199,7 @@ void Replica::Jump(const std::shared_ptr<const Checkpoint>& checkpoint, const Ro
   handlers_.on_skip();
 }
 
-void Replica::Prune(std::shared_ptr<const Checkpoint> checkpoint, size_t covered_generations) {
+void Replica::Prune(CheckpointPtr checkpoint, size_t covered_generations) {
   const auto first_kept = view_.generations.begin() + static_cast<ptrdiff_t>(covered_generations);
   INVARIANT_EQ((*first_kept)->after_ts(), checkpoint->cut_ts(), "ingest must start at the cut");
   std::for_each(view_.generations.begin(), first_kept,

@@ -37,7 +37,7 @@ class Replica {
   Task<Status> LoadNewestRoot();
 
   // Spares the pickup of this checkpoint from reading its manifest back.
-  void Prepare(std::shared_ptr<const Checkpoint> checkpoint) { prepared_ = std::move(checkpoint); }
+  void Prepare(CheckpointPtr checkpoint) { prepared_ = std::move(checkpoint); }
 
   Tailer& tailer() { return tailer_; }
   // The newest View, with any changes that await the next one.
@@ -62,10 +62,10 @@ class Replica {
   void StartGeneration(std::shared_ptr<const Cut> cut);
 
   Task<> PickupLoop();
-  Task<Result<std::shared_ptr<const Checkpoint>>> Load(CheckpointRef ref);
-  Status Adopt(const std::shared_ptr<const Checkpoint>& checkpoint);
-  void Jump(const std::shared_ptr<const Checkpoint>& checkpoint, const Root& root);
-  void Prune(std::shared_ptr<const Checkpoint> checkpoint, size_t covered_generations);
+  Future<Result<CheckpointPtr>> Load(CheckpointRef ref);
+  Status Adopt(const CheckpointPtr& checkpoint);
+  void Jump(const CheckpointPtr& checkpoint, const Root& root);
+  void Prune(CheckpointPtr checkpoint, size_t covered_generations);
 
   const NodeEnvironment& environment_;
   const Tuning& tuning_;
@@ -79,7 +79,7 @@ class Replica {
   BatchAssembler assembler_;
   Tailer tailer_;
 
-  std::shared_ptr<const Checkpoint> prepared_;
+  CheckpointPtr prepared_;
   std::deque<std::pair<CheckpointId, std::weak_ptr<const Checkpoint>>> adopted_;
   bool pickup_failing_ = false;
   Signal committed_;

@@ -33,4 +33,6 @@ class Checkpoint {
   Manifest manifest_;
 };
 
+using CheckpointPtr = std::shared_ptr<const Checkpoint>;
+
 }  // namespace varve

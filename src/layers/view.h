@@ -28,7 +28,7 @@ struct Freshness {
 // The layers that one read sees. Nothing that it can reach changes or is freed while it lives,
 // except that the newest generation gains rows above `applied.ts`.
 struct View {
-  std::shared_ptr<const Checkpoint> checkpoint;
+  CheckpointPtr checkpoint;
   // Oldest first, never empty, and contiguous from the checkpoint's cut.
   std::vector<std::shared_ptr<const Generation>> generations;
   // Where the newest generation starts.

@@ -12,8 +12,6 @@
 
 namespace varve {
 
-using CheckpointPtr = std::shared_ptr<const Checkpoint>;
-
 // Turns sealed generations and compactions into a chain of checkpoints, each made from the last
 // committed one.
 class Checkpointer {

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kRetireCheckInterval = 100ms;
 constexpr Duration kRetryPause = 1s;
 
-Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch epoch, Slot floor) {
+Task<Status> Collect(CheckpointPtr oldest_kept, Epoch epoch, Slot floor) {
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
   CO_RETURN_IF_ERROR(co_await Sweep(oldest_kept));
@@ -31,7 +31,7 @@ Collector::Collector(Roots& roots, const Census& census, Executor& executor, Epo
   tasks_.Spawn(SweepLoop());
 }
 
-void Collector::Add(std::shared_ptr<const Checkpoint> checkpoint, Slot confirmed) {
+void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
   // While roots cannot be written, only the newest of those that wait for one matters.
   constexpr size_t kMostKept = 256;
   if (kept_.size() == kMostKept) kept_.pop_back();

@@ -20,11 +20,11 @@ class Collector {
 
   // Takes each committed checkpoint in turn, and a confirmed slot at or after the one that
   // committed it.
-  void Add(std::shared_ptr<const Checkpoint> checkpoint, Slot confirmed);
+  void Add(CheckpointPtr checkpoint, Slot confirmed);
 
  private:
   struct Committed {
-    std::shared_ptr<const Checkpoint> checkpoint;
+    CheckpointPtr checkpoint;
     Slot confirmed;
     Instant at;
   };

@@ -5,32 +5,55 @@
 #include "base/hooks.h"
 
 namespace varve {
+namespace {
+
+// Takes out of an ended epoch's records, which are in order, all that may be the fence that ended
+// it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
+// down from the top reads few records.
+Task<Status> SpareFence(Store& store, ClusterId cluster, std::vector<LogPosition>& records) {
+  for (auto next = records.end(); next != records.begin();) {
+    if (--next == records.begin()) {
+      records.erase(next);  // Nothing else is left to be the fence.
+      break;
+    }
+    const Result<Bytes> object = co_await store.Get(RecordName(*next), {.lane = Lane::kBulk});
+    if (object.Is(ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(object);
+    const Result<Record> record = UnsealRecord(cluster, *next, *object);
+    if (record.ok() && record->fence() == nullptr) {
+      PROBE("collect.record_past_fence");
+      continue;
+    }
+    next = records.erase(next);
+    // An unreadable record may be the fence, or the fence may still lie below.
+    if (record.ok()) break;
+  }
+  co_return kOk;
+}
+
+}  // namespace
 
 Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor) {
-  CO_ASSIGN_OR_RETURN(auto objects, co_await store.List(std::string(kLogPrefix), "", Lane::kBulk));
-  std::vector<std::string> doomed;
-  // A directory's highest fence is the one that ended it. Above that lie only a deposed leader's
-  // late creates, so walking down from the top reads few records.
-  Epoch below_fence = own;
-  for (size_t i = objects.size(); i-- > 0;) {
-    const std::optional<LogPosition> position = ParseRecordName(objects[i].name);
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kLogPrefix), "", Lane::kBulk));
+  std::vector<std::vector<LogPosition>> directories;
+  for (const ObjectInfo& object : objects) {
+    const std::optional<LogPosition> position = ParseRecordName(object.name);
     if (!position || position->epoch.number > own.number) continue;
-    if (position->epoch != below_fence && !PLANTED_BUG("fence_collected")) {
-      const std::optional<LogPosition> before =
-          i > 0 ? ParseRecordName(objects[i - 1].name) : std::nullopt;
-      if (!before || before->epoch != position->epoch) continue;  // All that is left is the fence.
-      const Result<Bytes> object = co_await store.Get(objects[i].name, {.lane = Lane::kBulk});
-      if (object.Is(ErrorCode::kNotFound)) continue;
-      CO_RETURN_IF_ERROR(object);
-      const Result<Record> record = UnsealRecord(cluster, *position, *object);
-      if (!record.ok()) continue;  // It may be the fence, or the fence may still lie below.
-      if (record->fence() != nullptr) {
-        below_fence = position->epoch;
-        continue;
-      }
-      PROBE("collect.record_past_fence");
+    if (directories.empty() || directories.back().front().epoch != position->epoch) {
+      directories.emplace_back();
     }
-    if (position->slot <= floor) doomed.push_back(std::move(objects[i].name));
+    directories.back().push_back(*position);
+  }
+
+  std::vector<std::string> doomed;
+  for (std::vector<LogPosition>& records : directories) {
+    if (records.front().epoch != own && !PLANTED_BUG("fence_collected")) {
+      CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, records));
+    }
+    for (const LogPosition& position : records) {
+      if (position.slot <= floor) doomed.push_back(RecordName(position));
+    }
   }
   if (doomed.empty()) co_return kOk;
   co_return co_await store.Delete(std::move(doomed));

@@ -77,9 +77,9 @@ Task<> LogWriter::Create(Attempt& attempt) {
   auto creation =
       Start(tasks_, CreateExactly(store_, RecordName(attempt.confirmation.record.position),
                                   attempt.confirmation.object, Lane::kLog, kCreatePatience));
-  if (creation.ready() || PLANTED_BUG("acknowledged_before_sync")) co_await Yield();
-  Status created = kOk;
-  if (!PLANTED_BUG("acknowledged_before_sync")) created = co_await creation;
+  // A confirmation must not run inside Append.
+  co_await Yield();
+  const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;
   if (deposed_) co_return;
   if (!created.ok()) {
     PROBE("log.writer_deposed");
