@@ -45,6 +45,16 @@ TEST(BlobCollection, MostlyDeadBlobIsRewrittenAndNoVersionChanges) {
   tree.ExpectReadsMatch();
 }
 
+TEST(BlobCollection, MostlyDeadBlobDoesNotWaitForTheWholeStoreToBeWasteful) {
+  TestTree tree(kSmall);
+  const std::string blob = PutTogether(tree, {0, 1, 2, 3, 4, 5, 6, 7});
+  for (int i = 8; i < 50; ++i) tree.Put(Key(i), tree.Noise(kValueBytes));
+  for (int i = 0; i < 6; ++i) tree.Delete(Key(i));
+  tree.CycleWithoutHistory();
+  EXPECT_FALSE(tree.objects().Read(blob));
+  tree.ExpectReadsMatch();
+}
+
 TEST(BlobCollection, KeyDeletedWhileItsValueMovesStaysGone) {
   TestTree tree(kSmall);
   PutTogether(tree, {0, 1, 2, 3});

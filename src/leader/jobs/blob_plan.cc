@@ -12,6 +12,10 @@ namespace {
 // later, the less is copied, but the store must stay within 1.5 times what is live.
 constexpr uint64_t kMostDeadPercent = 30;
 constexpr uint64_t kDeadPercentAfterDraining = 27;
+// A blob that is this dead frees more than it costs to copy. Such blobs need not wait for that,
+// once they would free as much as any other pass.
+constexpr double kCheapDeadShare = 0.55;
+constexpr uint64_t kLeastFreedPercent = kMostDeadPercent - kDeadPercentAfterDraining;
 // Draining may rewrite every table, so the dead values must also come to this share of those.
 constexpr uint64_t kLeastDeadPercentOfTables = 10;
 
@@ -23,17 +27,24 @@ double DeadShare(const BlobInfo* blob) {
 
 void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& chosen) {
   uint64_t dead = 0;
-  for (const BlobInfo* blob : candidates) dead += DeadBytes(*blob);
+  uint64_t cheap = 0;
+  for (const BlobInfo* blob : candidates) {
+    dead += DeadBytes(*blob);
+    if (DeadShare(blob) >= kCheapDeadShare) cheap += DeadBytes(*blob);
+  }
   uint64_t stored = 0;
   for (const BlobInfo& blob : tree.blobs) stored += blob.size;
   uint64_t tables = 0;
   for (const Run& run : tree.row_runs) tables += run.bytes();
-  if (100 * dead <= std::max(kMostDeadPercent * stored, kLeastDeadPercentOfTables * tables)) return;
+  const auto exceeds = [&](uint64_t bytes, uint64_t percent) {
+    return 100 * bytes > std::max(percent * stored, kLeastDeadPercentOfTables * tables);
+  };
+  if (!exceeds(dead, kMostDeadPercent) && !exceeds(cheap, kLeastFreedPercent)) return;
 
   std::ranges::sort(candidates, std::greater(), DeadShare);
   for (const BlobInfo* blob : candidates) {
-    // One that is nearly all dead frees much for little, so it goes in any case.
-    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < 0.75) break;
+    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare)
+      break;
     chosen.push_back(blob->id);
     dead -= DeadBytes(*blob);
     stored -= DeadBytes(*blob);
