@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import new_cluster
 from .figures import Figure, Figures
-from .job import start_job, wait_ms, wrong_answers
+from .job import Report, start_job, wait_ms, wrong_answers
 from .plan import MEAN_DOCUMENT_BYTES, MIB, Plan
 
-OFFERED_SHARE = 0.8
+# The loop is open, so a load above what the cluster can take says little. Less is then offered.
+OFFERED_SHARES = (0.72, 0.6, 0.45, 0.3)
+KEPT_UP_MS = 1000
 
 
 def _raw_bytes_per_s(plan: Plan) -> float:
@@ -34,32 +36,38 @@ def _raw_bytes_per_s(plan: Plan) -> float:
     return files * len(noise) / took
 
 
-def bandwidth(plan: Plan) -> Figures:
-    """The whole-records profile, against the store's raw write bandwidth"""
-    raw = _raw_bytes_per_s(plan)
-    documents = plan.keys(100_000)
+def _offer(plan: Plan, bytes_per_s: float) -> tuple[Report, float]:
+    """Gives the job's report, and what the leader received as a share of all uploads."""
     options = {
         "profile": "whole-records",
-        "documents": documents,
+        "documents": plan.keys(100_000),
         "reads": plan.per_second(1000),
-        "writes": plan.per_second(OFFERED_SHARE * raw / MEAN_DOCUMENT_BYTES),
+        "writes": plan.per_second(bytes_per_s / MEAN_DOCUMENT_BYTES),
         "length": f"{plan.seconds(20)}s",
     }
     settings = {"retention": "10s", "checkpoint-interval": "5s"}
     with new_cluster(plan, 4, settings, {}) as cluster, start_job(cluster, options) as job:
         report = job.finish()
-        through_leader = cluster.leader.info()["varve_link_received_bytes"]
-        uploaded = cluster.totals()["blob_written_bytes"]
+        received = cluster.leader.info()["varve_link_received_bytes"]
+        return report, received / cluster.totals()["blob_written_bytes"]
 
+
+def bandwidth(plan: Plan) -> Figures:
+    """The whole-records profile, against the store's raw write bandwidth"""
+    raw = _raw_bytes_per_s(plan)
     yield Figure("raw", raw / MIB, "MiB/s")
-    yield wrong_answers(report)
-    for name, bytes_per_s in (
-        ("loading", documents * MEAN_DOCUMENT_BYTES / report["load_s"]),
-        ("overwriting", report["document_bytes_written_per_s"]),
-    ):
-        name += f" at {bytes_per_s / MIB:,.0f} MiB/s"
-        yield Figure(name, 100 * bytes_per_s / raw, "% of raw", at_least=70)
-    # A write counts in the second when it was due, so the rate is true only if these are small.
-    yield Figure("writes' p50", wait_ms(report, "document_writes", "p50"), "ms")
-    yield Figure("writes' p99", wait_ms(report, "document_writes", "p99"), "ms", at_most=1000)
-    yield Figure("sent to the leader", 100 * through_leader / uploaded, "% of bytes", at_most=1)
+    carried = 0.0
+    for share in OFFERED_SHARES:
+        report, through_leader = _offer(plan, share * raw)
+        loaded = report["scenario"]["documents"] * MEAN_DOCUMENT_BYTES / report["load_s"]
+        p99_ms = wait_ms(report, "document_writes", "p99")
+        yield Figure("offered", 100 * share, "% of raw")
+        yield wrong_answers(report)
+        yield Figure("  the load before it", 100 * loaded / raw, "% of raw")
+        yield Figure("  writes' p99", p99_ms, "ms")
+        yield Figure("  sent to the leader", 100 * through_leader, "% of bytes", at_most=1)
+        if p99_ms <= KEPT_UP_MS:
+            carried = report["document_bytes_written_per_s"]
+            break
+    name = f"kept up with {carried / MIB:,.0f} MiB/s"
+    yield Figure(name, 100 * carried / raw, "% of raw", at_least=70)

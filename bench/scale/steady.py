@@ -5,7 +5,7 @@ import statistics
 from .cluster import Cluster, new_cluster
 from .figures import Figure, Figures
 from .job import start_job, wrong_answers
-from .plan import GIB, MEAN_DOCUMENT_BYTES, Plan
+from .plan import GIB, MEAN_DOCUMENT_BYTES, MIB, Plan
 
 SECONDS_BETWEEN_SAMPLES = 2
 
@@ -43,6 +43,7 @@ def steady(plan: Plan) -> Figures:
         for second in range(seconds // 2, seconds + 1, SECONDS_BETWEEN_SAMPLES):
             job.sleep_until(second)
             samples.append(_sample(cluster))
+        peak_memory = max(node.take_peak_memory() for node in cluster.nodes)
         cluster.leader.call("CHECKPOINT")
         rises = cluster.rises(loaded)
         yield wrong_answers(job.finish())
@@ -63,3 +64,4 @@ def steady(plan: Plan) -> Figures:
     copies = rises["blob_rewritten_bytes"] / uploaded
     yield Figure("writes of each document byte", 1 + copies, at_most=2)
     yield Figure("writes of each table byte", 1 + rises["compaction_written_bytes"] / flushed)
+    yield Figure("peak memory, with a cache of 1 GiB", peak_memory / MIB, "MiB", at_most=2048)
