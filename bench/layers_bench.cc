@@ -150,7 +150,7 @@ class LayersBench {
 
   size_t rows_;
   Dataset dataset_{Dataset::Kind::kShipments, rows_, 1};
-  Random random_{1};
+  SplitMix random_{1};
   std::unique_ptr<Cache> cache_;
   Storage storage_;
   Timestamp ts_{1'800'000'000'000'000};
