@@ -2,7 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <rapidjson/error/en.h>
+// RapidJSON 1.1 asks whether its empty stack has room by adding to a null pointer.
+#pragma clang attribute push(__attribute__((no_sanitize("pointer-overflow"))), apply_to = function)
 #include <rapidjson/reader.h>
+#pragma clang attribute pop
 
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
