@@ -19,7 +19,7 @@ constexpr Duration kLiveWithin = 1s;
 // Long enough for live nodes to find a new leader.
 constexpr Duration kSettleTime = 2s;
 // Each follower's share of the leader's time for probes.
-constexpr Duration kProbeSpacingPerFollower = 25us;
+constexpr Duration kProbeSpacingPerFollower = 50us;
 // A roster to everyone for each node that joins would cost the cube of their number at a failover.
 constexpr Duration kRosterSpacingPerFollower = 4ms;
 // A smaller record fits in one packet anyway.

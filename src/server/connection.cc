@@ -14,7 +14,7 @@ using Outcome = RequestParser::Outcome;
 
 // One connection gives way to the others after this much. A request counts as its size and more.
 constexpr size_t kWorkPerTurn = 512 * kKiB;
-constexpr size_t kWorkPerRequest = 512;
+constexpr size_t kWorkPerRequest = 8 * kKiB;
 
 // No request starts while this much is unsent. Many clients send a whole pipeline before they read,
 // so input is then read ahead.
