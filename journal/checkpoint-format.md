@@ -74,8 +74,9 @@ a block or two goes through it, like a point read.
 
 ## Warming at a pickup
 
-A pickup loads new tables' roots and index blocks for at most a second, and with a disk cache touches
-one data block under each index block, which brings the table to the disk. Carrying hot data blocks over
+A pickup loads new tables' roots and index blocks for at most a second. With a disk cache it has 8 s
+(`separate-machines.md` says why), and touches one data block under each index block, which brings the
+table to the disk. Carrying hot data blocks over
 from retired tables was rejected on paper: asking the cache about a block marks it as used, and a miss
 that the disk serves costs no more than loading it ahead.
 

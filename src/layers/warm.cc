@@ -12,8 +12,15 @@
 namespace varve {
 namespace {
 
-constexpr Duration kWarmTime = 1s;
-constexpr size_t kParallelTables = 8;
+struct Pace {
+  Duration time;
+  size_t parallel_tables;
+};
+
+constexpr Pace kPaceToMemory{1s, 8};
+// Every node copies the same whole tables at the same moment, over the link that the log needs too.
+// So it goes gently, for most of the time that the leader keeps the older checkpoint (G2).
+constexpr Pace kPaceToDisk{8s, 2};
 constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 
 // Newest first, since reads look there first.
@@ -37,9 +44,10 @@ class Warmer {
  public:
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
   // does little.
-  Warmer(Cache& cache, std::span<const TableInfo* const> tables)
+  Warmer(Cache& cache, std::span<const TableInfo* const> tables, size_t parallel_tables)
       : cache_(cache),
         tables_(tables),
+        parallel_tables_(parallel_tables),
         budget_bytes_(std::max<uint64_t>(cache.memory_bytes() / 4, kLeastBudgetBytes)) {}
 
   Task<Status> WarmAll() {
@@ -61,7 +69,7 @@ class Warmer {
     next_ = 0;
     TaskScope scope;
     std::vector<Future<Status>> workers;
-    while (workers.size() < kParallelTables) workers.push_back(Start(scope, Work(pass)));
+    while (workers.size() < parallel_tables_) workers.push_back(Start(scope, Work(pass)));
     for (const Future<Status>& worker : workers) CO_RETURN_IF_ERROR(co_await worker);
     co_return kOk;
   }
@@ -95,6 +103,7 @@ class Warmer {
 
   Cache& cache_;
   std::span<const TableInfo* const> tables_;
+  size_t parallel_tables_;
   uint64_t budget_bytes_;
   size_t next_ = 0;
   uint64_t loaded_bytes_ = 0;
@@ -104,8 +113,9 @@ class Warmer {
 
 Task<> Checkpoint::Warm(const Checkpoint& previous) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
-  Warmer warmer(*storage_.cache, tables);
-  std::ignore = co_await Within(Now() + kWarmTime, warmer.WarmAll());
+  const Pace pace = storage_.cache->disk_bytes() == 0 ? kPaceToMemory : kPaceToDisk;
+  Warmer warmer(*storage_.cache, tables, pace.parallel_tables);
+  std::ignore = co_await Within(Now() + pace.time, warmer.WarmAll());
 }
 
 }  // namespace varve

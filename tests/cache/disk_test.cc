@@ -117,6 +117,21 @@ TEST_F(DiskCacheTest, MissesInOneUnitShareAGet) {
   EXPECT_EQ(CounterTotal("store_gets") - before, 2);
 }
 
+Task<Result<Bytes>> GiveUpAndLoadAgain(Cache& cache, Piece piece) {
+  TaskScope impatient;
+  EXPECT_FALSE(Start(impatient, FindOrLoad(cache, piece)).ready());
+  impatient.Cancel();
+  co_return co_await FindOrLoad(cache, piece);
+}
+
+TEST_F(DiskCacheTest, FillOutlivesAReaderThatGivesUp) {
+  cache_.reset();
+  store_ = *OpenStore({.url = store_directory_.path(), .delay = 50ms});
+  Restart();
+  const Piece block = BlockOf(table_, 0);
+  EXPECT_EQ(GetsFor(GiveUpAndLoadAgain(*cache_, block), block), 1);
+}
+
 TEST_F(DiskCacheTest, DamagedShortSwappedAndMissingFilesAreReplaced) {
   Fill(5);
   cache_.reset();

@@ -141,5 +141,19 @@ TEST(Warm, GivesUpOnAStalledStore) {
   EXPECT_LT(Now() - start, 2s);
 }
 
+TEST(Warm, GivesADiskCacheMostOfTheTimeThatTheOlderCheckpointIsKept) {
+  TestLayers test;
+  CacheWithDisk cache(*test.storage().cache);
+  test.storage().cache = &cache;
+  const ViewPtr empty = test.MakeView({});
+  const ViewPtr view = test.MakeView({NumberedRows(10, Timestamp{1})});
+  test.objects().SetStalled(true);
+
+  const Instant start = Now();
+  test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
+  EXPECT_GT(Now() - start, 5s);
+  EXPECT_LT(Now() - start, 10s);
+}
+
 }  // namespace
 }  // namespace varve

@@ -161,6 +161,18 @@ TEST(S3, LogIsServedWhileBulkRequestsStall) {
   EXPECT_FALSE(first.ready());
 }
 
+TEST(S3, SmallGetsAreServedWhileLargeOnesStall) {
+  const MockS3 server([](const MockS3::Request& request) {
+    return Response{request.target.ends_with("table") ? Response::kStall : 200};
+  });
+  BlockingStore store = Connect();
+  const auto first = store.async().Get("table", {.size = 1 * kMiB});
+  for (int i = 0; i < 200; ++i) std::ignore = store.async().Get("table", {.size = 1 * kMiB});
+  EXPECT_TRUE(store.Get("manifest").ok());
+  EXPECT_LE(server.connections(), 8 + 8 + 1) << "eight, their second copies, and the small one";
+  EXPECT_FALSE(first.ready());
+}
+
 TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {
   const MockS3 server([](const MockS3::Request& request) {
     if (request.headers.at("x-amz-date").starts_with("20130524")) return Response{200, "bytes"};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/async.h"
 #include "base/counter.h"
 #include "cache/fetch.h"
 
@@ -18,6 +19,16 @@ Bytes Joined(const std::vector<Bytes>& parts, uint64_t size) {
   return Bytes(std::move(joined));
 }
 
+// Fails with kOverloaded if the disk cache does not want the unit. It may outlive the cache.
+Task<Result<Bytes>> Fill(Store& store, std::weak_ptr<DiskCache> disk, Piece unit) {
+  DiskCache::Permit permit;
+  if (const auto alive = disk.lock()) permit = alive->Admit(unit);
+  if (!permit) co_return Error{ErrorCode::kOverloaded, {}};
+  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await FetchPiece(store, unit, Lane::kClient));
+  if (const auto alive = disk.lock()) alive->Add(unit, bytes, std::move(permit));
+  co_return bytes;
+}
+
 }  // namespace
 
 Task<Result<Bytes>> DiskTier::Read(Piece piece) {
@@ -28,7 +39,10 @@ Task<Result<Bytes>> DiskTier::Read(Piece piece) {
       found.push_back(*std::move(bytes));
       continue;
     }
-    const Result<Bytes> whole = co_await fills_.Join(PieceKey(unit), Fill(unit));
+    // The fill goes on if this reader gives up, as its get does. Otherwise a store too busy to
+    // answer in time would be asked for the same units for ever, and stay too busy.
+    const Result<Bytes> whole = co_await Start(
+        Executor::Current().tasks(), fills_.Join(PieceKey(unit), Fill(store_, disk_, unit)));
     // An object that is cut short may still hold the piece.
     if (whole.Is(ErrorCode::kOverloaded) || whole.Is(ErrorCode::kCorrupt)) {
       found.clear();
@@ -81,14 +95,6 @@ std::vector<DiskTier::Part> DiskTier::PartsOf(const Piece& piece) const {
     parts.push_back({unit, {next - unit.offset, std::min(unit.offset + unit.size, end) - next}});
   }
   return parts;
-}
-
-Task<Result<Bytes>> DiskTier::Fill(Piece unit) {
-  DiskCache::Permit permit = disk_->Admit(unit);
-  if (!permit) co_return Error{ErrorCode::kOverloaded, {}};
-  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await FetchPiece(store_, unit, Lane::kClient));
-  disk_->Add(unit, bytes, std::move(permit));
-  co_return bytes;
 }
 
 }  // namespace varve

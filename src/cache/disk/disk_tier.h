@@ -33,11 +33,9 @@ class DiskTier {
 
   // None for a piece that cannot be cached.
   std::vector<Part> PartsOf(const Piece& piece) const;
-  // Fails with kOverloaded if the disk cache does not want the unit.
-  Task<Result<Bytes>> Fill(Piece unit);
 
   Store& store_;
-  const std::unique_ptr<DiskCache> disk_;
+  const std::shared_ptr<DiskCache> disk_;
   const uint64_t table_unit_bytes_;
   Flights fills_;
 };

@@ -128,11 +128,16 @@ Task<> ReplyWith(Task<Result<T>> task, Reply<T> reply) {
   reply(co_await task);
 }
 
+// A client's get of this much has a channel with few connections. If every node asked for dozens at
+// once, as after a compaction, the store's link would queue the log behind seconds of them.
+constexpr uint64_t kLargeGetBytes = 512 * kKiB;
+
 class S3Backend : public Backend {
  public:
   explicit S3Backend(const S3Settings& settings)
       : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true}),
         client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
+        large_gets_(settings, {.concurrency = 8, .attempts = 5, .hedged = true}),
         uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
         bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
 
@@ -143,7 +148,10 @@ class S3Backend : public Backend {
   }
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
-    Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options);
+    const bool large = options.lane == Lane::kClient && options.size >= kLargeGetBytes &&
+                       options.size != GetOptions::kToEnd;
+    Run(large ? large_gets_ : ChannelOf(options.lane), std::move(reply), GetObject, std::move(name),
+        options);
   }
 
   void List(std::string prefix, std::string after, Lane lane,
@@ -170,6 +178,7 @@ class S3Backend : public Backend {
 
   S3Channel log_;
   S3Channel client_;
+  S3Channel large_gets_;
   S3Channel uploads_;
   S3Channel bulk_;
 };
