@@ -11,7 +11,9 @@ from .job import Report, start_job, wait_ms, wrong_answers
 from .plan import MEAN_DOCUMENT_BYTES, MIB, Plan
 
 # The loop is open, so a load above what the cluster can take says little. Less is then offered.
-OFFERED_SHARES = (0.72, 0.6, 0.45, 0.3)
+OFFERED_SHARES = (0.72, 0.6, 0.45, 0.3, 0.15)
+# Deletes and conflicts commit no value.
+BYTES_IN_A_WRITE = 0.8 * MEAN_DOCUMENT_BYTES
 KEPT_UP_MS = 1000
 
 
@@ -42,7 +44,7 @@ def _offer(plan: Plan, bytes_per_s: float) -> tuple[Report, float]:
         "profile": "whole-records",
         "documents": plan.keys(100_000),
         "reads": plan.per_second(1000),
-        "writes": plan.per_second(bytes_per_s / MEAN_DOCUMENT_BYTES),
+        "writes": plan.per_second(bytes_per_s / BYTES_IN_A_WRITE),
         "length": f"{plan.seconds(20)}s",
     }
     settings = {"retention": "10s", "checkpoint-interval": "5s"}
