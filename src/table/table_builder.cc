@@ -11,6 +11,11 @@ namespace {
 // With its share of the filter. It makes index blocks about as large as data blocks.
 constexpr size_t kIndexEntryBytes = 32;
 
+// A block ends before the row that would take it, with its header and reference count, past its
+// size. In the cache it then takes one page. Blocks just over a page share the allocator's slabs,
+// which a few hot ones keep resident.
+constexpr size_t kBlockOverheadBytes = 128;
+
 // Index entries have no kind, and a column of equal numbers takes no room.
 constexpr RowKind kNoKind{};
 
@@ -26,6 +31,9 @@ void TableBuilder::Add(const RowView& row) {
   INVARIANT(order > 0 || (order == 0 && row.ts < last_ts_), "rows come by key, then newest first");
   INVARIANT_LT(Timestamp{}, row.ts, "a row has a timestamp");
 
+  const size_t grown = data_.head_bytes() + payloads_.size() + row.key.size() + row.payload.size();
+  if (data_.count() > 0 && grown + kBlockOverheadBytes > block_bytes_) EndDataBlock();
+
   if (empty()) info_.first_key = row.key;
   if (order != 0) info_.last_key = row.key;
   last_ts_ = row.ts;
@@ -37,7 +45,6 @@ void TableBuilder::Add(const RowView& row) {
   if (order != 0 || key_hashes_.empty()) key_hashes_.push_back(KeyHash(row.key));
   payloads_.append(row.payload);
   data_.Add(row.key, row.ts, row.kind, payloads_.size());
-  if (data_.head_bytes() + payloads_.size() >= block_bytes_) EndDataBlock();
 }
 
 uint64_t TableBuilder::estimated_size() const {
