@@ -45,7 +45,9 @@ fuzz: configure-fuzz
 	cmake --build --preset fuzz --parallel $(JOBS)
 	tests/fuzz/run $(FUZZ_SECONDS)
 
-lint: packages-lint configure-check
+lint: packages-lint packages-test
+	cmake --preset check -DVARVE_PEERS=ON --log-level=WARNING
+	cmake --build --preset check --target sim/probes.inc
 	JOBS=$(JOBS) scripts/lint
 
 deb: all packages-deb
