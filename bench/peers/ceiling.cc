@@ -47,8 +47,9 @@ void Serve(Poller& poller, const Ledger& rows, uint32_t value_bytes) {
   const int listener = Socket::Listen(number(1));
   const Ledger rows(number(3), number(4));
   std::deque<Poller> pollers(number(2));
-  for (Poller& poller : pollers)
+  for (Poller& poller : pollers) {
     std::thread(Serve, std::ref(poller), std::cref(rows), number(5)).detach();
+  }
   for (size_t accepted = 0;; ++accepted) {
     auto* socket = new Socket(accept(listener, nullptr, nullptr));  // Its thread deletes it.
     pollers[accepted % pollers.size()].Watch(*socket, socket);

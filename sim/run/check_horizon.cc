@@ -90,8 +90,9 @@ void CheckHorizon(History& history, const Truth& truth) {
   const std::map<int64_t, GrantedPin> pins = FindPins(history);
   std::vector<const Operation*> changes;
   for (const Operation& operation : history.operations) {
-    if (operation.ok() && operation.As<PinsCall>() != nullptr)
+    if (operation.ok() && operation.As<PinsCall>() != nullptr) {
       CheckPinList(history, operation, pins);
+    }
     if (const auto* renew = CommandOf<RenewPin>(operation); operation.Is(ErrorCode::kNoPin)) {
       history.Expect(renew != nullptr && operation.answered > pins.at(renew->id).until, operation,
                      "a live pin can be renewed");

@@ -34,8 +34,9 @@ Task<Status> InsistEverywhere(Stage& stage, Client& client, Function make) {
   TaskScope scope;
   std::vector<Future<Result<const Operation*>>> answers;
   answers.reserve(stage.machines.size());
-  for (Machine& machine : stage.machines)
+  for (Machine& machine : stage.machines) {
     answers.push_back(Start(scope, Insist(client, machine, make)));
+  }
   for (const auto& answer : answers) CO_RETURN_IF_ERROR(co_await answer);
   co_return kOk;
 }
@@ -60,16 +61,19 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   std::set<std::string> needed = {"cluster", ManifestName(manifest.ref)};
   for (const Space space : {Space::kRows, Space::kTokens}) {
     for (const Run& run : manifest.tree.runs(space)) {
-      for (const TableInfo& table : run.tables)
+      for (const TableInfo& table : run.tables) {
         needed.insert(ObjectName(ObjectKind::kTable, table.id));
+      }
     }
   }
-  for (const BlobInfo& blob : manifest.tree.blobs)
+  for (const BlobInfo& blob : manifest.tree.blobs) {
     needed.insert(ObjectName(ObjectKind::kBlob, blob.id));
+  }
   std::set<std::string> fenced;
   std::erase_if(names, [&](const std::string& name) {
-    if (needed.contains(name) || name.starts_with("roots/") || !stage.store().Read(name))
+    if (needed.contains(name) || name.starts_with("roots/") || !stage.store().Read(name)) {
       return true;
+    }
     // Each epoch keeps its fence.
     return name.starts_with("log/") && fenced.insert(name.substr(0, name.rfind('/'))).second;
   });
@@ -120,9 +124,10 @@ Task<Status> AwaitSpace(Stage& stage) {
     const uint64_t blobs = stage.store().TotalBytes("blobs/");
     // Dead values are at most half of the store.
     if (blobs <= 2 * live + stage.store().TotalBytes("tables/")) co_return kOk;
-    if (Now() > deadline)
+    if (Now() > deadline) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "space is not given back: blobs hold {} bytes for {} live", blobs, live);
+    }
   }
 }
 

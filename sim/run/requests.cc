@@ -92,8 +92,9 @@ Op Requests::AnyOp(std::string key) {
   Op op{random_.Pick(kinds_), std::move(key)};
   if (op.kind <= OpKind::kUpdate) op.value = Value();
   if (op.kind == OpKind::kIncrement) op.delta = random_.OneOf<int64_t>({1, 1, -7, INT64_MAX});
-  if (random_.Chance(op.kind == OpKind::kCheck ? 0.7 : 0.1))
+  if (random_.Chance(op.kind == OpKind::kCheck ? 0.7 : 0.1)) {
     op.if_version = LastSeenVersion(op.key);
+  }
   if (random_.Chance(0.05)) op.read_at = PastTime();
   return op;
 }

@@ -25,8 +25,9 @@ void CheckNoNeedlessElection(Stage& stage) {
   const auto handovers =
       std::ranges::count_if(stage.history.operations, &Operation::As<StepDownCall>);
   const int64_t epoch = stage.Leader().view()->leadership->epoch.number;
-  if (epoch > 1 + handovers)
+  if (epoch > 1 + handovers) {
     stage.history.Violate("with no fault and {} handovers, epoch {} began", handovers, epoch);
+  }
 }
 
 Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& nemesis,

@@ -33,8 +33,9 @@ Task<> Stage::Watch() {
       Inspect(machine);
       if (machine.view()->freshness.lease_until > machine.process().Now()) ++leases;
     }
-    if (leases > 1)
+    if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());
+    }
     co_await Sleep(random().Between(1ms, 50ms));
   }
 }

@@ -128,8 +128,9 @@ class Verifier {
 
   void Inspect(const Record& record) {
     ++report_.records;
-    if (assembler_)
+    if (assembler_) {
       std::ignore = report_.Note(RecordName(record.position), InspectBatch(record, *assembler_));
+    }
   }
 
   Status InspectBatch(const Record& record, BatchAssembler& assembler) {

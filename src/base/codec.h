@@ -66,8 +66,9 @@ class Decoder {
       if (Number(1) == 1) Read(value.emplace());
     } else if constexpr (kIsA<T, std::vector>) {
       // Every element takes at least a byte, so a false count cannot allocate much.
-      for (uint64_t left = Number(rest_.size()); left > 0 && ok_; --left)
+      for (uint64_t left = Number(rest_.size()); left > 0 && ok_; --left) {
         Read(value.emplace_back());
+      }
     } else if constexpr (kIsA<T, std::variant>) {
       constexpr size_t kKinds = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kKinds>(Number(kKinds - 1),

@@ -27,8 +27,9 @@ std::string DescribeMachine() {
 Rig::~Rig() {
   cluster_.reset();
   std::error_code nobody_to_tell;
-  if (!options_.keep && !directory_.empty())
+  if (!options_.keep && !directory_.empty()) {
     std::filesystem::remove_all(directory_, nobody_to_tell);
+  }
 }
 
 Status Rig::MakeDirectory() {

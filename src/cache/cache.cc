@@ -62,8 +62,9 @@ class TieredCache : public Cache {
   Result<Bytes> DecodeAndKeep(const Piece& piece, PieceDecoder decoder, const Bytes& stored) {
     Result<Bytes> decoded = decoder(cluster_, piece, stored);
     // A decoded piece that is the smaller is a slice of the stored one.
-    if (decoded.ok())
+    if (decoded.ok()) {
       memory_.Add(PieceKey(piece), *decoded, std::max(decoded->size(), stored.size()));
+    }
     return decoded;
   }
 

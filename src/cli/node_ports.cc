@@ -56,8 +56,9 @@ std::string OutwardHost() {
 Result<std::string> Advertised(const std::string& advertise, const Address& asked,
                                const Listener& listener) {
   Address address{advertise, listener.address().port};
-  if (advertise.empty())
+  if (advertise.empty()) {
     address.host = listener.endpoint().IsWildcard() ? OutwardHost() : asked.host;
+  }
   const bool has_port = std::ranges::count(advertise, ':') == 1;
   if (has_port || !ParseAddress(address.ToString()).ok()) {
     return MakeError(ErrorCode::kInvalid, "--advertise takes a host with no port, not {}",

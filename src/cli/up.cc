@@ -22,8 +22,9 @@ struct UpOptions {
 std::vector<std::string> PassedOn(const CLI::App& group) {
   std::vector<std::string> arguments;
   for (const CLI::Option* option : group.get_options()) {
-    if (option->count() > 0)
+    if (option->count() > 0) {
       arguments.push_back(option->get_name() + "=" + option->results().back());
+    }
   }
   return arguments;
 }

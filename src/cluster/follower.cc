@@ -51,8 +51,9 @@ Task<> Follower::Run() {
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
     if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
-      if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok())
+      if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
         at_tail = stood.error();
+      }
       polled_at_ = kLongAgo;
     }
     if (at_tail.ok()) {
@@ -70,8 +71,9 @@ Instant Follower::PollTime() const {
   const Duration lease = node_.replica.view().state->settings.lease;
   const Tailer::Tail& tail = tailer_.tail();
   // Run is woken by a pickup, but must also look for a newer checkpoint than one that is gone.
-  if (node_.replica.full())
+  if (node_.replica.full()) {
     return node_.replica.pickup_failing() ? kLongAgo : Now() + kLongestPollInterval;
+  }
   if (tailer_.has_gap()) return kLongAgo;
   const bool handing_over = tail.handover && Now() < tail.read_at + lease / 4;
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
@@ -89,9 +91,10 @@ Task<Result<bool>> Follower::ReadStore() {
   if (replica.full()) {
     PROBE("follower.ingest_full");
     CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
-    if (replica.full())
+    if (replica.full()) {
       co_return Error{ErrorCode::kUnavailable,
                       "ingest is full, and no checkpoint can be loaded to prune it"};
+    }
     co_return false;
   }
 
@@ -127,8 +130,9 @@ void Follower::ComplainIfUnheard() {
   const bool log_is_growing =
       now < tailer_.fresh_at() + kComplaintInterval || upstream_->pushed_steadily();
   if (!log_is_growing ||
-      now < std::max(upstream_->replied_at(), complained_at_) + kComplaintInterval)
+      now < std::max(upstream_->replied_at(), complained_at_) + kComplaintInterval) {
     return;
+  }
   PROBE("follower.complained");
   complained_at_ = now;
   const View& view = node_.replica.view();

@@ -46,8 +46,9 @@ Task<> Gateway::EndTurn() {
   co_await Yield();
   turn_ending_ = false;
   turn_view_.reset();
-  if (probe_after_ != kLongAgo)
+  if (probe_after_ != kLongAgo) {
     shared().probe_demand.Request(std::exchange(probe_after_, kLongAgo));
+  }
   if (outbox_.empty()) co_return;
   shared().environment.protocol->Post(
       [&node = node_, submissions = std::exchange(outbox_, {})]() mutable {

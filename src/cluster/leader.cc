@@ -19,8 +19,9 @@ Leader::Leader(NodeContext& node)
                                          ClusterTime closed) { OnConfirmed(confirmation, closed); },
                   .on_handover =
                       [this] {
-                        if (!PLANTED_BUG("lease_outlives_handover"))
+                        if (!PLANTED_BUG("lease_outlives_handover")) {
                           node_.replica.SetLeading(false);
+                        }
                       }}),
       collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),

@@ -11,8 +11,9 @@ Status ValidateNodeName(std::string_view name) {
   const auto allowed = [](char c) {
     return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
   };
-  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, allowed))
+  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, allowed)) {
     return kOk;
+  }
   return MakeError(
       ErrorCode::kInvalid,
       "{} is not a node name: use 1 to {} letters, digits, dots, dashes and underscores",

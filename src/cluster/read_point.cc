@@ -37,8 +37,9 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (view.Lag(now) <= kMaxLag || PLANTED_BUG("lag_ignored")) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo:
-      if (!freshness.clock && view.Lag(now) > kMaxLag)
+      if (!freshness.clock && view.Lag(now) > kMaxLag) {
         return WaitOrRefuse(request, view, freshness.fresh_at, now);
+      }
       ts = view.EstimateTime(std::max(request.arrived, freshness.clock_at)).ts - request.when.ago;
       ts = request.aged_ts = std::min(request.aged_ts, ts);
       break;

@@ -185,8 +185,9 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   tailer_.Restart(root, cut.leadership.epoch);
   view_.applied = cut.time;
   view_.applied_by = Now();
-  if (first || !PLANTED_BUG("jump_keeps_old_horizon"))
+  if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
     view_.state = std::make_shared<const ClusterState>(cut.state);
+  }
   view_.leadership = std::make_shared<const Leadership>(cut.leadership);
   view_.damage.reset();
   view_.pickups += first ? 0 : 1;
@@ -205,8 +206,9 @@ void Replica::Prune(CheckpointPtr checkpoint, size_t covered_generations) {
   std::for_each(view_.generations.begin(), first_kept,
                 [](const auto& covered) { pruned_bytes.Add(covered->bytes()); });
   view_.generations.erase(view_.generations.begin(), first_kept);
-  if (checkpoint->id() > view_.committed_checkpoint.id)
+  if (checkpoint->id() > view_.committed_checkpoint.id) {
     view_.committed_checkpoint = checkpoint->manifest().ref;
+  }
   view_.checkpoint = ReleasedOn(*environment_.background, std::move(checkpoint));
   adopted_.emplace_back(view_.checkpoint->id(), view_.checkpoint);
   Publish();

@@ -214,9 +214,10 @@ Task<Status> Session::StepDown(std::string successor) {
   };
   co_await gateway_.WaitForView(succeeded, Now() + kHandoverPatience);
   const ViewPtr view = gateway_.TakeView();
-  if (!succeeded(*view))
+  if (!succeeded(*view)) {
     co_return Error{ErrorCode::kNoLeader,
                     "the leader stepped down, but this node has seen no successor yet"};
+  }
   if (!successor.empty() && view->leadership->name != successor) {
     co_return MakeError(ErrorCode::kInvalid, "{} did not take over, and {} leads instead",
                         Quoted(successor), view->leadership->name);

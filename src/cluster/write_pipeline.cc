@@ -26,8 +26,9 @@ size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
 }  // namespace
 
 Future<Result<Receipt>> WritePipeline::Submit(Command command) {
-  if (const Status valid = Validate(command); !valid.ok())
+  if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
+  }
   return Start(tasks_, Write(std::move(command)));
 }
 
@@ -82,8 +83,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command) {
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold) {
   std::vector<std::pair<Op*, Future<Result<BlobPointer>>>> uploads;
   for (Op& op : std::get<Commit>(proposal.command).ops) {
-    if (op.value.size() >= threshold)
+    if (op.value.size() >= threshold) {
       uploads.emplace_back(&op, gateway_.shared().packer->Add(op.value));
+    }
   }
   for (const auto& [op, upload] : uploads) {
     CO_ASSIGN_OR_RETURN(const BlobPointer pointer, co_await upload);
@@ -96,8 +98,9 @@ Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold) {
 
 void WritePipeline::Release() {
   while (!turns_.empty() && turns_.front().prepared) {
-    if (std::optional<Submission>& submission = turns_.front().submission)
+    if (std::optional<Submission>& submission = turns_.front().submission) {
       gateway_.Submit(*std::move(submission));
+    }
     turns_.pop_front();
   }
 }

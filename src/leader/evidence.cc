@@ -41,8 +41,9 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
   std::deque<Future<Result<std::optional<Version>>>> lookups;
   for (auto op = commit.ops.begin(); op != commit.ops.end() || !lookups.empty();) {
     if (op != commit.ops.end() && lookups.size() < kLookupsInFlight) {
-      if (HasCondition(commit, *op))
+      if (HasCondition(commit, *op)) {
         lookups.push_back(Start(scope, snapshot.Find(Space::kRows, op->key)));
+      }
       ++op;
       continue;
     }

@@ -30,8 +30,9 @@ Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
                                 key.present ? "written" : "deleted", key.changed_ts, read_at));
   }
   if (op.kind == OpKind::kInsert && key.present) return Conflict(op, key, "already exists");
-  if ((op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete) && !key.present)
+  if ((op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete) && !key.present) {
     return Conflict(op, key, "is absent");
+  }
   if (op.if_version && *op.if_version != key.version()) {
     return Conflict(op, key, fmt::format("is not at version {}", *op.if_version));
   }
@@ -91,8 +92,9 @@ Verdict Judge::Decide(Proposal proposal, Timestamp ts, const View& view,
 void Judge::Forget(const Verdict& verdict) {
   for (const Mutation& mutation : verdict.mutations) {
     auto& rows = in_flight_[static_cast<size_t>(mutation.space)];
-    if (const auto row = rows.find(mutation.key); row->second.ts == verdict.receipt.ts)
+    if (const auto row = rows.find(mutation.key); row->second.ts == verdict.receipt.ts) {
       rows.erase(row);
+    }
   }
 }
 

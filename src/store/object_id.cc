@@ -25,8 +25,9 @@ std::optional<uint64_t> HexField(std::string_view name, size_t offset) {
   if (name.size() < offset + kDigits) return std::nullopt;
   const std::string_view digits = name.substr(offset, kDigits);
   uint64_t value = 0;
-  if (std::from_chars(digits.begin(), digits.end(), value, 16).ptr != digits.end())
+  if (std::from_chars(digits.begin(), digits.end(), value, 16).ptr != digits.end()) {
     return std::nullopt;
+  }
   return value;
 }
 

@@ -96,8 +96,9 @@ TEST_F(MixTest, PastReadsAreUpTo50SecondsOldButNeverBeforeTheLoad) {
   for (const Duration age : {0s, 10s, 100s}) {
     evidence_.NoteRead(kLoaded + age);
     std::set<Timestamp> times;
-    for (int read = 0; read < 10'000; ++read)
+    for (int read = 0; read < 10'000; ++read) {
       times.insert(mix_.NextPastRead().at.value_or(Timestamp{}));
+    }
     const Duration oldest = kLoaded + age - *times.begin();
     EXPECT_LE(oldest, std::min<Duration>(age, 50s));
     EXPECT_GE(oldest, std::min<Duration>(age, 50s) - 1s);

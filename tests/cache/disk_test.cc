@@ -78,8 +78,9 @@ class DiskCacheTest : public testing::Test {
 TEST_F(DiskCacheTest, OneGetFillsAWholeUnit) {
   const uint64_t hits = CounterTotal("cache_disk_hits");
   uint64_t gets = 0;
-  for (uint64_t block = 0; block < kUnit / kBlockBytes; ++block)
+  for (uint64_t block = 0; block < kUnit / kBlockBytes; ++block) {
     gets += Load(BlockOf(table_, block));
+  }
   EXPECT_EQ(gets, 1);
   EXPECT_EQ(CounterTotal("cache_disk_hits") - hits, kUnit / kBlockBytes - 1);
 }

@@ -69,8 +69,9 @@ class Trial {
     for (const TestRow& row : Sorted(rows_)) {
       if (row.key == key && row.ts > horizon_) expected.push_back(row);
     }
-    if (const auto state = StateAt(horizon_); state.contains(key))
+    if (const auto state = StateAt(horizon_); state.contains(key)) {
       expected.push_back(state.at(key));
+    }
     expected.resize(std::min(expected.size(), limit));
 
     const auto history = test_.History(random_.Pick(views_), key, limit);

@@ -7,8 +7,9 @@ namespace {
 // Puts large values into one blob, and gives its name.
 std::string PutInOneBlob(TestCluster& cluster, const std::vector<std::string>& keys) {
   Commit commit;
-  for (const std::string& key : keys)
+  for (const std::string& key : keys) {
     commit.ops.push_back({OpKind::kPut, key, Bytes(Large(key[0]))});
+  }
   EXPECT_EQ(Outcome(cluster.follower().Submit(commit)), "OK");
   EXPECT_EQ(cluster.store().Names("blobs/").size(), 1);
   return cluster.store().Names("blobs/").front();

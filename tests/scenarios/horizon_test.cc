@@ -84,8 +84,9 @@ TEST(Transfers, KeepTheirTotalInEveryScanAndMultiKeyRead) {
                        .node = {.tuning = {.record_bytes = 64}}});
   Random& random = cluster.world().random();
   Commit opening;
-  for (int i = 0; i < kAccounts; ++i)
+  for (int i = 0; i < kAccounts; ++i) {
     opening.ops.push_back({OpKind::kPut, Shipment(i), Bytes("0")});
+  }
   ASSERT_EQ(Outcome(cluster.leader().Submit(opening)), "OK");
   cluster.CatchUp();
   StallAtRandom(cluster, 50ms);

@@ -40,8 +40,9 @@ std::vector<Words> Transcript(std::string_view stream, size_t piece = SIZE_MAX,
 
 std::string Frame(const Words& words) {
   std::string frame = "*" + std::to_string(words.size()) + "\r\n";
-  for (const auto& word : words)
+  for (const auto& word : words) {
     frame += "$" + std::to_string(word.size()) + "\r\n" + word + "\r\n";
+  }
   return frame;
 }
 

@@ -81,8 +81,9 @@ json RunStep(const json& step, MakeDriver make_driver, size_t threads, Ledger& l
   for (const Crew& crew : crews) {
     if (write_share > 0) threads = std::min<size_t>(threads, crew.connections);
   }
-  while (workers.size() < threads)
+  while (workers.size() < threads) {
     workers.emplace_back(write_share, step.at("may_strand").get<bool>());
+  }
   size_t dealt = 0;
   for (Crew& crew : crews) {
     for (size_t i = 0; i < crew.connections; ++i) {

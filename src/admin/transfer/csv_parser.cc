@@ -105,8 +105,9 @@ Status CsvParser::TakeHeader(CsvSplitter& splitter) {
 }
 
 Error CsvParser::NoHeader() const {
-  if (likely_header_.empty())
+  if (likely_header_.empty()) {
     return BadLine(1, "there is no header, and so no column named {}", Quoted(key_column_));
+  }
   std::string names;
   for (size_t i = 0; i < std::min(likely_header_.size(), kShownColumns); ++i) {
     names += (i == 0 ? "" : ", ") + Quoted(likely_header_[i]);

@@ -65,8 +65,9 @@ Task<Result<Bytes>> DiskTier::Peek(Piece piece, Lane lane) {
   std::vector<Bytes> found;
   if (std::ranges::all_of(parts, [this](const Part& part) { return disk_->Contains(part.unit); })) {
     for (const auto& [unit, wanted] : parts) {
-      if (auto bytes = co_await disk_->Read(unit, wanted, false))
+      if (auto bytes = co_await disk_->Read(unit, wanted, false)) {
         found.push_back(*std::move(bytes));
+      }
     }
   }
   if (found.empty() || found.size() < parts.size()) {

@@ -43,8 +43,9 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& c
 
   std::ranges::sort(candidates, std::greater(), DeadShare);
   for (const BlobInfo* blob : candidates) {
-    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare)
+    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare) {
       break;
+    }
     chosen.push_back(blob->id);
     dead -= DeadBytes(*blob);
     stored -= DeadBytes(*blob);

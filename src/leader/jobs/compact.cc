@@ -120,8 +120,9 @@ Task<Result<TreeEdit>> Compact(Job job) {
   TreeEdit edit;
 
   for (Run& run : tree.token_runs) {
-    if (std::erase_if(run.tables, IsExpired(base.cut.state)) > 0)
+    if (std::erase_if(run.tables, IsExpired(base.cut.state)) > 0) {
       PROBE("compaction.tokens_expired");
+    }
   }
   RemoveEmptyRuns(tree.token_runs);
   if (IsWorthPurging(tree, base.cut.state.horizon)) {

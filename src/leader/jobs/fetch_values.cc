@@ -49,8 +49,9 @@ Task<Result<Bytes>> Send(Store& store, const Request& request, Instant deadline)
   Backoff backoff(10ms, 250ms);
   for (int attempt = 1;; ++attempt, co_await backoff.Wait()) {
     Result<Bytes> stored = co_await store.Get(name, range);
-    if (!stored.Is(ErrorCode::kUnavailable) || (attempt >= kAttempts && Now() >= deadline))
+    if (!stored.Is(ErrorCode::kUnavailable) || (attempt >= kAttempts && Now() >= deadline)) {
       co_return stored;
+    }
   }
 }
 

@@ -31,8 +31,9 @@ bool IsHttp(const std::vector<std::string>& words) {
 
 Outcome RequestParser::Parse(std::string_view& input, const FrameLimits& limits) {
   while (!input.empty()) {
-    if (const Outcome outcome = Step(input, limits); outcome != Outcome::kIncomplete)
+    if (const Outcome outcome = Step(input, limits); outcome != Outcome::kIncomplete) {
       return outcome;
+    }
   }
   return Outcome::kIncomplete;
 }

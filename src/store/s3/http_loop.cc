@@ -69,8 +69,9 @@ class Transfer {
   static size_t Receive(char* data, size_t /*one*/, size_t size, Transfer* transfer) {
     std::string& body = transfer->body_;
     curl_off_t length = 0;
-    if (body.empty())
+    if (body.empty()) {
       curl_easy_getinfo(transfer->easy_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
+    }
     const size_t needed = length > 0 ? length : body.size() + size;
     if (needed > kMaxResponseBytes) return CURL_WRITEFUNC_ERROR;
     body.reserve(needed);
@@ -150,8 +151,9 @@ void HttpLoop::Run(const std::stop_token& stop) {
     int running = 0;
     curl_multi_perform(multi_, &running);
     FinishTransfers();
-    if (const int sleep = MillisecondsToSleep())
+    if (const int sleep = MillisecondsToSleep()) {
       curl_multi_poll(multi_, nullptr, 0, sleep, nullptr);
+    }
   }
   tasks().Cancel();
 }

@@ -89,8 +89,9 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
   HttpRequest http{.method = request.method, .body = request.body};
   http.url = fmt::format("{}://{}{}{}{}", settings.scheme, settings.host, path,
                          query.empty() ? "" : "?", query);
-  for (const auto& [name, value] : headers)
+  for (const auto& [name, value] : headers) {
     http.headers.push_back(fmt::format("{}: {}", name, value));
+  }
   return http;
 }
 
