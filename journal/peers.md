@@ -41,4 +41,4 @@ second, and pages of 10,000 gave 429k and 503k, probably because 6 MB does not s
 
 A high priority was expected to make a busy machine usable. It did not: the server that only replies
 ranged from 108k to 341k a second, and Valkey, whose I/O threads spin, from 32k to 148k. The published
-figures come from a machine that ran nothing else.
+figures are from the same machine at a load average of 24 to 82, and should be taken again on an idle one.
