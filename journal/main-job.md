@@ -2,12 +2,12 @@
 
 ## The problem
 
-The brief gives a customer, not a benchmark: 40 million shipments in about 3 TB, 16 nodes, 350,000 reads
+The project starts from a customer, not a benchmark: 40 million shipments in about 3 TB, 16 nodes, 350,000 reads
 and 25,000 writes a second, and long scans while checkpoints are adopted. Its three failures appear only
 when all of that happens at once. So the main job is all of it at once, with every answer checked.
 `docs/benchmark.md` defines it.
 
-## Reading the brief
+## Reading the numbers
 
 3 TB over 40 million is 75 KB a record. Taken literally, reads would move 26 GB/s and one 90 s scan of
 10 million records 8 GB/s, and the run would measure only memory and network bandwidth. We take a

@@ -28,7 +28,7 @@ struct BenchOptions {
   bool json = false;
 };
 
-// The literal reading of the brief, at a tenth of its rates: every value is a document.
+// The literal reading of 3 TB, at a tenth of the rates: every value is a document.
 void ChooseWholeRecords(BenchOptions& options) {
   Scenario& scenario = options.scenario;
   scenario.rows = scenario.scans = 0;

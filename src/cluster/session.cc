@@ -59,7 +59,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began) {
     ViewPtr view = gateway_.TakeView();
     PAUSE_POINT("read.view_taken");
     if (PLANTED_BUG("view_taken_in_two_steps") && view != gateway_.TakeView()) {
-      // The brief's second failure: an old checkpoint under ingest that has since been pruned.
+      // An old checkpoint under ingest that has since been pruned.
       auto torn = std::make_shared<View>(*gateway_.TakeView());
       torn->checkpoint = view->checkpoint;
       view = std::move(torn);

@@ -31,7 +31,7 @@ KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload) {
 
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
   Evidence evidence{.as_of = view->applied_ts()};
-  // The brief's third failure: looking at the client's timestamp hides a newer delete.
+  // Looking at the client's timestamp hides a newer delete.
   const Timestamp at = PLANTED_BUG("write_judged_at_old_timestamp")
                            ? std::min(commit.read_at.value_or(evidence.as_of), evidence.as_of)
                            : evidence.as_of;
