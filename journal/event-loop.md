@@ -30,8 +30,7 @@ The loop calls epoll itself, level-triggered, in about 200 lines. The choice was
 how Asio's reactor works, and the counts above were taken afterwards, to check it.
 
 - A stream does not read: it is handed bytes, in the loop's own buffer. Writes are queued, and leave
-  at the end of the turn. A loop on io_uring with provided buffers would have the same shape, so only
-  `src/net` would change. That loop has not been built.
+  at the end of the turn. That let the loop on io_uring, below, change only `src/net`.
 - TLS works on memory, between the stream and its socket, for the same reason.
 - Pausing a reader costs no call unless bytes arrive while it is paused.
 - A post from another thread writes to the eventfd only if the loop is asleep.
@@ -42,3 +41,64 @@ how Asio's reactor works, and the counts above were taken afterwards, to check i
 Connecting, accepting, timers and signals are now our code, and it runs only on Linux. `tests/net`
 covers the places where such code breaks: handlers that destroy their own stream or another that is
 ready in the same turn, full socket buffers, lost wake-ups, and stopping with work pending.
+
+## epoll against io_uring
+
+Half of the nodes' CPU time on the main job is spent inside system calls, so a loop that batches them
+was built behind the same `EventLoop` and `Stream`. It is
+[event-loop-io-uring.patch](event-loop-io-uring.patch), which applies to commit `1c76d0f`.
+
+- Each thread has one ring, with a single issuer and deferred task work. A turn enters it once.
+- Each stream has one multishot receive, into 256 provided buffers of 32 KiB.
+- A turn's sends are submitted by the call that then sleeps. A small send that succeeds posts no
+  completion, since that would end the sleep at once.
+- Timers are ring timeouts. One loop wakes another with `MSG_RING`, which leaves with its sends.
+- It keeps the pacer. A paced turn enters twice: to send before the pause, and to receive after it.
+
+It passed `tests/net` and `tests/e2e` under ASan and UBSan. An earlier version, with eventfd wake-ups and
+no pacer, passed both under TSan. Neither went through the fault run. Registered descriptors, kernel
+polling threads and zero-copy sends were not tried.
+
+### On a busy machine
+
+These runs alternated on 32 cores with a load average of 50 to 115, so only CPU time and counts are given.
+The figures are the nodes' CPU time for each request, in microseconds, in the order run. The generator
+fell behind in every run of the main job, which makes them void as verdicts. No answer was wrong.
+
+| Load, on 200,000 rows | epoll | io_uring |
+| --- | --- | --- |
+| Before the pacer, with eventfd wake-ups: | | |
+| 3 nodes, 256 connections, closed loop, `RECENT` | 19.9, 19.6, 20.5 | 21.6, 17.9, 15.8 |
+| The same, `LATEST` | 32.8, 38.1, 31.0 | 42.8, 35.1, 30.9 |
+| The same, reads with 7% writes | 40.5, 30.6, 23.5 | 34.4, 32.0, 22.7 |
+| The same, writes | 102, 80, 110 | 105, 117, 105 |
+| Main job, 16 nodes, a tenth of the peak | 75, 73, 102 | 85, 82, 103 |
+| With the pacer: | | |
+| Main job, a quarter of the peak | 60, 66, 83 | 55, 70, 87 |
+| The same, with eventfd wake-ups | | 65, 86, 59 |
+
+At a twentieth of the peak, before the pacer, `perf stat` counted 4.8 and 6.0 system calls for each
+request with epoll, and 3.1 and 3.2 with io_uring. Those include the store's file calls. The profiles show
+why fewer calls saved so little:
+
+| Share of the nodes' CPU time | epoll | io_uring |
+| --- | --- | --- |
+| Inside system calls | 50% | 54% |
+| In the scheduler | 17% | 17% |
+| In `tcp_sendmsg`, with delivery over loopback | 15% | 14% |
+
+### The decision
+
+epoll stays. io_uring had to be over 10% better on the main job to pay for its costs, and was not shown
+to be. Containers often forbid it, and Varve has no second loop to fall back on. It needs Linux 6.1, and
+about 430 more lines. It also takes bytes from the socket before a stream can refuse them, so a paused
+stream may hold up to 8 MiB that the memory budget does not see.
+
+### Wrong guesses
+
+- That the number of system calls decides the cost, as this page begins by saying. TCP and putting threads
+  to sleep cost the same through either interface. Sleeping less often, as the pacer does, needs no ring.
+- That `MSG_RING` would cut the count further. It removed 98% of the `write` calls, but that run also had
+  more context switches, and its total was the same.
+- The first runs of the main job changed the generator's loop along with the nodes', since they are one
+  program. The runs with the pacer use the epoll generator for both.
