@@ -4,8 +4,9 @@
 
 A comparison is easy to win by accident: a slow client library, a default that no operator would keep,
 or a wrong answer that nobody looked at. The figures are in `docs/comparison.md`. This is how the
-harness came to be as it is. Every number here was taken while the machine was very busy (load average
-60 to 140 on 32 cores), in runs of one or two seconds, so only large ratios mean anything.
+harness came to be as it is. Every number before the last section was taken while the machine was very
+busy (load average 60 to 140 on 32 cores), in runs of one or two seconds, so only large ratios mean
+anything.
 
 ## One generator, with no client libraries
 
@@ -40,5 +41,26 @@ Larger pages were expected to make Varve's scan faster. Pages of 1,000 rows gave
 second, and pages of 10,000 gave 429k and 503k, probably because 6 MB does not stay in a core's cache.
 
 A high priority was expected to make a busy machine usable. It did not: the server that only replies
-ranged from 108k to 341k a second, and Valkey, whose I/O threads spin, from 32k to 148k. The published
-figures are from the same machine at a load average of 24 to 82, and should be taken again on an idle one.
+ranged from 108k to 341k a second, and Valkey, whose I/O threads spin, from 32k to 148k.
+
+## The first published figures
+
+They were taken at commit 749aa25 with the same options, at a load average of 24 to 82. Varve met 2 of
+the 14 targets.
+
+| A second: median (worst) of 3 | varve | valkey | kvrocks | postgresql | mongodb | etcd | ceiling |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Reads with 7% writes | 102k (92.4k) | 74.9k (43.5k) | 123k (116k) | 101k (74.3k) | 36.4k (34.9k) | 39.1k (34.2k) |  |
+| The same, LATEST | 77.9k (43.6k) |  |  |  |  |  |  |
+| Point reads, RECENT | 216k (204k) | 189k (185k) | 209k (145k) | 110k (104k) | 50.2k (48.7k) | 35.5k (24.6k) | 540k (133k) |
+| Point reads at a timestamp | 196k (179k) |  |  |  | 54k (48.7k) | 36k (31.6k) |  |
+| Point reads, LATEST | 77.7k (71.1k) |  |  |  |  |  |  |
+| Pipelined reads | 863k (660k) | 948k (835k) | 661k (511k) | 333k (258k) | 256k (242k) | 201k (185k) | 6.01M (1.45M) |
+| One scan | 716k (684k) | 202k (187k) | 139k (131k) | 404k (359k) | 301k (279k) | 157k (156k) |  |
+| One scan, keys only | 1.71M (1.59M) | 1.32M (1.18M) | 671k (647k) | 1.24M (1.19M) | 1.02M (998k) | 537k (427k) |  |
+| Durable writes | 31.2k (21.5k) | 19.4k (16.5k) | 8.69k (6.48k) | 7.61k (7.53k) | 5.84k (5.55k) | 12.4k (11.1k) |  |
+| Pipelined writes | 104k (84.4k) | 97.5k (77.6k) | 79k (71.2k) | 43.1k (41.2k) | 21.3k (15.6k) | 30.4k (23k) |  |
+
+An otherwise idle machine changed the ratios as well as the rates. With 7% writes, Varve went from behind
+Kvrocks to 1.9 times it, and `LATEST` went from 36% of `RECENT` to 78%. Valkey's pipelined writes drew
+level with Varve's. The commit differed too (f8294d3), so the load may not be the whole cause.
