@@ -59,6 +59,32 @@ It passed `tests/net` and `tests/e2e` under ASan and UBSan. An earlier version, 
 no pacer, passed both under TSan. Neither went through the fault run. Registered descriptors, kernel
 polling threads and zero-copy sends were not tried.
 
+### On a quiet machine
+
+Three runs of each, alternately, on 32 AMD EPYC cores, at `1c76d0f` with and without the patch. The generators
+always ran on epoll. The main job had 16 nodes at the peak rate, with 500,000 rows in memory, a directory store
+and a checkpoint every 4 s, timed for only 8 s. The closed loops are those of `bench/compare`: 3 nodes, 256
+connections, 200,000 rows, 2 s each. No answer was wrong, and neither loop held the peak.
+
+| | epoll | io_uring |
+| --- | --- | --- |
+| Main job, nodes' CPU for each request (µs) | 42.4, 42.0, 42.1 | 42.4, 42.3, 41.5 |
+| Main job, read p99 (ms) | 6.9, 5.6, 6.1 | 5.1, 6.3, 11.0 |
+| Main job, read p99 in the worst second (ms) | 13.8, 7.6, 7.9 | 5.9, 7.9, 30.5 |
+| `RECENT`, thousands a second | 456, 511, 510 | 519, 548, 568 |
+| `RECENT`, CPU (µs) | 17.3, 15.6, 15.6 | 15.2, 14.4, 14.0 |
+| `RECENT`, p99 (ms) | 1.29, 1.17, 1.18 | 0.78, 0.79, 0.76 |
+| `LATEST`, thousands a second | 258, 309, 285 | 300, 293, 278 |
+| `LATEST`, CPU (µs) | 26.0, 22.8, 25.2 | 21.8, 22.8, 23.9 |
+| `LATEST`, p99 (ms) | 3.55, 4.80, 5.12 | 2.11, 2.37, 2.53 |
+| Reads with 7% writes, thousands a second | 396, 411, 435 | 473, 447, 488 |
+| Reads with 7% writes, CPU (µs) | 23.7, 24.3, 23.1 | 20.9, 22.0, 20.3 |
+| Reads with 7% writes, p99 (ms) | 1.60, 1.55, 1.47 | 1.10, 1.20, 1.10 |
+
+The main job is a tie. In io_uring's third run the virtual CPUs waited 11 s for their host, against at most 3 s
+in the others, which may explain its p99. In a closed loop io_uring wins: by medians it serves 7% more `RECENT`
+reads and 15% more of the mix, and p99 falls by 29% to 51%. A few nodes with saturated cores would gain from it.
+
 ### On a busy machine
 
 These runs alternated on 32 cores with a load average of 50 to 115, so only CPU time and counts are given.
@@ -89,9 +115,9 @@ why fewer calls saved so little:
 
 ### The decision
 
-epoll stays. io_uring had to be over 10% better on the main job to pay for its costs, and was not shown
-to be. Containers often forbid it, and Varve has no second loop to fall back on. It needs Linux 6.1, and
-about 430 more lines. It also takes bytes from the socket before a stream can refuse them, so a paused
+epoll stays. io_uring had to be over 10% better on the main job to pay for its costs, and it
+tied. Containers often forbid it, and Varve has no second loop to fall back on. It needs Linux 6.1, and
+about 420 more lines. It also takes bytes from the socket before a stream can refuse them, so a paused
 stream may hold up to 8 MiB that the memory budget does not see.
 
 ### Wrong guesses
