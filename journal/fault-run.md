@@ -130,6 +130,8 @@ as its length and CRC, and each file is checked by its own process. With the pla
 clocks added, one seed's short run took 74.6 s, against 74.3 s without them, run side by side. Seven
 minutes with the soak's settings then took 2.1 cores, left 90 MB, and were checked in 18 s.
 
+Two full soaks passed: one with 538 faults, and one at 1c76d0f, after the last fixes, with 546.
+
 ## Limits
 
 - A wait is reduced by the time for which the client's own process was not running. That keeps the 4 s

@@ -66,6 +66,7 @@ All on a 32-core machine that was busy (load 60 to 90).
 | Run | Result |
 | --- | --- |
 | Seeds 3,000,001 to 3,100,000, after the fixes above, 12 jobs | No failure, in 9 min 24 s. 28.5 million requests, 5.9 million commits, 1.2 million faults, 352,000 epochs, 3.8 million checkpoints, 25 simulated days. All 59 probes fired, the rarest in 466 seeds. 6,250 seeds ran twice with equal traces. |
+| Seeds 1 to 100,000 at 1c76d0f, after the review's fixes and the first speed work | No failure. All 59 probes fired, the rarest in 427 seeds. |
 | 256 nodes: seeds 1 to 4 before the last two fixes, and seed 3 after | No failure. Seed 3 takes 13 s of CPU. |
 | 16 nodes, 1,000 seeds | No failure. |
 | Under ASan and UBSan, 600 seeds | No failure. |

@@ -46,7 +46,9 @@ the leader's.
 fence would cost a get each. The fence that ended an epoch is the highest in its directory, with at
 most a few late creates above it, so the collector reads down from the top. A lower fence can only be a
 paused candidate's, in a slot that was already collected. L5 makes every reader discard it, so it is
-deleted like any record.
+deleted like any record. The first version also took an unreadable record for the fence, reasoning that
+keeping it was the cautious choice. But that ended the search, so the real fence below it was deleted.
+The simulator turned this into two leaders.
 
 **A leader deletes only to its own floor.** The newest root may be a successor's, with a floor past the
 fence in this leader's directory. A deposed leader that used it would delete its own fence, and could
