@@ -121,6 +121,10 @@ In the checker:
   during a later partition, and `PIN RECENT` that was held through a failover for longer than the
   retention.
 
+A separate, model-made review of those corrections found two that excused too much. Every reply to
+`STEPDOWN` had gone unjudged, and a refused `PIN LATEST` could name a stale timestamp. Both are checked
+again. That came after the soaks; six short runs pass with it.
+
 ## Cost
 
 On a 32-core machine that was busy with builds (load average 50 to 85), a short run takes about 80 s on

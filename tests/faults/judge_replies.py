@@ -24,6 +24,7 @@ from .history import (
     SideExchange,
     Stall,
     Step,
+    Stepdown,
     Unpin,
     When,
     Write,
@@ -39,6 +40,8 @@ _MAX_WAIT = 4 * SECOND
 _AT_ONCE = SECOND
 # The clients send nothing that deserves ERR or FUTURE, and nothing damages the store.
 _DUE_ERRORS = {"TOOOLD", "LAGGING", "CONFLICT", "NOLEADER", "OVERLOADED", "UNKNOWN", "UNAVAILABLE"}
+# STEPDOWN is rightly refused if its successor is down, or loses the election.
+_NO_SUCCESSOR = re.compile("may lead|did not take over|no other node took over")
 
 
 @dataclass
@@ -82,7 +85,9 @@ class ReplyJudge:
                 self.findings.counts["ms that clients were stalled"] += (
                     event.end - event.start
                 ) // 1000
-            # STEPDOWN may take long, and is rightly refused if it names a node that is down.
+            elif isinstance(event, Stepdown):
+                if not (event.call.error == "ERR" and _NO_SUCCESSOR.search(event.call.message)):
+                    self._judge_call(event.call, timed=False)
             elif isinstance(event, (Read, Write, Page, Step, Pin, Unpin, Info, Digest)):
                 self._judge_call(event.call, timed=not isinstance(event, Digest))
                 if self._oracle and isinstance(event, (Read, Write, Page, Step, Pin)):
@@ -167,6 +172,9 @@ class ReplyJudge:
             named = [int(number) for number in re.findall(r"\d{10,}", call.message)]
             # PIN first resolves LATEST or RECENT, and the horizon may pass that before the grant.
             if isinstance(event, Pin) and isinstance(when, str) and named:
+                floor = oracle.floor.at(call.sent - (0 if when == "LATEST" else _MAX_LAG))
+                if min(named) < floor:
+                    self.findings.violation(when.lower(), f"{floor} had been acknowledged", event)
                 when = min(named)
             horizon = timeline.highest_horizon.at(oracle.ceiling.at(call.done))
             if not isinstance(when, int) or when not in named or max(named) <= when:
