@@ -1,5 +1,6 @@
 #include "sim/world/sim_network.h"
 
+#include <array>
 #include <deque>
 
 #include "base/envelope.h"
@@ -26,6 +27,7 @@ struct SimNetwork::End {
   std::string peer_address;
   std::weak_ptr<End> peer;
   Executor* executor = nullptr;  // Unset until accepted.
+  PeerService service = {};
   Link::Handlers handlers;
   std::deque<Packet> incoming;
   size_t unread_bytes = 0;
@@ -71,37 +73,41 @@ class SimNetwork::Listener : public Transport {
  public:
   Listener(SimNetwork& network, Process& process) : network_(network), process_(process) {
     INVARIANT(network_.listeners_.emplace(process.name(), this).second, "an address has one user");
+    for (auto& handler : on_accept_) handler = std::make_shared<AcceptHandler>();
   }
   ~Listener() override { network_.listeners_.erase(process_.name()); }
 
-  std::unique_ptr<Link> Dial(const std::string& address) override {
+  std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override {
     std::erase_if(network_.ends_, [](const auto& end) { return end->closed; });
     const auto near = std::make_shared<End>(End{process_.name(), address, {}, &executor()});
     const auto far = std::make_shared<End>(End{address, process_.name(), near});
     near->peer = far;
+    far->service = service;
     network_.ends_.insert(network_.ends_.end(), {near, far});
     network_.Pump(far);
     return std::make_unique<SimLink>(network_, near);
   }
 
-  void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) override {
-    *on_accept_ = std::move(handler);
+  void OnAccept(PeerService service, AcceptHandler handler) override {
+    *HandlerOf(service) = std::move(handler);
   }
 
   Executor& executor() const { return process_.executor(); }
 
-  void Offer(std::unique_ptr<Link> link) {
-    executor().Post([weak = std::weak_ptr(on_accept_), link = std::move(link)]() mutable {
+  void Offer(PeerService service, std::unique_ptr<Link> link) {
+    executor().Post([weak = std::weak_ptr(HandlerOf(service)), link = std::move(link)]() mutable {
       if (const auto handler = weak.lock(); handler && *handler) (*handler)(std::move(link));
     });
   }
 
  private:
-  using AcceptHandler = std::function<void(std::unique_ptr<Link>)>;
+  const std::shared_ptr<AcceptHandler>& HandlerOf(PeerService service) {
+    return on_accept_[static_cast<size_t>(service)];
+  }
 
   SimNetwork& network_;
   Process& process_;
-  std::shared_ptr<AcceptHandler> on_accept_ = std::make_shared<AcceptHandler>();
+  std::array<std::shared_ptr<AcceptHandler>, kPeerServices> on_accept_;
 };
 
 std::unique_ptr<Transport> SimNetwork::Listen(Process& process) {
@@ -147,7 +153,7 @@ void SimNetwork::Accept(const std::shared_ptr<End>& end) {
   const auto listener = listeners_.find(end->address);
   if (listener == listeners_.end()) return;
   end->executor = &listener->second->executor();
-  listener->second->Offer(std::move(link));
+  listener->second->Offer(end->service, std::move(link));
 }
 
 void SimNetwork::Unblock(const std::vector<std::pair<std::string, std::string>>& blocks) {

@@ -32,14 +32,20 @@ class Link {
   virtual size_t queued_bytes() const = 0;
 };
 
+// What a link is for. The dialler names it, and the other end has a handler for each.
+enum class PeerService : uint8_t { kLeader, kRelay, kCache };
+inline constexpr size_t kPeerServices = 3;
+
 // Gives links only to and from peers that have proved that they belong to the cluster.
 class Transport {
  public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Link>)>;
+
   virtual ~Transport() = default;
 
-  virtual std::unique_ptr<Link> Dial(const std::string& address) = 0;
-  // Replaces the handler of incoming links. Without one they are closed.
-  virtual void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) = 0;
+  virtual std::unique_ptr<Link> Dial(const std::string& address, PeerService service) = 0;
+  // Replaces the handler of the service's incoming links. Without one they are closed.
+  virtual void OnAccept(PeerService service, AcceptHandler handler) = 0;
 };
 
 }  // namespace varve

@@ -85,7 +85,7 @@ Task<> NodeProcess::Stop() {
   protocol_.Call([this] {
     protocol_.tasks().Cancel();
     if (node_) node_->Stop();
-    if (transport_) transport_->OnAccept(nullptr);
+    if (transport_) transport_->OnAccept(PeerService::kLeader, nullptr);
   });
   for (EventLoop& loop : serving_) loop.Stop();
   for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_}) loop->Stop();

@@ -30,11 +30,13 @@ constexpr size_t kLeastCompressedBytes = 1 * kKiB;
 Downstream::Downstream(NodeContext& node, std::function<void(Forward)> on_forward)
     : node_(node), on_forward_(std::move(on_forward)), began_at_(Now()) {
   node_.shared.environment.transport->OnAccept(
-      [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
+      PeerService::kLeader, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
   tasks_.Spawn(RosterLoop());
 }
 
-Downstream::~Downstream() { node_.shared.environment.transport->OnAccept(nullptr); }
+Downstream::~Downstream() {
+  node_.shared.environment.transport->OnAccept(PeerService::kLeader, nullptr);
+}
 
 void Downstream::Push(const Confirmation& confirmation) {
   const LogPosition position = confirmation.record.position;

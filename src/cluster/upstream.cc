@@ -38,7 +38,7 @@ Task<> Upstream::DialLoop(std::string address) {
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
     heard_at_ = dialled_at;
-    link_ = node_.shared.environment.transport->Dial(address);
+    link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
     link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
                   .on_close = [this] { Break(); }});
     Send(Hello{node_.shared.self, node_.replica.tailer().next().slot});

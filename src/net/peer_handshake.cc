@@ -5,17 +5,19 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kMagic = "VARVE/1\n";
-constexpr size_t kGreetingBytes = kMagic.size() + kProofBytes;
+constexpr std::string_view kMagic = "VARVE/2\n";
+constexpr size_t kChallengeBytes = 1 + kProofBytes;
+constexpr size_t kGreetingBytes = kMagic.size() + kChallengeBytes;
 constexpr size_t kHandshakeBytes = kGreetingBytes + kProofBytes;
 
 }  // namespace
 
-PeerHandshake::PeerHandshake(Role role, std::string secret, std::string channel_binding)
+PeerHandshake::PeerHandshake(Role role, std::string secret, std::string channel_binding,
+                             PeerService asked)
     : role_(role),
       secret_(std::move(secret)),
       channel_binding_(std::move(channel_binding)),
-      challenge_(NewSecret()) {}
+      challenge_(static_cast<char>(asked) + NewSecret()) {}
 
 std::string PeerHandshake::Greeting() const { return std::string(kMagic) + challenge_; }
 
@@ -23,7 +25,8 @@ Result<std::string> PeerHandshake::Receive(std::string_view& input) {
   const size_t before = received_.size();
   received_.append(input.substr(0, kHandshakeBytes - before));
   input.remove_prefix(received_.size() - before);
-  if (!kMagic.starts_with(received_.substr(0, kMagic.size()))) {
+  if (!kMagic.starts_with(received_.substr(0, kMagic.size())) ||
+      (received_.size() > kMagic.size() && static_cast<size_t>(service()) >= kPeerServices)) {
     return Error{ErrorCode::kInvalid, "it does not speak this version of the peer protocol"};
   }
 
@@ -39,8 +42,12 @@ Result<std::string> PeerHandshake::Receive(std::string_view& input) {
   return dialler ? reply : Prove(secret_, Statement(role_));
 }
 
+PeerService PeerHandshake::service() const {
+  return static_cast<PeerService>(received_[kMagic.size()]);
+}
+
 std::string PeerHandshake::Statement(Role prover) const {
-  const std::string other = received_.substr(kMagic.size(), kProofBytes);
+  const std::string other = received_.substr(kMagic.size(), kChallengeBytes);
   return (prover == Role::kDialler ? "dial" : "accept") +
          (prover == role_ ? challenge_ + other : other + challenge_) + channel_binding_;
 }

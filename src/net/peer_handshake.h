@@ -4,21 +4,22 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/transport.h"
 
 namespace varve {
 
 // How two nodes show each other that they know the cluster's secret, without sending it:
 //
-//   both:      "VARVE/1\n", and a fresh challenge of 32 bytes
+//   both:      "VARVE/2\n", and a challenge: the service that it asks for, and 32 fresh bytes
 //   dialler:   HMAC-SHA256(secret, "dial" + its challenge + the other's + the TLS channel binding)
 //   acceptor:  the same with "accept", but only if the dialler's proof was right
 //
-// Every part has a fixed size, so a stranger can make a node hold at most 72 bytes.
+// Every part has a fixed size, so a stranger can make a node hold at most 73 bytes.
 class PeerHandshake {
  public:
   enum class Role : uint8_t { kDialler, kAcceptor };
 
-  PeerHandshake(Role role, std::string secret, std::string channel_binding);
+  PeerHandshake(Role role, std::string secret, std::string channel_binding, PeerService asked = {});
 
   // What to send first.
   std::string Greeting() const;
@@ -26,6 +27,8 @@ class PeerHandshake {
   Result<std::string> Receive(std::string_view& input);
 
   bool proven() const { return proven_; }
+  // What the dialler asked for. Call it at the acceptor, once proven.
+  PeerService service() const;
 
  private:
   std::string Statement(Role prover) const;

@@ -16,8 +16,10 @@ Counter received_bytes("link_received_bytes", "Bytes of messages received from o
 
 }  // namespace
 
-TcpLink::TcpLink(const Address& address, const PeerSecurity& security, Verdict verdict)
+TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity& security,
+                 Verdict verdict)
     : role_(PeerHandshake::Role::kDialler),
+      asked_(service),
       security_(security),
       verdict_(std::move(verdict)),
       peer_(address.ToString()),
@@ -60,7 +62,7 @@ void TcpLink::Send(Bytes message) {
 size_t TcpLink::queued_bytes() const { return stream_ ? held_bytes_ + stream_->queued_bytes() : 0; }
 
 void TcpLink::OnOpen() {
-  handshake_.emplace(role_, security_.secret, stream_->ChannelBinding());
+  handshake_.emplace(role_, security_.secret, stream_->ChannelBinding(), asked_);
   stream_->Write(handshake_->Greeting());
 }
 

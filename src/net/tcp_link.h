@@ -26,7 +26,8 @@ class TcpLink final : public Link, private Stream::Handler {
   // Called once, when the other end has proved itself or failed to. It may destroy the link.
   using Verdict = std::function<void(TcpLink& link, const Status& proven)>;
 
-  TcpLink(const Address& address, const PeerSecurity& security, Verdict verdict);
+  TcpLink(const Address& address, PeerService service, const PeerSecurity& security,
+          Verdict verdict);
   TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdict);
   ~TcpLink() override { shared_->destroyed = true; }
 
@@ -35,6 +36,8 @@ class TcpLink final : public Link, private Stream::Handler {
   size_t queued_bytes() const override;
 
   const std::string& peer() const { return peer_; }
+  // Once the other end has proved itself.
+  PeerService service() const { return handshake_->service(); }
 
  private:
   // Outlives the link while a handler runs.
@@ -53,6 +56,7 @@ class TcpLink final : public Link, private Stream::Handler {
   void ReceiveMessage(std::string_view& bytes);
 
   const PeerHandshake::Role role_;
+  const PeerService asked_ = {};
   const PeerSecurity security_;
   Verdict verdict_;  // Empty once it is given.
   std::string peer_;

@@ -20,10 +20,10 @@ TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity secu
   listener_->Start([this](Descriptor socket) { Admit(std::move(socket)); });
 }
 
-std::unique_ptr<Link> TcpTransport::Dial(const std::string& address) {
+std::unique_ptr<Link> TcpTransport::Dial(const std::string& address, PeerService service) {
   const Result<Address> parsed = ParseAddress(address);
   // No host has an empty name, so a malformed address fails as any other dial does.
-  return std::make_unique<TcpLink>(parsed.ok() ? *parsed : Address(), security_,
+  return std::make_unique<TcpLink>(parsed.ok() ? *parsed : Address(), service, security_,
                                    [this](TcpLink& link, const Status& proven) {
                                      if (!proven.ok()) Complain(link, proven.error());
                                    });
@@ -44,7 +44,8 @@ void TcpTransport::Judge(const TcpLink& link, const Status& proven) {
   unproven_.erase(place);
   if (!proven.ok()) return Complain(*judged, proven.error());
   // A copy, since the handler may replace itself.
-  if (const auto handler = on_accept_) handler(std::move(judged));
+  const AcceptHandler handler = on_accept_[static_cast<size_t>(judged->service())];
+  if (handler) handler(std::move(judged));
 }
 
 void TcpTransport::Complain(const TcpLink& link, const Error& reason) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <array>
 #include <list>
 #include <memory>
 #include <string>
@@ -19,9 +19,9 @@ class TcpTransport final : public Transport {
 
   TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security);
 
-  std::unique_ptr<Link> Dial(const std::string& address) override;
-  void OnAccept(std::function<void(std::unique_ptr<Link>)> handler) override {
-    on_accept_ = std::move(handler);
+  std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override;
+  void OnAccept(PeerService service, AcceptHandler handler) override {
+    on_accept_[static_cast<size_t>(service)] = std::move(handler);
   }
 
  private:
@@ -30,7 +30,7 @@ class TcpTransport final : public Transport {
   void Complain(const TcpLink& link, const Error& reason);
 
   const PeerSecurity security_;
-  std::function<void(std::unique_ptr<Link>)> on_accept_;
+  std::array<AcceptHandler, kPeerServices> on_accept_;
   std::list<std::unique_ptr<TcpLink>> unproven_;
   Instant last_complaint_ = kLongAgo;
   std::unique_ptr<Listener> listener_;

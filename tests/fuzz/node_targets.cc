@@ -80,7 +80,7 @@ bool RunToLeader(const std::string& input) {
     std::get<Forward>(*decoded).epoch = rig.node().view()->leadership->epoch;
     message = Text(*decoded);
   }
-  rig.Say(rig.peer().Dial("node"), messages);
+  rig.Say(rig.peer().Dial("node", PeerService::kLeader), messages);
   rig.world().RunFor(220ms);  // The leader looks at its followers' clocks four times a second.
   return rig.Settle();
 }
@@ -137,7 +137,8 @@ bool RunToFollower(const std::string& input) {
     message = Text(*decoded);
   }
   rig.ElectPeer();
-  rig.peer().OnAccept([&](std::unique_ptr<Link> link) { rig.Say(std::move(link), messages); });
+  rig.peer().OnAccept(PeerService::kLeader,
+                      [&](std::unique_ptr<Link> link) { rig.Say(std::move(link), messages); });
   rig.node().Start();
   return rig.Settle();
 }

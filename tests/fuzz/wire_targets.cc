@@ -90,7 +90,7 @@ bool RunHandshake(const std::string& input) {
 }
 
 Inputs HandshakeSeeds() {
-  const std::string almost_all = "VARVE/1\n" + std::string(63, 'x');
+  const std::string almost_all = "VARVE/2\n\1" + std::string(63, 'x');
   return {"0" + almost_all, "1" + almost_all};
 }
 

@@ -34,12 +34,13 @@ class TransportTest : public NetworkTest {
     std::unique_ptr<Listener> listener = Listen();
     address_ = listener->address();
     acceptor_ = std::make_unique<TcpTransport>(std::move(listener), security);
-    acceptor_->OnAccept([this](std::unique_ptr<Link> link) { accepted_.Start(std::move(link)); });
+    acceptor_->OnAccept(PeerService::kRelay,
+                        [this](std::unique_ptr<Link> link) { accepted_.Start(std::move(link)); });
   }
 
-  void Dial(const PeerSecurity& security) {
+  void Dial(const PeerSecurity& security, PeerService service = PeerService::kRelay) {
     dialler_ = std::make_unique<TcpTransport>(Listen(), security);
-    dialled_.Start(dialler_->Dial(address_.ToString()));
+    dialled_.Start(dialler_->Dial(address_.ToString(), service));
   }
 
   void ExpectMessagesArriveWhole(const PeerSecurity& security) {
@@ -81,9 +82,16 @@ TEST_F(TransportTest, ANodeOfAnotherClusterGetsNoLink) {
 
 TEST_F(TransportTest, WithNoHandlerLinksAreClosed) {
   Serve(security_);
-  acceptor_->OnAccept(nullptr);
+  acceptor_->OnAccept(PeerService::kRelay, nullptr);
   Dial(security_);
   EXPECT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+}
+
+TEST_F(TransportTest, ALinkGoesOnlyToTheHandlerOfItsService) {
+  Serve(security_);
+  Dial(security_, PeerService::kLeader);
+  EXPECT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+  EXPECT_EQ(accepted_.link, nullptr);
 }
 
 TEST_F(TransportTest, AFailedDialClosesLater) {

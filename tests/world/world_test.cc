@@ -77,11 +77,11 @@ TEST(SimNetwork, PartitionStallsMessagesInOrderAndBreakClosesBothEnds) {
   const Link::Handlers handlers{[&](const Bytes& message) { heard.emplace_back(message.view()); },
                                 [&] { heard.emplace_back("close"); }};
   std::unique_ptr<Link> accepted;
-  b->OnAccept([&](std::unique_ptr<Link> link) {
+  b->OnAccept(PeerService::kLeader, [&](std::unique_ptr<Link> link) {
     accepted = std::move(link);
     accepted->Start(handlers);
   });
-  const auto dialled = a->Dial("b");
+  const auto dialled = a->Dial("b", PeerService::kLeader);
   dialled->Start(handlers);
   dialled->Send(Bytes::Copy("1"));
   world.RunFor(1s);
