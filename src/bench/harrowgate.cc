@@ -35,14 +35,17 @@ Task<Result<Duration>> FetchSetting(client::Client& client, std::string name) {
   co_return ParseDuration(value);
 }
 
-// Says through the cluster that this driver has loaded its share, and waits for the others.
-Task<Status> MeetOtherDrivers(client::Client& client, const Scenario& scenario) {
+// Says through the cluster that this driver's share is ready, and waits for the others.
+Task<Status> MeetOtherDrivers(client::Client& client, const Scenario& scenario,
+                              Evidence& evidence) {
   const auto key_of = [](uint64_t driver) { return fmt::format("bench/driver/{}", driver); };
-  const std::string seed = fmt::to_string(scenario.seed);
-  CO_RETURN_IF_ERROR(co_await client.Commit({"PUT", key_of(scenario.share.index), seed}));
+  const std::string run = fmt::format("{}/{}", scenario.seed, scenario.rerun);
+  CO_ASSIGN_OR_RETURN(const Timestamp ts,
+                      co_await client.Commit({"PUT", key_of(scenario.share.index), run}));
+  evidence.NoteCommit(ts);
   for (uint64_t driver = 0; driver < scenario.share.count;) {
     CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"GET", key_of(driver)}));
-    if (client::ReplyReader(reply.view()).TextOrNil() == seed) {
+    if (client::ReplyReader(reply.view()).TextOrNil() == run) {
       ++driver;
     } else {
       co_await Sleep(50ms);
@@ -108,13 +111,12 @@ Task<Status> Run::Prepare() {
                       co_await FetchSetting(client, "checkpoint-interval"));
   CO_ASSIGN_OR_RETURN(results_.lease, co_await FetchSetting(client, "lease"));
   const Instant start = Now();
-  CO_RETURN_IF_ERROR(co_await Load(crew_, target_, rows_));
-  CO_RETURN_IF_ERROR(co_await Load(crew_, target_, documents_));
-  results_.load_took = Elapsed(start, Now());
-  if (scenario().share.count > 1) {
-    narrator_.Say("Waiting for the other drivers to load their shares.");
-    CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario()));
+  for (Ledger* ledger : {&rows_, &documents_}) {
+    CO_RETURN_IF_ERROR(co_await (scenario().rerun > 0 ? Adopt : Load)(crew_, target_, *ledger));
   }
+  results_.load_took = Elapsed(start, Now());
+  if (scenario().share.count > 1) narrator_.Say("Waiting for the other drivers.");
+  CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario(), evidence_));
   CO_ASSIGN_OR_RETURN(loaded_.value, co_await client.CallForInteger({"NOW"}));
   CheckLatest(rows_, 0, loaded_, evidence_.acknowledged());
   evidence_.NoteRead(loaded_);
@@ -252,6 +254,7 @@ Status Validate(const Scenario& scenario, bool own_cluster) {
   const std::initializer_list<std::pair<bool, const char*>> mistakes = {
       {share.index >= share.count, "--driver must be less than --drivers"},
       {share.count > 1 && own_cluster, "several drivers need a running cluster: give --node"},
+      {scenario.rerun > 0 && own_cluster, "--rerun needs a running cluster: give --node"},
       {scenario.document_share < 1 && scenario.rows < share.count,
        "--rows must give each driver a row"},
       {scenario.document_share > 0 && scenario.documents < share.count,

@@ -58,7 +58,9 @@ using Objections = std::vector<std::string>;
 // outcome is unknown stays in doubt until a read shows it, and excuses only what it could cause.
 class KeyHistory {
  public:
-  explicit KeyHistory(Timestamp loaded) : commits_{{.state = {.ts = loaded}}} {}
+  explicit KeyHistory(const KeyState& first)
+      : commits_{{.state = first}}, last_begun_(first.write) {}
+  explicit KeyHistory(Timestamp loaded) : KeyHistory(KeyState{.ts = loaded}) {}
 
   const KeyState& newest() const { return commits_.back().state; }
 
@@ -100,7 +102,7 @@ class KeyHistory {
   void Decide(const ConflictClaim& conflict, WriteId last_begun, Objections& objections);
 
   absl::InlinedVector<Commit, 2> commits_;  // Oldest first.
-  WriteId last_begun_ = 0;
+  WriteId last_begun_;
   std::unique_ptr<Unsettled> unsettled_;
 };
 

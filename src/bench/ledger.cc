@@ -4,20 +4,34 @@ namespace varve::bench {
 namespace {
 
 constexpr size_t kStripes = 1024;
+// For each driver, so that their shares of a small dataset are about equal.
+constexpr uint64_t kLeastBlocks = 16;
 
 }  // namespace
 
 Ledger::Ledger(Dataset dataset, Share share, Evidence& evidence)
     : dataset_(dataset),
-      share_(share),
+      share_{share.index, share.count,
+             std::clamp<uint64_t>(dataset.size() / share.count / kLeastBlocks, 1, batch_keys())},
       evidence_(evidence),
-      histories_(share.Of(dataset.size())),
+      histories_(share_.Of(dataset.size())),
       loaded_((own_keys() / batch_keys()) + 1),
       stripes_(kStripes) {}
 
 void Ledger::NoteLoaded(uint64_t batch, Timestamp ts) {
   loaded_[batch] = ts;
   evidence_.NoteCommit(ts);
+}
+
+void Ledger::Adopt(uint64_t key, const ReadClaim& read) {
+  const bool present = read.version != Timestamp{};
+  Timestamp& loaded = loaded_[share_.Position(key) / batch_keys()];
+  if (present && read.write == 0) {
+    if (loaded == Timestamp{}) loaded = read.version;
+    if (loaded == read.version) return;
+  }
+  // When it was deleted is unknown, and no condition reaches back that far.
+  HistoryOf(key) = std::make_unique<KeyHistory>(KeyState{read.version, read.write, present});
 }
 
 KeyState Ledger::Newest(uint64_t key) {

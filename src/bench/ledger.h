@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -10,23 +11,35 @@
 
 namespace varve::bench {
 
-// One driver's part of the keys: those whose number is `index` modulo `count`.
+// One driver's part of some numbered things, which are dealt out in blocks of consecutive ones.
 struct Share {
   uint64_t index = 0;
   uint64_t count = 1;
+  uint64_t block = 1;
 
-  bool Has(uint64_t key) const { return key % count == index; }
+  bool Has(uint64_t key) const { return key / block % count == index; }
   // Its keys are numbered from 0 by position.
-  uint64_t Key(uint64_t position) const { return (position * count) + index; }
-  uint64_t Position(uint64_t key) const { return key / count; }
+  uint64_t Key(uint64_t position) const {
+    return (((position / block * count) + index) * block) + (position % block);
+  }
+  uint64_t Position(uint64_t key) const { return (key / block / count * block) + (key % block); }
+  // The keys from `position` up to this position are consecutive.
+  uint64_t RunEnd(uint64_t position) const {
+    return count == 1 ? UINT64_MAX : ((position / block) + 1) * block;
+  }
   // How many of the first `total` things are in it.
-  uint64_t Of(uint64_t total) const { return (total + count - 1 - index) / count; }
+  uint64_t Of(uint64_t total) const {
+    const uint64_t rest = total % (block * count);
+    return (total / (block * count) * block) +
+           std::min(block, rest - std::min(rest, index * block));
+  }
 };
 
 // The history of every key of a dataset that this driver writes. A key that was only loaded costs
 // one null pointer. Any thread may use it.
 class Ledger {
  public:
+  // Deals the keys out in blocks of a batch, so that a driver can scan its own.
   Ledger(Dataset dataset, Share share, Evidence& evidence);
 
   const Dataset& dataset() const { return dataset_; }
@@ -34,9 +47,11 @@ class Ledger {
   Evidence& evidence() const { return evidence_; }
   uint64_t own_keys() const { return histories_.size(); }
 
-  // Keys are loaded in batches of consecutive positions, all before any call below.
+  // Keys are loaded in batches of consecutive positions, or else adopted, before any other use.
   uint64_t batch_keys() const { return dataset_.documents() ? 16 : 1000; }
   void NoteLoaded(uint64_t batch, Timestamp ts);
+  // Starts a key's history from what a read found. One thread adopts all the keys of a batch.
+  void Adopt(uint64_t key, const ReadClaim& read);
 
   // As in KeyHistory, for a key in the share. Objections go to the evidence.
   KeyState Newest(uint64_t key);

@@ -11,7 +11,7 @@ using Verb = Op::Verb;
 constexpr std::array<const char*, 5> kVerbs{"PUT", "INSERT", "UPDATE", "DELETE", "CHECK"};
 
 void CheckEntry(Ledger& ledger, uint64_t key, Timestamp ts, std::optional<std::string_view> value,
-                Timestamp version) {
+                Timestamp version, ScanCheck::Use use = ScanCheck::Use::kJudge) {
   const std::optional<WriteId> write = value ? ledger.dataset().Identify(key, *value) : 0;
   if (!write) {
     ledger.NoteWrong(key, fmt::format("a read at {} gave {} bytes that were never its value: {}",
@@ -19,6 +19,8 @@ void CheckEntry(Ledger& ledger, uint64_t key, Timestamp ts, std::optional<std::s
   } else if (version > ts || value.has_value() != (version > Timestamp{})) {
     ledger.NoteWrong(key, fmt::format("a read at {} gave {} with version {}", ts,
                                       value ? "a value" : "nil", version));
+  } else if (use == ScanCheck::Use::kAdopt) {
+    ledger.Adopt(key, {ts, version, *write});
   } else {
     ledger.Judge(key, ReadClaim{ts, version, *write});
   }
@@ -135,13 +137,13 @@ void ScanCheck::Check(const client::Page& page) {
       continue;
     }
     ClaimAbsentUntil(key);
-    CheckEntry(ledger_, next_++, ts_, row.value, row.version);
+    CheckEntry(ledger_, next_++, ts_, row.value, row.version, use_);
   }
   if (!page.next) ClaimAbsentUntil(end_);
 }
 
 void ScanCheck::ClaimAbsentUntil(uint64_t key) {
-  for (; next_ < key; ++next_) ledger_.Judge(next_, ReadClaim{.ts = ts_});
+  for (; next_ < key; ++next_) CheckEntry(ledger_, next_, ts_, std::nullopt, {}, use_);
 }
 
 }  // namespace varve::bench

@@ -45,8 +45,11 @@ void CheckWrite(Ledger& ledger, const Write& write, const Result<std::string_vie
 // Follows one forward scan at `ts` of the keys from `first` up to, but not including, `end`.
 class ScanCheck {
  public:
-  ScanCheck(Ledger& ledger, Timestamp ts, uint64_t first, uint64_t end)
-      : ledger_(ledger), ts_(ts), next_(first), end_(end) {}
+  // What becomes of each key's state: it is judged by its history, or begins that history.
+  enum class Use : uint8_t { kJudge, kAdopt };
+
+  ScanCheck(Ledger& ledger, Timestamp ts, uint64_t first, uint64_t end, Use use = Use::kJudge)
+      : ledger_(ledger), ts_(ts), next_(first), end_(end), use_(use) {}
 
   client::ScanOptions options(size_t page_rows) const;
   // Every key before this one is accounted for.
@@ -61,6 +64,7 @@ class ScanCheck {
   const Timestamp ts_;
   uint64_t next_;
   const uint64_t end_;
+  const Use use_;
 };
 
 }  // namespace varve::bench

@@ -10,6 +10,8 @@
 namespace varve::bench {
 namespace {
 
+constexpr size_t kBatchesInFlight = 32;
+
 // Shared with the jobs, which outlive a cancelled sweep.
 struct Sweep {
   Sweep(const std::string& label, const Ledger& ledger, uint64_t keys)
@@ -17,6 +19,7 @@ struct Sweep {
 
   std::optional<client::ProgressBar> progress;
   std::atomic<uint64_t> next_batch = 0;
+  std::atomic<uint64_t> rows_found = 0;
 };
 
 Task<Status> RunAll(Crew& crew, std::vector<Crew::Job> jobs, Sweep& sweep) {
@@ -52,16 +55,53 @@ Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Swee
   }
 }
 
-Task<Status> AuditPart(const Target& target, size_t turn, ScanCheck check, Timestamp ts,
-                       Sweep& sweep) {
-  client::Client client = ClientOf(target, turn);
-  for (client::Scan scan(client, ts, check.options(kDefaultPageRows)); !scan.done();) {
-    CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
-    const uint64_t before = check.next();
-    check.Check(page);
-    sweep.progress->Add(check.next() - before);
+// Some whole batches of a ledger's positions.
+struct Part {
+  size_t turn;
+  uint64_t first;
+  uint64_t end;
+};
+
+Task<Status> ScanPart(const Target& target, Ledger& ledger, Part part, Timestamp ts,
+                      ScanCheck::Use use, Sweep& sweep) {
+  client::Client client = ClientOf(target, part.turn);
+  const Share& share = ledger.share();
+  for (uint64_t position = part.first; position < part.end; position = share.RunEnd(position)) {
+    const uint64_t last = std::min(share.RunEnd(position), part.end) - 1;
+    ScanCheck check(ledger, ts, share.Key(position), share.Key(last) + 1, use);
+    for (client::Scan scan(client, ts, check.options(kDefaultPageRows)); !scan.done();) {
+      CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
+      const uint64_t before = check.next();
+      check.Check(page);
+      sweep.progress->Add(check.next() - before);
+      sweep.rows_found += page.rows.size();
+    }
   }
   co_return kOk;
+}
+
+// Reads the ledger's share under a pin at LATEST, and gives how many of its keys were present.
+Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledger,
+                                 ScanCheck::Use use) {
+  const uint64_t keys = ledger.own_keys();
+  if (keys == 0) co_return 0;
+  client::Client client = ClientOf(target, 0);
+  client::Pin pin(client);
+  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take("LATEST"));
+  CheckLatest(ledger, 0, ts, ledger.evidence().acknowledged());
+  const auto sweep = std::make_shared<Sweep>("Checking", ledger, keys);
+  const size_t parts = std::max(crew.threads(), target.addresses.size() / ledger.share().count);
+  const uint64_t part_keys = ((keys / ledger.batch_keys() / parts) + 1) * ledger.batch_keys();
+  std::vector<Crew::Job> jobs;
+  for (uint64_t first = 0; first < keys; first += part_keys) {
+    const Part part{(ledger.share().index * parts) + jobs.size(), first,
+                    std::min(first + part_keys, keys)};
+    jobs.emplace_back(
+        [=, &target, &ledger] { return ScanPart(target, ledger, part, ts, use, *sweep); });
+  }
+  CO_RETURN_IF_ERROR(co_await RunAll(crew, std::move(jobs), *sweep));
+  CO_RETURN_IF_ERROR(co_await pin.Release());
+  co_return sweep->rows_found.load();
 }
 
 }  // namespace
@@ -76,28 +116,26 @@ Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger) {
   if (ledger.own_keys() == 0) co_return kOk;
   const auto sweep = std::make_shared<Sweep>("Loading ", ledger, ledger.own_keys());
   std::vector<Crew::Job> jobs;
-  for (size_t turn = 0; turn < std::max<size_t>(16, 2 * target.addresses.size()); ++turn) {
+  // More at once, from all drivers together, would only wait at the leader until they timed out.
+  const size_t at_once = std::max<size_t>(kBatchesInFlight / ledger.share().count, 1);
+  for (size_t job = 0; job < at_once; ++job) {
+    const size_t turn = (ledger.share().index * at_once) + job;
     jobs.emplace_back([&, turn, sweep] { return LoadBatches(target, turn, ledger, *sweep); });
   }
   co_return co_await RunAll(crew, std::move(jobs), *sweep);
 }
 
+Task<Status> Adopt(Crew& crew, const Target& target, Ledger& ledger) {
+  CO_ASSIGN_OR_RETURN(const uint64_t found,
+                      co_await ScanShare(crew, target, ledger, ScanCheck::Use::kAdopt));
+  if (found >= ledger.own_keys() / 2) co_return kOk;
+  co_return MakeError(ErrorCode::kInvalid, "only {} of {} {}s are loaded: leave out --rerun", found,
+                      ledger.own_keys(), ledger.dataset().name());
+}
+
 Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger) {
-  const uint64_t keys = ledger.dataset().size();
-  if (keys == 0) co_return kOk;
-  client::Client client = ClientOf(target, 0);
-  client::Pin pin(client);
-  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take("LATEST"));
-  CheckLatest(ledger, 0, ts, ledger.evidence().acknowledged());
-  const auto sweep = std::make_shared<Sweep>("Checking", ledger, keys);
-  const size_t parts = std::max(crew.threads(), target.addresses.size());
-  std::vector<Crew::Job> jobs;
-  for (size_t part = 0; part < parts; ++part) {
-    const ScanCheck check(ledger, ts, keys * part / parts, keys * (part + 1) / parts);
-    jobs.emplace_back([=, &target] { return AuditPart(target, part, check, ts, *sweep); });
-  }
-  CO_RETURN_IF_ERROR(co_await RunAll(crew, std::move(jobs), *sweep));
-  co_return co_await pin.Release();
+  CO_RETURN_IF_ERROR(co_await ScanShare(crew, target, ledger, ScanCheck::Use::kJudge));
+  co_return kOk;
 }
 
 }  // namespace varve::bench

@@ -13,7 +13,10 @@ client::Client ClientOf(const Target& target, size_t turn);
 // Writes the first value of each key in the ledger's share, through all nodes at once.
 Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger);
 
-// Reads every key under a pin at LATEST and checks it, which shows any write that was lost.
+// Instead of Load: reads what an earlier run left of the share, and starts each history from that.
+Task<Status> Adopt(Crew& crew, const Target& target, Ledger& ledger);
+
+// Reads the share under a pin at LATEST and checks it, which shows any write that was lost.
 Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger);
 
 }  // namespace varve::bench

@@ -23,6 +23,7 @@ struct BenchOptions {
   bench::RigOptions rig;
   ClientOptions client;
   bool own_cluster = true;
+  bool only_given_nodes = false;
   bool fit_documents = true;
   double rate_factor = 1;
   bool json = false;
@@ -48,13 +49,14 @@ uint64_t DocumentsThatFit(const Scenario& scenario, uint64_t free_bytes) {
   return std::max(std::min(wanted, room / 4 / Dataset::kMeanDocumentBytes), scenario.share.count);
 }
 
-Task<Result<bench::Target>> FindCluster(ClientOptions options) {
+Task<Result<bench::Target>> FindCluster(ClientOptions options, bool only_given_nodes) {
   bench::Target target;
   CO_ASSIGN_OR_RETURN(target.credentials, options.LoadCredentials());
   client::Client client(options.nodes, target.credentials);
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await client.Discover());
   for (const client::NodeEntry& node : nodes) target.addresses.push_back(node.address);
   if (nodes.empty()) co_return Error{ErrorCode::kUnavailable, "the cluster lists no live nodes"};
+  if (only_given_nodes) target.addresses = options.nodes;
   co_return target;
 }
 
@@ -64,8 +66,10 @@ Task<Status> Bench(BenchOptions options) {
   CO_RETURN_IF_ERROR(Validate(scenario, options.own_cluster));
   const bench::Narrator narrator(options.json ? stderr : stdout);
   bench::Rig rig(options.rig);
-  CO_ASSIGN_OR_RETURN(const bench::Target target,
-                      co_await (options.own_cluster ? rig.Start() : FindCluster(options.client)));
+  CO_ASSIGN_OR_RETURN(
+      const bench::Target target,
+      co_await (options.own_cluster ? rig.Start()
+                                    : FindCluster(options.client, options.only_given_nodes)));
   if (options.own_cluster) {
     narrator.Say(fmt::format("Started {} nodes in {}, from {}.", target.addresses.size(),
                              rig.directory().native(), target.addresses.front()));
@@ -156,6 +160,10 @@ void AddRunningClusterOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--drivers", scenario.share.count, 1, 1000,
             "How many machines share the load, all with the same options and --seed");
   AddNumber(group, "--driver", scenario.share.index, 0, 999, "Which of them this is, from 0");
+  group.add_flag("--only-given-nodes", options.only_given_nodes,
+                 "Send nothing to the cluster's other nodes");
+  AddNumber(group, "--rerun", scenario.rerun, 0, 1e9,
+            "Use the data that the last run left, with its --seed; count up from 1");
   AddDuration(group, "--network-round-trip", scenario.network_round_trip,
               "As measured; added to every limit on waits");
   AddDuration(group, "--store-round-trip", scenario.store_round_trip,

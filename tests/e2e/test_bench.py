@@ -100,6 +100,20 @@ def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(st
         assert len(summary["nodes"]) == 3
 
 
+def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
+    shared = {"node": cluster.nodes[0].address, "seed": 7, "length": "2s"}
+    refused = varve(*arguments(rerun=1, **shared), check=False)
+    assert "leave out --rerun" in refused.stderr
+    bench(**shared)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        rerun = {"rerun": 1, "drivers": 2, "only_given_nodes": True, **shared}
+        for summary in pool.map(lambda driver: bench(driver=driver, **rerun), range(2)):
+            assert summary["commits_per_s"] > 0
+            assert len(summary["nodes"]) == 1
+    other_seed = varve(*arguments(rerun=2, **{**shared, "seed": 8}), check=False)
+    assert json.loads(other_seed.stdout)["wrong_answers"] > 0
+
+
 def test_a_write_behind_the_benchmarks_back_fails_the_run(cluster):
     node = cluster.nodes[0]
     command = [BINARY, *arguments(node=node.address, writes=0)]
