@@ -15,6 +15,8 @@ using Outcome = RequestParser::Outcome;
 // One connection gives way to the others after this much. A request counts as its size and more.
 constexpr size_t kWorkPerTurn = 512 * kKiB;
 constexpr size_t kWorkPerRequest = 8 * kKiB;
+// Or after one request, if it has this much input while many others wait for their turns.
+constexpr size_t kBacklogBytes = 2 * kKiB;
 
 // No request starts while this much is unsent. Many clients send a whole pipeline before they read,
 // so input is then read ahead.
@@ -138,10 +140,13 @@ void Connection::Pump(std::string_view fresh) {
 }
 
 void Connection::RunRequests(std::string_view& fresh) {
+  const bool must_queue = !std::exchange(has_turn_, false) && worker_.backlog().crowded() &&
+                          input_.size() + fresh.size() >= kBacklogBytes;
   for (size_t work = 0; interpreter_.ready() && !replies_backed_up();) {
-    if (work >= kWorkPerTurn) return tasks_.Spawn(PumpNextTurn());
+    if (parsed_ == Outcome::kIncomplete && input_.empty() && fresh.empty()) return;
+    if (work >= (must_queue ? kWorkPerRequest : kWorkPerTurn)) return tasks_.Spawn(PumpNextTurn());
     if (parsed_ == Outcome::kIncomplete) {
-      if ((input_.empty() && fresh.empty()) || past_last_request()) return;
+      if (past_last_request()) return;
       work += ParseSome(fresh);
       continue;
     }
@@ -194,8 +199,9 @@ void Connection::Settle() {
 
 Task<> Connection::PumpNextTurn() {
   if (std::exchange(yielding_, true)) co_return;
-  co_await Yield();
+  co_await worker_.backlog().Wait();
   yielding_ = false;
+  has_turn_ = true;
   Pump();
 }
 

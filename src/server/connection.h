@@ -65,6 +65,7 @@ class Connection final : private Stream::Handler {
 
   bool pumping_ = false;
   bool yielding_ = false;
+  bool has_turn_ = false;
   bool awaiting_reader_ = false;
   bool draining_ = false;
   bool input_ended_ = false;

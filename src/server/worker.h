@@ -7,6 +7,7 @@
 
 #include "cluster/gateway.h"
 #include "net/descriptor.h"
+#include "server/backlog_queue.h"
 #include "server/pause_watch.h"
 #include "server/service.h"
 
@@ -29,6 +30,7 @@ class Worker {
   Service& service() const { return service_; }
   Gateway& gateway() { return gateway_; }
   PauseWatch& pauses() { return pauses_; }
+  BacklogQueue& backlog() { return backlog_; }
   void Destroy(Connection& connection);
   // The memory budget is exceeded.
   void ShedSoon() { alarm_.Notify(); }
@@ -43,6 +45,7 @@ class Worker {
   Service& service_;
   Gateway gateway_;
   PauseWatch pauses_;
+  BacklogQueue backlog_;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::optional<Promise<Unit>> drained_;
   Signal alarm_;
