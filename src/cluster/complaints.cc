@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::string_view kPrefix = "complaints/";
 constexpr size_t kFieldBytes = 17;  // 16 hexadecimal digits and a dash.
-constexpr Duration kLifetime = 3 * kComplaintInterval;
+// A complaint is dated by a log that may be two heartbeats old, and must last until it is read.
+constexpr Duration kLifetime = 4 * kComplaintInterval;
 
 }  // namespace
 

@@ -13,7 +13,7 @@
 namespace varve {
 
 // A node complains after this long without a reply, and then this often.
-inline constexpr Duration kComplaintInterval = 1500ms;
+inline constexpr Duration kComplaintInterval = 1s;
 
 // `now` is the newest timestamp that the complainer has read from the log.
 Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now);

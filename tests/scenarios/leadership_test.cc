@@ -273,6 +273,18 @@ TEST(UnreachableLeader, ThatStillReachesTheStoreIsReplacedInTime) {
   cluster.ExpectMatchesOracle();
 }
 
+TEST(UnreachableLeader, CostsLittleMoreThanADeadOne) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  follower.Put("k", "old");
+  cluster.leader().Isolate();
+  const WorldTime began = cluster.world().now();
+  follower.Put("k", "new");
+  EXPECT_LT(cluster.world().now() - began, 1500ms);
+  EXPECT_GE(cluster.probe("leader.yields_to_complaints"), 1);
+  cluster.ExpectMatchesOracle();
+}
+
 TEST(UnreachableLeader, ThatLosesOnlyTheStoreIsReplacedAndThenFollows) {
   TestCluster cluster;
   TestNode& old = cluster.leader();
