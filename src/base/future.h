@@ -25,6 +25,9 @@ class Promise {
 
   void Set(T value) const { Fulfil(state_, std::move(value)); }
 
+  // Whether its future has been dropped. Only for a promise that has no copies.
+  bool abandoned() const { return state_.use_count() == 1; }
+
  private:
   friend class Future<T>;
 

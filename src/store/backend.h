@@ -3,8 +3,7 @@
 #include <string>
 #include <vector>
 
-#include <absl/functional/any_invocable.h>
-
+#include "base/counter.h"
 #include "store/store.h"
 
 namespace varve {
@@ -12,9 +11,28 @@ namespace varve {
 // When a store stalls, a lane refuses requests once this many are waiting.
 inline constexpr size_t kMaxWaitingRequests = 8192;
 
-// Called at most once, on any thread, perhaps before the request's own call returns.
+inline Counter store_read_bytes("store_read_bytes", "Bytes read from the store.");
+
+// Where a request's result goes.
 template <typename T>
-using Reply = absl::AnyInvocable<void(Result<T>)>;
+class Reply {
+ public:
+  explicit Reply(Promise<Result<T>> promise) : promise_(std::move(promise)) {}
+  Reply(Reply&&) noexcept = default;
+  Reply& operator=(Reply&&) noexcept = default;
+
+  // Called at most once, on any thread, perhaps before the request's own call returns.
+  void operator()(Result<T> result) const {
+    if constexpr (std::is_same_v<T, Bytes>) store_read_bytes.Add(result.ok() ? result->size() : 0);
+    promise_.Set(std::move(result));
+  }
+
+  // Whether nobody waits for the result any more.
+  bool abandoned() const { return promise_.abandoned(); }
+
+ private:
+  Promise<Result<T>> promise_;
+};
 
 // One kind of object storage. The operations and their contracts are Store's. OpenStore adds what
 // all kinds share.

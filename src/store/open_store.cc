@@ -15,7 +15,6 @@ Counter gets("store_gets", "Gets sent to the store.");
 Counter creates("store_creates", "Creates sent to the store.");
 Counter lists("store_lists", "Listings of the store.");
 Counter deletes("store_deletes", "Objects that the store was asked to delete.");
-Counter read_bytes("store_read_bytes", "Bytes read from the store.");
 Counter written_bytes("store_written_bytes", "Bytes sent to the store.");
 
 // Counts and delays a back end's requests.
@@ -53,10 +52,7 @@ class BackedStore : public Store {
   Future<Result<T>> Send(Operation operation, Args... args) {
     Promise<Result<T>> promise;
     Future<Result<T>> future = promise.future();
-    Reply<T> reply = [promise = std::move(promise)](Result<T> result) {
-      if constexpr (std::is_same_v<T, Bytes>) read_bytes.Add(result.ok() ? result->size() : 0);
-      promise.Set(std::move(result));
-    };
+    Reply<T> reply(std::move(promise));
     auto send = [this, operation, ... args = std::move(args), reply = std::move(reply)]() mutable {
       (*backend_.*operation)(std::move(args)..., std::move(reply));
     };

@@ -45,6 +45,7 @@ class Store {
   virtual Future<Status> Create(std::string name, Bytes bytes, Lane lane) = 0;
 
   // Fails with kNotFound. The result is short, or empty, if the object ends within the range.
+  // If the future is dropped while the get waits its turn, it may never be sent.
   virtual Future<Result<Bytes>> Get(std::string name, GetOptions options) = 0;
 
   // The objects at any depth under `prefix` (empty, or ending in "/") whose names sort after

@@ -1,5 +1,6 @@
 #include "store/s3/hedging.h"
 #include "store/s3/signer.h"
+#include "store/s3/window.h"
 #include "tests/store/s3_servers.h"
 
 namespace varve {
@@ -167,10 +168,50 @@ TEST(S3, SmallGetsAreServedWhileLargeOnesStall) {
   });
   BlockingStore store = Connect();
   const auto first = store.async().Get("table", {.size = 1 * kMiB});
-  for (int i = 0; i < 200; ++i) std::ignore = store.async().Get("table", {.size = 1 * kMiB});
+  std::vector<Future<Result<Bytes>>> rest;
+  while (rest.size() < 200) rest.push_back(store.async().Get("table", {.size = 1 * kMiB}));
   EXPECT_TRUE(store.Get("manifest").ok());
-  EXPECT_LE(server.connections(), 8 + 8 + 1) << "eight, their second copies, and the small one";
+  EXPECT_LE(server.connections(), 2 + 2 + 1) << "two, their second copies, and the small one";
   EXPECT_FALSE(first.ready());
+}
+
+TEST(S3, WaitingGetsThatNobodyWantsAreNeverSent) {
+  std::atomic<bool> dropped = false;
+  const MockS3 server([&dropped](const MockS3::Request& /*request*/) {
+    dropped.wait(false);
+    return Response{200, "bytes"};
+  });
+  BlockingStore store = Connect();
+  const uint64_t before = CounterTotal("store_gets_dropped");
+  for (int i = 0; i < 1000; ++i) std::ignore = store.async().Get("table", {.size = 5});
+  dropped = true;
+  dropped.notify_all();
+  EXPECT_EQ(store.Text("table", {.size = 5}), "bytes");
+  EXPECT_GE(CounterTotal("store_gets_dropped") - before, 1000 - 16);
+}
+
+// The window's size after many answers, from a store that takes `latency(gets at once)` for each.
+size_t SettledWindow(Window& window, Instant& now, const std::function<Duration(int)>& latency) {
+  for (int answer = 0; answer < 5000; ++answer) {
+    window.Record(now += 1ms, latency(static_cast<int>(window.size())), true);
+  }
+  return window.size();
+}
+
+TEST(S3Window, OpensForADistantStoreAndClosesForOneThatQueues) {
+  Window window(8, 128);
+  Instant now;
+  EXPECT_EQ(SettledWindow(window, now, [](int) { return 60ms; }), 128);
+  EXPECT_NEAR(SettledWindow(window, now, [](int gets) { return gets * 10ms; }), 20, 1);
+  EXPECT_EQ(SettledWindow(window, now, [](int) { return 1s; }), 8);
+}
+
+TEST(S3Window, OpensAgainForAStoreThatHasBecomeSlowerForGood) {
+  Window window(8, 128);
+  Instant now;
+  SettledWindow(window, now, [](int) { return 1ms; });
+  EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 8);
+  EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 128);
 }
 
 TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {

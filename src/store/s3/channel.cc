@@ -9,7 +9,11 @@ namespace {
 
 Counter retries("store_retries", "S3 requests that were sent again after a failure.");
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
+Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
+// A queue this old serves its newest first. In order, each answer would come just as its reader
+// gave up, and the store would work for nobody.
+constexpr Duration kJammedAfter = 500ms;
 constexpr Duration kLongestRetrying = 20s;
 // A larger transfer's time is bandwidth, which a second copy would only take from it.
 constexpr size_t kMaxHedgedBytes = 2 * kMiB;
@@ -19,26 +23,40 @@ constexpr size_t kMaxHedgedBytes = 2 * kMiB;
 S3Channel::S3Channel(S3Settings settings, Options options)
     : settings_(std::move(settings)),
       options_(options),
+      window_(options.least_concurrency.value_or(options.concurrency), options.concurrency),
       loop_(2 * options.concurrency, settings_.ca_file) {}
 
-Task<S3Answer> S3Channel::Call(const S3Request& request) {
-  if (waiting_.size() >= kMaxWaitingRequests) {
+Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> abandoned) {
+  const Future<bool> turn = waiting_.emplace_back(Now(), std::move(abandoned)).turn.future();
+  LetWaitersIn();
+  if (waiting_.size() > kMaxWaitingRequests) {
+    waiting_.pop_back();
     co_return S3Answer{.message =
                            fmt::format("{} requests are already waiting", kMaxWaitingRequests)};
   }
-  if (active_ < options_.concurrency) {
-    ++active_;
-  } else {
-    co_await waiting_.emplace_back().future();
-  }
+  if (!co_await turn) co_return S3Answer{.message = "nobody waits for it any more"};
   S3Answer answer = co_await Retry(request);
-  if (waiting_.empty()) {
-    --active_;
-  } else {
-    waiting_.front().Set({});
-    waiting_.pop_front();
-  }
+  if (answer.ok()) window_.Record(Now(), answer.http.to_first_byte, !waiting_.empty());
+  --active_;
+  LetWaitersIn();
   co_return answer;
+}
+
+void S3Channel::LetWaitersIn() {
+  const auto abandoned = [](const Waiter& waiter) {
+    return waiter.abandoned && waiter.abandoned();
+  };
+  while (!waiting_.empty() && (active_ < window_.size() || abandoned(waiting_.front()))) {
+    const Waiter& oldest = waiting_.front();
+    const bool jammed =
+        oldest.abandoned && !abandoned(oldest) && Now() > oldest.since + kJammedAfter;
+    const auto next = jammed ? std::prev(waiting_.end()) : waiting_.begin();
+    const bool send = !abandoned(*next);
+    active_ += send ? 1 : 0;
+    dropped.Add(send ? 0 : 1);
+    next->turn.Set(send);
+    waiting_.erase(next);
+  }
 }
 
 Task<S3Answer> S3Channel::Retry(const S3Request& request) {

@@ -2,11 +2,13 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "base/future.h"
 #include "store/s3/answer.h"
 #include "store/s3/hedging.h"
+#include "store/s3/window.h"
 
 namespace varve {
 
@@ -15,6 +17,8 @@ class S3Channel {
  public:
   struct Options {
     size_t concurrency = 0;
+    // If set, the concurrency falls as low as this while the store is slow to answer.
+    std::optional<size_t> least_concurrency;
     int attempts = 0;
     bool hedged = false;
   };
@@ -26,8 +30,8 @@ class S3Channel {
   const S3Settings& settings() const { return settings_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
-  // Call on executor(), and never cancel it.
-  Task<S3Answer> Call(const S3Request& request);
+  // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
+  Task<S3Answer> Call(const S3Request& request, std::function<bool()> abandoned = nullptr);
 
  private:
   // The copies of one attempt.
@@ -37,6 +41,13 @@ class S3Channel {
     int sent = 0;
   };
 
+  struct Waiter {
+    Instant since;
+    std::function<bool()> abandoned;
+    Promise<bool> turn;  // False if it is not to be sent.
+  };
+
+  void LetWaitersIn();
   Task<S3Answer> Retry(const S3Request& request);
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
@@ -44,8 +55,9 @@ class S3Channel {
 
   const S3Settings settings_;
   const Options options_;
+  Window window_;
   size_t active_ = 0;
-  std::deque<Promise<Unit>> waiting_;
+  std::deque<Waiter> waiting_;
   std::array<Hedging, 2> hedging_;  // For gets, and for creates.
   Duration clock_error_{};          // How far the store's clock is ahead of ours.
   HttpLoop loop_;

@@ -57,6 +57,8 @@ class Transfer {
     long status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
     HttpResponse response{static_cast<int>(status), Bytes(std::move(body_))};
+    response.to_first_byte =
+        TimeOf(CURLINFO_STARTTRANSFER_TIME_T) - TimeOf(CURLINFO_PRETRANSFER_TIME_T);
     curl_header* date = nullptr;
     if (curl_easy_header(easy_, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
       response.date = Timestamp{} +
@@ -77,6 +79,12 @@ class Transfer {
     body.reserve(needed);
     body.append(data, size);
     return size;
+  }
+
+  Duration TimeOf(CURLINFO event) const {
+    curl_off_t microseconds = 0;
+    curl_easy_getinfo(easy_, event, &microseconds);
+    return std::chrono::microseconds(microseconds);
   }
 
   template <typename Value>

@@ -25,7 +25,8 @@ struct HttpRequest {
 struct HttpResponse {
   int status = 0;
   Bytes body;
-  Timestamp date;  // The server's, or zero.
+  Timestamp date;            // The server's, or zero.
+  Duration to_first_byte{};  // From when the request was sent.
 };
 
 // A thread that runs coroutines and their HTTP requests, over its own pool of connections.

@@ -21,11 +21,12 @@ std::string RangeHeader(const GetOptions& options) {
   return fmt::format("bytes={}-{}", first, first + std::max<uint64_t>(options.size, 1) - 1);
 }
 
-Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions options) {
+Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions options,
+                              std::function<bool()> abandoned) {
   S3Request request{.method = "GET", .key = channel.settings().prefix + name};
   const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
   if (ranged) request.headers["range"] = RangeHeader(options);
-  const S3Answer answer = co_await channel.Call(request);
+  const S3Answer answer = co_await channel.Call(request, std::move(abandoned));
   // The log's rules rest on "missing", so a missing bucket's 404, or a proxy's, must not count.
   if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
   if (answer.http.status == 416) co_return Bytes();
@@ -50,7 +51,7 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes) {
     co_return answer.Explain(channel.settings(), request);
   }
   if (answer.resent) {
-    const Result<Bytes> found = co_await GetObject(channel, name, {});
+    const Result<Bytes> found = co_await GetObject(channel, name, {}, nullptr);
     if (found.Is(ErrorCode::kUnavailable)) co_return found.error();
     if (found.ok() && *found == bytes) co_return kOk;
   }
@@ -128,8 +129,14 @@ Task<> ReplyWith(Task<Result<T>> task, Reply<T> reply) {
   reply(co_await task);
 }
 
-// A client's get of this much has a channel with few connections. If every node asked for dozens at
-// once, as after a compaction, the store's link would queue the log behind seconds of them.
+Task<> GetWhileWanted(S3Channel& channel, std::string name, GetOptions options,
+                      Reply<Bytes> reply) {
+  const auto abandoned = [&reply] { return reply.abandoned(); };
+  reply(co_await GetObject(channel, std::move(name), options, abandoned));
+}
+
+// A piece of this size has a channel with few connections. If every node asked for dozens at once,
+// as after a compaction, the store's link would queue the log behind seconds of them.
 constexpr uint64_t kLargeGetBytes = 512 * kKiB;
 
 class S3Backend : public Backend {
@@ -137,7 +144,10 @@ class S3Backend : public Backend {
   explicit S3Backend(const S3Settings& settings)
       : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true}),
         client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
-        large_gets_(settings, {.concurrency = 8, .attempts = 5, .hedged = true}),
+        pieces_(settings,
+                {.concurrency = 128, .least_concurrency = 8, .attempts = 5, .hedged = true}),
+        large_pieces_(settings,
+                      {.concurrency = 8, .least_concurrency = 1, .attempts = 5, .hedged = true}),
         uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
         bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
 
@@ -148,10 +158,12 @@ class S3Backend : public Backend {
   }
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
-    const bool large = options.lane == Lane::kClient && options.size >= kLargeGetBytes &&
-                       options.size != GetOptions::kToEnd;
-    Run(large ? large_gets_ : ChannelOf(options.lane), std::move(reply), GetObject, std::move(name),
-        options);
+    if (options.lane == Lane::kClient && options.size != GetOptions::kToEnd) {
+      S3Channel& channel = options.size < kLargeGetBytes ? pieces_ : large_pieces_;
+      Spawn(channel, GetWhileWanted(channel, std::move(name), options, std::move(reply)));
+    } else {
+      Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options, nullptr);
+    }
   }
 
   void List(std::string prefix, std::string after, Lane lane,
@@ -171,14 +183,18 @@ class S3Backend : public Backend {
 
   template <typename T, typename Operation, typename... Args>
   static void Run(S3Channel& channel, Reply<T> reply, Operation operation, Args... args) {
-    Task<> task = ReplyWith(operation(channel, std::move(args)...), std::move(reply));
+    Spawn(channel, ReplyWith(operation(channel, std::move(args)...), std::move(reply)));
+  }
+
+  static void Spawn(S3Channel& channel, Task<> task) {
     channel.executor().Post(
         [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
   }
 
   S3Channel log_;
   S3Channel client_;
-  S3Channel large_gets_;
+  S3Channel pieces_;
+  S3Channel large_pieces_;
   S3Channel uploads_;
   S3Channel bulk_;
 };

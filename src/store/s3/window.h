@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/types.h"
+
+namespace varve {
+
+// How many gets to have at the store at once. It follows the time to an answer's first byte, as
+// LEDBAT does: a store that is distant but idle gets many, and one that has begun to queue gets
+// few. So however many nodes are cold, the queue forms in them, and the log's requests pass it.
+class Window {
+ public:
+  Window(size_t least, size_t most)
+      : least_(static_cast<double>(least)),
+        most_(static_cast<double>(most)),
+        size_(std::min(2 * least_, most_)) {}
+
+  size_t size() const { return static_cast<size_t>(size_); }
+
+  // `full` says whether the window was holding requests back.
+  void Record(Instant now, Duration to_first_byte, bool full) {
+    if (now >= period_began_ + kPeriod) {
+      period_began_ = now;
+      quickest_ = {to_first_byte, quickest_[0]};
+    }
+    quickest_[0] = std::min(quickest_[0], to_first_byte);
+    if (to_first_byte > kSpread * std::min(quickest_[0], quickest_[1]) + kAllowedQueue) {
+      size_ = std::max(size_ - 0.5, least_);
+    } else if (full) {
+      size_ = std::min(size_ + 0.25, most_);
+    }
+  }
+
+ private:
+  // Most of an idle store's answers come within this multiple of its quickest.
+  static constexpr int kSpread = 3;
+  static constexpr Duration kAllowedQueue = 20ms;
+  // The quickest answer is forgotten after one or two of these, since a store may become slower.
+  static constexpr Duration kPeriod = 60s;
+
+  double least_;
+  double most_;
+  double size_;
+  Instant period_began_ = kLongAgo;
+  std::array<Duration, 2> quickest_{Duration::max(), Duration::max()};  // This period's, the last.
+};
+
+}  // namespace varve
