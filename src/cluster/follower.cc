@@ -20,6 +20,8 @@ constexpr Duration kLeastFenceLease = 1s;
 constexpr Duration kStoreTimeout = 10s;
 constexpr Duration kHandoverPollInterval = 2ms;
 constexpr Duration kLongestPollInterval = 50ms;
+// A push is late after this many of the usual gaps.
+constexpr int kLateGaps = 8;
 constexpr Duration kReportInterval = 5s;
 
 }  // namespace
@@ -43,7 +45,8 @@ Task<> Follower::Run() {
           Jitter(std::min(node_.replica.view().state->settings.lease / 16, kLongestPollInterval));
     }
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
-      co_await wake_.WaitUntil(poll_time);
+      // Pushes that come faster bring that time closer.
+      co_await wake_.WaitUntil(std::min(poll_time, Now() + 2 * kLongestPollInterval));
       continue;
     }
 
@@ -78,10 +81,13 @@ Instant Follower::PollTime() const {
   const bool handing_over = tail.handover && Now() < tail.read_at + lease / 4;
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
                                                  : std::min(lease / 20, kLongestPollInterval));
-  // A push is due every quarter of a lease.
+  // A push is due every quarter of a lease. But a busy leader that stops dead leaves records that
+  // it never pushed, and the wait for its lease starts only when those have been read (F2).
+  const Tailer::Pushes& pushes = tailer_.pushes();
+  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease / 2);
   const Instant pushed_until =
       upstream_ && upstream_->established() && !tail.handover
-          ? std::min(tail.read_at + lease / 2, upstream_->replied_at() + kComplaintInterval)
+          ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
           : kLongAgo;
   return std::min(std::max(due, pushed_until), ElectionTime());
 }

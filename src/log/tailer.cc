@@ -34,6 +34,10 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
 }
 
 void Tailer::Offer(Record record) {
+  const Instant now = Now();
+  const Duration gap = std::min(Elapsed(pushes_.last_at, now), record.lease);
+  pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
+
   const Slot slot = record.position.slot;
   confirmed_ = std::max(confirmed_, slot);
   if (record.position == next_ && !failure_) {

@@ -30,6 +30,12 @@ class Tailer {
     std::optional<std::string> handover;
   };
 
+  // How pushes have been arriving.
+  struct Pushes {
+    Instant last_at = kLongAgo;
+    Duration usual_gap{};
+  };
+
   using Deliverer = std::function<Status(const Record&, Instant read_at)>;
 
   // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
@@ -52,6 +58,7 @@ class Tailer {
   // The first slot that has not been read.
   LogPosition next() const { return next_; }
   const Tail& tail() const { return tail_; }
+  const Pushes& pushes() const { return pushes_; }
   // Whether a record that is known to be confirmed cannot be delivered yet.
   bool has_gap() const { return confirmed_ >= next_.slot || failure_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
@@ -83,6 +90,7 @@ class Tailer {
   LogPosition next_;
   Slot confirmed_;
   Tail tail_;
+  Pushes pushes_;
   std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;

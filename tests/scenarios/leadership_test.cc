@@ -262,6 +262,23 @@ TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }
 
+TEST(BusyLeader, ThatStopsDeadWithRecordsInFlightIsReplacedSoonAfterItsLease) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  TestClient writer = follower.Connect();
+  std::vector<Pending<Result<Receipt>>> writes;
+  for (int count = 0; count < 400; ++count) {
+    writes.push_back(writer.SubmitAsync(Write(OpKind::kPut, "k", std::to_string(count))));
+    cluster.RunFor(500us);
+  }
+  cluster.leader().Freeze();
+  const WorldTime began = cluster.world().now();
+  for (auto& write : writes) EXPECT_EQ(Outcome(write.get()), "OK");
+  EXPECT_GT(cluster.world().now() - began, 1s);
+  EXPECT_LT(cluster.world().now() - began, 1250ms);
+  EXPECT_EQ(follower.Get("k"), "399");
+}
+
 TEST(UnreachableLeader, ThatStillReachesTheStoreIsReplacedInTime) {
   TestCluster cluster;
   const WorldTime began = cluster.world().now();
