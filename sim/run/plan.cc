@@ -18,6 +18,7 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.record_spacing, 10us, 20ms);
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
   tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
+  tuning.compress_records = random.Chance(0.5);
   Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
   Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
   Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);

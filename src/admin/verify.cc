@@ -140,7 +140,7 @@ class Verifier {
     for (const Verdict& verdict : batch->verdicts) {
       for (const Mutation& mutation : verdict.mutations) {
         if (mutation.kind != RowKind::kPointer) continue;
-        RETURN_IF_ERROR(trees_.QueueValue(mutation.payload.view()));
+        RETURN_IF_ERROR(trees_.QueueValue(mutation.payload));
       }
     }
     return kOk;

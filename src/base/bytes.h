@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -20,10 +21,16 @@ class Bytes {
   Bytes(std::shared_ptr<const void> owner, std::string_view view)
       : owner_(std::move(owner)), view_(view) {}
 
+  // `fill` is given the new bytes, and must write them all.
+  template <std::invocable<char*> Function>
+  static Bytes Fill(size_t size, Function fill) {
+    auto owner = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
+    const std::string_view view(owner.get(), size);
+    fill(owner.get());
+    return {std::move(owner), view};
+  }
   static Bytes Copy(std::string_view bytes) {
-    auto owner = std::make_shared_for_overwrite<char[]>(bytes.size());  // NOLINT(*-c-arrays)
-    const std::string_view copy(owner.get(), bytes.copy(owner.get(), bytes.size()));
-    return {std::move(owner), copy};
+    return Fill(bytes.size(), [bytes](char* out) { bytes.copy(out, bytes.size()); });
   }
 
   std::string_view view() const { return view_; }

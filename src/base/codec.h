@@ -2,6 +2,8 @@
 // such a struct changes a format. docs/formats.md describes the bytes.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
@@ -19,29 +22,64 @@
 
 namespace varve {
 
-inline void PutVarint(std::string& out, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
-  out.push_back(static_cast<char>(value));
-}
-
-// Consumes a varint from the front of `in`. False if there is none.
-inline bool GetVarint(std::string_view& in, uint64_t& value) {
-  value = 0;
-  for (int shift = 0; shift < 64 && !in.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(in.front());
-    in.remove_prefix(1);
-    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-    if (byte < 0x80) return true;
-  }
-  return false;
-}
-
 namespace internal {
 
 template <typename T, template <typename...> typename Template>
 inline constexpr bool kIsA = false;
 template <template <typename...> typename Template, typename... Args>
 inline constexpr bool kIsA<Template<Args...>, Template> = true;
+
+template <typename T>
+inline constexpr bool kIsList = kIsA<T, std::vector>;
+template <typename T, size_t kInlined>
+inline constexpr bool kIsList<absl::InlinedVector<T, kInlined>> = true;
+
+template <typename T>
+inline constexpr bool kIsText = std::is_same_v<T, std::string> ||
+                                std::is_same_v<T, std::string_view> || std::is_same_v<T, Bytes>;
+
+// A value is emitted twice: first to learn its size, and then into memory of just that size.
+struct Measurer {
+  void Number(uint64_t number) { size += (std::bit_width(number | 1) + 6) / 7; }
+  void Raw(std::string_view bytes) { size += bytes.size(); }
+
+  size_t size = 0;
+};
+
+struct Filler {
+  void Number(uint64_t number) {
+    char* out = next;
+    for (; number >= 0x80; number >>= 7) *out++ = static_cast<char>(number | 0x80);
+    *out = static_cast<char>(number);
+    next = out + 1;
+  }
+  void Raw(std::string_view bytes) { next = std::ranges::copy(bytes, next).out; }
+
+  char* next = nullptr;
+};
+
+template <typename Sink, typename T>
+void Emit(Sink& sink, const T& value) {
+  if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+    sink.Number(static_cast<uint64_t>(value));
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    Emit(sink, value.count());
+  } else if constexpr (kIsText<T>) {
+    sink.Number(value.size());
+    sink.Raw({value.data(), value.size()});
+  } else if constexpr (kIsA<T, std::optional>) {
+    sink.Number(value.has_value());
+    if (value) Emit(sink, *value);
+  } else if constexpr (kIsList<T>) {
+    sink.Number(value.size());
+    for (const auto& element : value) Emit(sink, element);
+  } else if constexpr (kIsA<T, std::variant>) {
+    sink.Number(value.index());
+    std::visit([&sink](const auto& held) { Emit(sink, held); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&sink](const auto& field) { Emit(sink, field); });
+  }
+}
 
 class Decoder {
  public:
@@ -58,17 +96,17 @@ class Decoder {
           std::is_signed_v<T> ? UINT64_MAX : static_cast<uint64_t>(std::numeric_limits<T>::max())));
     } else if constexpr (std::is_same_v<T, Duration>) {
       value = Duration(Number(UINT64_MAX));
-    } else if constexpr (std::is_same_v<T, std::string>) {
+    } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
       value = Text();
     } else if constexpr (std::is_same_v<T, Bytes>) {
       value = source_.Share(Text());
     } else if constexpr (kIsA<T, std::optional>) {
       if (Number(1) == 1) Read(value.emplace());
-    } else if constexpr (kIsA<T, std::vector>) {
+    } else if constexpr (kIsList<T>) {
       // Every element takes at least a byte, so a false count cannot allocate much.
-      for (uint64_t left = Number(rest_.size()); left > 0 && ok_; --left) {
-        Read(value.emplace_back());
-      }
+      uint64_t left = Number(rest_.size());
+      value.reserve(std::min(left, kMostReserved));
+      for (; left > 0 && ok_; --left) Read(value.emplace_back());
     } else if constexpr (kIsA<T, std::variant>) {
       constexpr size_t kKinds = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kKinds>(Number(kKinds - 1),
@@ -79,16 +117,34 @@ class Decoder {
   }
 
  private:
+  static constexpr uint64_t kMostReserved = 4096;
+  static constexpr size_t kLongestNumber = 10;
+
+  // After a failure there is nothing left to read.
   uint64_t Number(uint64_t limit) {
     uint64_t number = 0;
-    ok_ = ok_ && GetVarint(rest_, number) && number <= limit;
-    return ok_ ? number : 0;
+    const size_t longest = std::min(rest_.size(), kLongestNumber);
+    for (size_t i = 0; i < longest; ++i) {
+      const auto byte = static_cast<uint8_t>(rest_[i]);
+      number |= static_cast<uint64_t>(byte & 0x7f) << (7 * i);
+      if (byte >= 0x80) continue;
+      if (number > limit) break;
+      rest_.remove_prefix(i + 1);
+      return number;
+    }
+    Fail();
+    return 0;
+  }
+
+  void Fail() {
+    ok_ = false;
+    rest_ = {};
   }
 
   std::string_view Text() {
     const uint64_t size = Number(UINT64_MAX);
-    ok_ = ok_ && size <= rest_.size();
-    const std::string_view text = rest_.substr(0, ok_ ? size : 0);
+    if (size > rest_.size()) Fail();
+    const std::string_view text = rest_.substr(0, size);
     rest_.remove_prefix(text.size());
     return text;
   }
@@ -100,40 +156,36 @@ class Decoder {
 
 }  // namespace internal
 
-// Appends `value`: an integer, enum (with a kLast), Duration, string, Bytes, or an optional,
-// vector, variant or aggregate of those.
+// The size of the encoding of `value`: an integer, enum (with a kLast), Duration, string,
+// string_view, Bytes, or an optional, vector, variant or aggregate of those.
+template <typename T>
+size_t EncodedSize(const T& value) {
+  internal::Measurer measurer;
+  internal::Emit(measurer, value);
+  return measurer.size;
+}
+
+// Writes EncodedSize(value) bytes.
+template <typename T>
+void EncodeAt(char* out, const T& value) {
+  internal::Filler filler{out};
+  internal::Emit(filler, value);
+}
+
 template <typename T>
 void EncodeTo(std::string& out, const T& value) {
-  if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
-    PutVarint(out, static_cast<uint64_t>(value));
-  } else if constexpr (std::is_same_v<T, Duration>) {
-    EncodeTo(out, value.count());
-  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
-    PutVarint(out, value.size());
-    out.append(value.data(), value.size());
-  } else if constexpr (internal::kIsA<T, std::optional>) {
-    PutVarint(out, value.has_value());
-    if (value) EncodeTo(out, *value);
-  } else if constexpr (internal::kIsA<T, std::vector>) {
-    PutVarint(out, value.size());
-    for (const auto& element : value) EncodeTo(out, element);
-  } else if constexpr (internal::kIsA<T, std::variant>) {
-    PutVarint(out, value.index());
-    std::visit([&out](const auto& held) { EncodeTo(out, held); }, value);
-  } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&out](const auto& field) { EncodeTo(out, field); });
-  }
+  const size_t start = out.size();
+  out.resize(start + EncodedSize(value));
+  EncodeAt(out.data() + start, value);
 }
 
 template <typename T>
 Bytes Encode(const T& value) {
-  std::string out;
-  EncodeTo(out, value);
-  return Bytes(std::move(out));
+  return Bytes::Fill(EncodedSize(value), [&value](char* out) { EncodeAt(out, value); });
 }
 
 // Safe on any input: fails with kCorrupt unless `bytes` is exactly one T. Fields of type Bytes
-// share the input's memory.
+// share the input's memory, and those of type string_view only point into it.
 template <typename T>
 Result<T> Decode(const Bytes& bytes) {
   T value{};

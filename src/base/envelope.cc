@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kMagic = "VARVE";
 constexpr size_t kChecksumOffset = kMagic.size() + sizeof(kFormatVersion);
 constexpr size_t kHeaderBytes = kChecksumOffset + sizeof(uint64_t);
+static_assert(kHeaderBytes == internal::kEnvelopeHeaderBytes);
 
 uint64_t BodyChecksum(ClusterId cluster, std::string_view name, std::string_view envelope) {
   return Checksum(envelope.substr(kHeaderBytes), Checksum(name, cluster.value));
@@ -22,17 +23,11 @@ uint64_t Checksum(std::string_view bytes, uint64_t seed) {
 
 namespace internal {
 
-std::string StartEnvelope() {
-  std::string envelope(kMagic);
-  envelope.push_back(kFormatVersion);
-  envelope.resize(kHeaderBytes);
-  return envelope;
-}
-
-Bytes FinishEnvelope(ClusterId cluster, std::string_view name, std::string envelope) {
+void FinishEnvelope(ClusterId cluster, std::string_view name, std::span<char> envelope) {
+  kMagic.copy(envelope.data(), kMagic.size());
+  envelope[kMagic.size()] = kFormatVersion;
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&envelope[kChecksumOffset]),
-                                  BodyChecksum(cluster, name, envelope));
-  return Bytes(std::move(envelope));
+                                  BodyChecksum(cluster, name, {envelope.data(), envelope.size()}));
 }
 
 Result<Bytes> OpenEnvelope(ClusterId cluster, std::string_view name, const Bytes& object) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
+#include <span>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -21,8 +21,10 @@ uint64_t Checksum(std::string_view bytes, uint64_t seed = 0);
 
 namespace internal {
 
-std::string StartEnvelope();
-Bytes FinishEnvelope(ClusterId cluster, std::string_view name, std::string envelope);
+inline constexpr size_t kEnvelopeHeaderBytes = 14;
+
+// Writes the header of an envelope whose body is already in place.
+void FinishEnvelope(ClusterId cluster, std::string_view name, std::span<char> envelope);
 Result<Bytes> OpenEnvelope(ClusterId cluster, std::string_view name, const Bytes& object);
 
 }  // namespace internal
@@ -30,9 +32,11 @@ Result<Bytes> OpenEnvelope(ClusterId cluster, std::string_view name, const Bytes
 // The bytes to store under `name`.
 template <typename T>
 Bytes Seal(ClusterId cluster, std::string_view name, const T& value) {
-  std::string envelope = internal::StartEnvelope();
-  EncodeTo(envelope, value);
-  return internal::FinishEnvelope(cluster, name, std::move(envelope));
+  const size_t size = internal::kEnvelopeHeaderBytes + EncodedSize(value);
+  return Bytes::Fill(size, [&](char* envelope) {
+    EncodeAt(envelope + internal::kEnvelopeHeaderBytes, value);
+    internal::FinishEnvelope(cluster, name, {envelope, size});
+  });
 }
 
 // Fails with kCorrupt, naming the object.

@@ -22,8 +22,6 @@ constexpr Duration kSettleTime = 2s;
 constexpr Duration kProbeSpacingPerFollower = 50us;
 // A roster to everyone for each node that joins would cost the cube of their number at a failover.
 constexpr Duration kRosterSpacingPerFollower = 4ms;
-// A smaller record fits in one packet anyway.
-constexpr size_t kLeastCompressedBytes = 1 * kKiB;
 
 }  // namespace
 
@@ -40,10 +38,7 @@ Downstream::~Downstream() {
 
 void Downstream::Push(const Confirmation& confirmation) {
   const LogPosition position = confirmation.record.position;
-  const varve::Push push{position, confirmation.object};
-  const bool compress = node_.shared.tuning.compress_pushes && !peers_.empty() &&
-                        push.object.size() >= kLeastCompressedBytes;
-  const Bytes message = Encode(compress ? ToFollower(Compress(push)) : ToFollower(push));
+  const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
   for (Peer& peer : peers_) {
     if (!peer.member) continue;
     Send(peer, message);

@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
-#include <zstd.h>
-
 #include "base/codec.h"
-#include "base/transport.h"
 
 namespace varve {
 namespace {
-
-// Higher levels are slower, and make a record no smaller.
-constexpr int kZstdLevel = 1;
 
 // A commit that broke a rule would reach the log, and no node could apply it.
 bool IsSound(const Forward& forward) {
@@ -26,7 +20,6 @@ bool IsSound(const ProbeReply& reply) {
 }
 // Its record is checked as a stored one is.
 bool IsSound(const Push& /*push*/) { return true; }
-bool IsSound(const CompressedPush& /*push*/) { return true; }
 bool IsSound(const Roster& /*roster*/) { return true; }
 
 template <typename Message>
@@ -39,26 +32,6 @@ Result<Message> DecodeSound(const Bytes& bytes) {
 }
 
 }  // namespace
-
-CompressedPush Compress(const Push& push) {
-  std::string frame(ZSTD_compressBound(push.object.size()), '\0');
-  const size_t size =
-      ZSTD_compress(frame.data(), frame.size(), push.object.data(), push.object.size(), kZstdLevel);
-  INVARIANT_LE(size, frame.size(), "compression succeeds when it has room");
-  frame.resize(size);
-  return {push.position, Bytes(std::move(frame))};
-}
-
-Result<Push> Decompress(const CompressedPush& push) {
-  // The values that mean "unknown" and "not a frame" are over the limit too.
-  const uint64_t size = ZSTD_getFrameContentSize(push.frame.data(), push.frame.size());
-  if (size > kMaxPeerMessageBytes) return Error{ErrorCode::kCorrupt, "impossible frame"};
-  std::string object(size, '\0');
-  if (ZSTD_decompress(object.data(), size, push.frame.data(), push.frame.size()) != size) {
-    return Error{ErrorCode::kCorrupt, "damaged frame"};
-  }
-  return Push{push.position, Bytes(std::move(object))};
-}
 
 Result<ToLeader> DecodeToLeader(const Bytes& message) { return DecodeSound<ToLeader>(message); }
 

@@ -38,16 +38,6 @@ struct Push {
   Bytes object;
 };
 
-// The same, with the object in a zstd frame.
-struct CompressedPush {
-  LogPosition position;
-  Bytes frame;
-};
-
-CompressedPush Compress(const Push& push);
-// Fails with kCorrupt.
-Result<Push> Decompress(const CompressedPush& push);
-
 // Sent only under a lease that was checked after the probe arrived (F3).
 struct ProbeReply {
   uint64_t id = 0;
@@ -61,7 +51,7 @@ struct Roster {
   std::vector<Member> members;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, CompressedPush>;
+using ToFollower = std::variant<Push, ProbeReply, Roster>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

@@ -101,10 +101,8 @@ Status Replica::Apply(const Record& record, Instant read_at) {
 }
 
 void Replica::ApplyBatch(Batch& batch) {
-  for (const Verdict& verdict : batch.verdicts) {
-    for (const Mutation& mutation : verdict.mutations) {
-      open_generation_->Add(mutation.space, mutation.At(verdict.receipt.ts));
-    }
+  for (const Space space : {Space::kRows, Space::kTokens}) {
+    open_generation_->Add(space, RowsOf(batch, space));
   }
   view_.applied = batch.closed;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));

@@ -126,15 +126,6 @@ void Upstream::On(const Push& push) {
   if (tailer.has_gap() || tailer.tail().handover) on_trouble_();
 }
 
-void Upstream::On(const CompressedPush& compressed) {
-  if (const Result<Push> push = Decompress(compressed); push.ok()) {
-    On(*push);
-  } else {
-    spdlog::warn("the leader pushed a damaged record: {}", push.error());
-    Break();
-  }
-}
-
 void Upstream::On(const ProbeReply& reply) {
   const auto probe = std::ranges::find(unanswered_, reply.id, &SentProbe::id);
   if (probe == unanswered_.end()) return;

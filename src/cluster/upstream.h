@@ -46,7 +46,6 @@ class Upstream {
   void Break();
   void OnMessage(const Bytes& message);
   void On(const Push& push);
-  void On(const CompressedPush& compressed);
   void On(const ProbeReply& reply);
   void On(const Roster& roster);
 

@@ -1,5 +1,9 @@
 #include "layers/generation.h"
 
+#include <algorithm>
+
+#include <boost/container/static_vector.hpp>
+
 #include "base/prefetch.h"
 #include "table/filter.h"
 
@@ -59,26 +63,52 @@ class GenerationCursor final : public RowCursor {
   const RowNode* row_node_ = nullptr;
 };
 
+// Fetches what adding rows with these hashes will read, one link of every chain at a time.
+void PrefetchChains(const KeyIndex& index, std::span<const uint64_t> hashes) {
+  for (const uint64_t hash : hashes) index.PrefetchSlot(hash);
+  boost::container::static_vector<const KeyNode*, KeyTree::kGroupKeys> nodes;
+  for (const uint64_t hash : hashes) {
+    if (const KeyNode* node = index.Guess(hash))
+      Prefetch(nodes.emplace_back(node), 2 * sizeof(KeyNode));
+  }
+  for (const KeyNode* node : nodes) Prefetch(node->newest(), sizeof(RowNode));
+  for (const KeyNode* node : nodes) node->newest()->PrefetchJump();
+}
+
 }  // namespace
 
 size_t Generation::bytes() const { return sizeof(*this) + key_arena_.bytes() + row_arena_.bytes(); }
 
-void Generation::Add(Space space, const RowView& row) {
-  Keys& keys = spaces_[static_cast<size_t>(space)];
-  const uint64_t hash = KeyHash(row.key);
-  KeyNode* node = keys.index.Find(row.key, hash);
-  const RowNode* older = node == nullptr ? nullptr : node->newest();
-  const Timestamp floor = older == nullptr ? after_ts_ : older->ts();
-  INVARIANT_LT(floor, row.ts, "a row is newer than the cut and than its key's other rows");
-
-  const RowNode* added = RowNode::Create(row_arena_, row, older);
-  if (node != nullptr) {
-    node->set_newest(added);
-  } else {
-    node = KeyNode::Create(key_arena_, row.key, added);
-    keys.index.Insert(node, hash);
-    keys.sorted.Insert(node);
+void Generation::Add(Space space, std::span<const RowView> rows) {
+  for (size_t first = 0; first < rows.size(); first += KeyTree::kGroupKeys) {
+    AddGroup(spaces_[static_cast<size_t>(space)],
+             rows.subspan(first, std::min(KeyTree::kGroupKeys, rows.size() - first)));
   }
+}
+
+void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
+  boost::container::static_vector<uint64_t, KeyTree::kGroupKeys> hashes;
+  for (const RowView& row : rows) hashes.push_back(KeyHash(row.key));
+  PrefetchChains(keys.index, {hashes.data(), hashes.size()});
+
+  boost::container::static_vector<const KeyNode*, KeyTree::kGroupKeys> new_keys;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const RowView& row = rows[i];
+    KeyNode* node = keys.index.Find(row.key, hashes[i]);
+    const RowNode* older = node == nullptr ? nullptr : node->newest();
+    const Timestamp floor = older == nullptr ? after_ts_ : older->ts();
+    INVARIANT_LT(floor, row.ts, "a row is newer than the cut and than its key's other rows");
+
+    const RowNode* added = RowNode::Create(row_arena_, row, older);
+    if (node != nullptr) {
+      node->set_newest(added);
+    } else {
+      node = KeyNode::Create(key_arena_, row.key, added);
+      keys.index.Insert(node, hashes[i]);
+      new_keys.push_back(node);
+    }
+  }
+  keys.sorted.Insert({new_keys.data(), new_keys.size()});
 }
 
 std::optional<RowView> Generation::Find(Space space, std::string_view key, Timestamp at) const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "layers/arena.h"
@@ -25,8 +26,10 @@ class Generation {
   // The memory held. Any thread may call.
   size_t bytes() const;
 
-  // Copies the row. It must be newer than the key's other rows.
-  void Add(Space space, const RowView& row);
+  // Copies the rows. Each must be newer than its key's other rows. Many at once cost less each,
+  // because their misses of the processor's cache overlap.
+  void Add(Space space, std::span<const RowView> rows);
+  void Add(Space space, const RowView& row) { Add(space, std::span(&row, 1)); }
 
   // The key's newest row at or before `at`, deletes included.
   std::optional<RowView> Find(Space space, std::string_view key, Timestamp at) const;
@@ -43,6 +46,8 @@ class Generation {
     KeyTree sorted;
     KeyIndex index;
   };
+
+  void AddGroup(Keys& keys, std::span<const RowView> rows);
 
   // Keys lie apart from rows, so that a search touches few pages.
   Arena key_arena_;

@@ -10,14 +10,29 @@ constexpr size_t kFewestSlots = 4;
 
 }  // namespace
 
-KeyNode* KeyIndex::Find(std::string_view key, uint64_t key_hash) const {
+template <typename Test>
+KeyNode* KeyIndex::FindIf(uint64_t key_hash, Test test) const {
   const Shard* shard = shards_[key_hash % kShards].load(std::memory_order_acquire);
   if (shard == nullptr) return nullptr;
   for (size_t place = key_hash / kShards;; ++place) {
     const Slot& slot = (*shard)[place & (shard->size() - 1)];
     KeyNode* node = slot.node.load(std::memory_order_acquire);
-    if (node == nullptr || (slot.key_hash == key_hash && node->key() == key)) return node;
+    if (node == nullptr || (slot.key_hash == key_hash && test(*node))) return node;
   }
+}
+
+KeyNode* KeyIndex::Find(std::string_view key, uint64_t key_hash) const {
+  return FindIf(key_hash, [key](const KeyNode& node) { return node.key() == key; });
+}
+
+const KeyNode* KeyIndex::Guess(uint64_t key_hash) const {
+  return FindIf(key_hash, [](const KeyNode& /*node*/) { return true; });
+}
+
+void KeyIndex::PrefetchSlot(uint64_t key_hash) const {
+  const Shard* shard = shards_[key_hash % kShards].load(std::memory_order_acquire);
+  if (shard == nullptr) return;
+  Prefetch(&(*shard)[(key_hash / kShards) & (shard->size() - 1)], 2 * sizeof(Slot));
 }
 
 void KeyIndex::Insert(KeyNode* node, uint64_t key_hash) {

@@ -19,6 +19,10 @@ class KeyIndex {
   // Null if the key is not here.
   KeyNode* Find(std::string_view key, uint64_t key_hash) const;
 
+  // For prefetching. Guess gives some node with this hash, or null, and reads no key.
+  void PrefetchSlot(uint64_t key_hash) const;
+  const KeyNode* Guess(uint64_t key_hash) const;
+
   // The node's key must be new.
   void Insert(KeyNode* node, uint64_t key_hash);
 
@@ -33,6 +37,8 @@ class KeyIndex {
   // Open addressing, with a power of two of slots that are never all taken.
   using Shard = std::span<Slot>;
 
+  template <typename Test>
+  KeyNode* FindIf(uint64_t key_hash, Test test) const;
   static void Place(Shard shard, KeyNode* node, uint64_t key_hash);
   const Shard* Grow(const Shard* old);
 

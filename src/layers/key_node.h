@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "layers/arena.h"
 #include "table/row.h"
 
@@ -23,6 +24,11 @@ class RowNode {
       node = node->jump_ != nullptr && node->jump_->ts_ > at ? node->jump_ : node->older_;
     }
     return node;
+  }
+
+  // Starts to fetch what creating the key's next row will read.
+  void PrefetchJump() const {
+    if (jump_ != nullptr) Prefetch(jump_, sizeof(RowNode));
   }
 
   Timestamp ts() const { return ts_; }

@@ -17,9 +17,14 @@ constexpr size_t kMaxPrefixBytes = 61;
 
 // A number that orders as the first 8 bytes do.
 uint64_t Head(std::string_view bytes) {
-  std::array<unsigned char, sizeof(uint64_t)> head{};
-  std::ranges::copy(bytes.substr(0, head.size()), head.begin());
-  return boost::endian::load_big_u64(head.data());
+  if (bytes.size() >= sizeof(uint64_t)) {
+    return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+  }
+  uint64_t head = 0;
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    head |= uint64_t{static_cast<uint8_t>(bytes[i])} << (56 - (8 * i));
+  }
+  return head;
 }
 
 void Sort(std::span<const KeyNode*> keys) {
@@ -34,6 +39,15 @@ struct KeyTree::Node {
 };
 
 struct KeyTree::Leaf : Node {
+  // False if it is full, as a leaf that has been split always is.
+  bool Append(const KeyNode* key) {
+    const uint32_t used = count.load(std::memory_order_relaxed);
+    if (used == kLeafKeys) return false;
+    keys[used] = key;
+    count.store(used + 1, std::memory_order_release);
+    return true;
+  }
+
   std::atomic<uint32_t> count = 0;
   std::array<const KeyNode*, kLeafKeys> keys{};
 };
@@ -90,7 +104,25 @@ class alignas(void*) KeyTree::Branch : public Node {
 
 KeyTree::KeyTree(Arena& arena) : arena_(arena), root_(NewLeaf({}).node) {}
 
-void KeyTree::Insert(const KeyNode* key) {
+// The keys descend side by side. Every leaf is at the same depth, and its range lasts until it
+// splits.
+void KeyTree::Insert(std::span<const KeyNode* const> keys) {
+  boost::container::static_vector<Node*, kGroupKeys> nodes(keys.size(),
+                                                           root_.load(std::memory_order_relaxed));
+  while (!keys.empty() && !nodes.front()->is_leaf) {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      Branch& branch = *static_cast<Branch*>(nodes[i]);
+      const size_t index = branch.ChildFor(keys[i]->key(), /*before=*/false);
+      nodes[i] = branch.slots()[index].link.load(std::memory_order_relaxed);
+      Prefetch(nodes[i], sizeof(Leaf));
+    }
+  }
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!static_cast<Leaf*>(nodes[i])->Append(keys[i])) InsertOne(keys[i]);
+  }
+}
+
+void KeyTree::InsertOne(const KeyNode* key) {
   if (const std::optional<Halves> halves = InsertUnder(root_, key)) {
     root_.store(NewBranch(*halves).node, std::memory_order_release);
   }
@@ -100,10 +132,7 @@ std::optional<KeyTree::Halves> KeyTree::InsertUnder(Link& link, const KeyNode* k
   Node* node = link.load(std::memory_order_relaxed);
   if (node->is_leaf) {
     Leaf& leaf = *static_cast<Leaf*>(node);
-    const uint32_t count = leaf.count.load(std::memory_order_relaxed);
-    if (count == kLeafKeys) return SplitLeaf(leaf, key);
-    leaf.keys[count] = key;
-    leaf.count.store(count + 1, std::memory_order_release);
+    if (!leaf.Append(key)) return SplitLeaf(leaf, key);
     return std::nullopt;
   }
 

@@ -18,6 +18,8 @@ namespace varve {
 class KeyTree {
  public:
   static constexpr size_t kLeafKeys = 31;
+  // About as many misses as a processor keeps in flight.
+  static constexpr size_t kGroupKeys = 16;
 
   // The keys of one leaf, in order.
   struct Stretch {
@@ -31,8 +33,8 @@ class KeyTree {
 
   explicit KeyTree(Arena& arena);
 
-  // The node's key must be new.
-  void Insert(const KeyNode* key);
+  // Up to kGroupKeys keys, which must all be new.
+  void Insert(std::span<const KeyNode* const> keys);
 
   // The stretch where `key` belongs.
   Stretch At(std::string_view key) const { return Read(key, /*before=*/false); }
@@ -48,6 +50,7 @@ class KeyTree {
   using Halves = std::array<Child, 2>;
 
   Stretch Read(std::optional<std::string_view> key, bool before) const;
+  void InsertOne(const KeyNode* key);
   // What is to replace the node at `link`, if that has to split.
   std::optional<Halves> InsertUnder(Link& link, const KeyNode* key);
   Halves SplitLeaf(const Leaf& leaf, const KeyNode* key);

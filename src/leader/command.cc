@@ -1,10 +1,10 @@
 #include "leader/command.h"
 
 #include <charconv>
-
-#include <absl/container/flat_hash_set.h>
+#include <ranges>
 
 #include "base/limits.h"
+#include "base/repeats.h"
 #include "layers/cluster_state.h"
 
 namespace varve {
@@ -20,16 +20,17 @@ Status Check(const Commit& commit) {
                      commit.token.size());
   }
   size_t value_bytes = 0;
-  absl::flat_hash_set<std::string_view> written;
   for (const Op& op : commit.ops) {
     if (op.key.empty() || op.key.size() > kMaxKeyBytes) {
       return MakeError(ErrorCode::kInvalid, "a key is 1 to {} bytes, not {}", kMaxKeyBytes,
                        op.key.size());
     }
-    if (commit.ops.size() > 1 && op.kind != OpKind::kCheck && !written.insert(op.key).second) {
-      return MakeError(ErrorCode::kInvalid, "the commit writes key {} twice", Quoted(op.key));
-    }
     value_bytes += op.value.size();
+  }
+  if (const auto key = FirstRepeat(
+          commit.ops | std::views::filter([](const Op& op) { return op.kind != OpKind::kCheck; }) |
+          std::views::transform([](const Op& op) { return std::string_view(op.key); }))) {
+    return MakeError(ErrorCode::kInvalid, "the commit writes key {} twice", Quoted(*key));
   }
   if (value_bytes > kMaxValueBytes) {
     return MakeError(ErrorCode::kInvalid, "a commit's values are at most {} bytes, not {}",

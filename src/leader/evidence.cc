@@ -12,6 +12,31 @@ namespace varve {
 namespace {
 
 constexpr size_t kLookupsInFlight = 64;
+// Other connections get a turn after this many.
+constexpr size_t kLookupsPerTurn = 256;
+
+KeyState StateOf(const std::optional<Version>& row) {
+  return row ? varve::StateOf(row->ts, row->kind, row->payload.view()) : KeyState{};
+}
+
+Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {
+  TaskScope scope;
+  std::deque<Future<Result<std::optional<Version>>>> lookups;
+  for (auto op = commit.ops.begin(); op != commit.ops.end() || !lookups.empty();) {
+    if (op != commit.ops.end() && lookups.size() < kLookupsInFlight) {
+      if (HasCondition(commit, *op)) {
+        lookups.push_back(Start(scope, snapshot.Find(Space::kRows, op->key)));
+      }
+      ++op;
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const std::optional<Version> row, co_await lookups.front());
+    lookups.pop_front();
+    evidence.keys.push_back(StateOf(row));
+    if (evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
+  }
+  co_return kOk;
+}
 
 }  // namespace
 
@@ -37,19 +62,11 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
                            : evidence.as_of;
   CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), at));
 
-  TaskScope scope;
-  std::deque<Future<Result<std::optional<Version>>>> lookups;
-  for (auto op = commit.ops.begin(); op != commit.ops.end() || !lookups.empty();) {
-    if (op != commit.ops.end() && lookups.size() < kLookupsInFlight) {
-      if (HasCondition(commit, *op)) {
-        lookups.push_back(Start(scope, snapshot.Find(Space::kRows, op->key)));
-      }
-      ++op;
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const std::optional<Version> row, co_await lookups.front());
-    lookups.pop_front();
-    evidence.keys.push_back(row ? StateOf(row->ts, row->kind, row->payload.view()) : KeyState{});
+  if (commit.ops.size() > 1) {
+    CO_RETURN_IF_ERROR(co_await LookUpMany(snapshot, commit, evidence));
+  } else if (const Op& op = commit.ops.front(); HasCondition(commit, op)) {
+    CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kRows, op.key));
+    evidence.keys.push_back(StateOf(row));
   }
 
   if (!commit.token.empty()) {

@@ -4,7 +4,8 @@
 #pragma once
 
 #include <optional>
-#include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "base/task.h"
 #include "layers/view.h"
@@ -31,7 +32,7 @@ struct TokenUse {
 struct Evidence {
   // The View's applied timestamp. Zero if the lookup failed, which leaves it to the leader.
   Timestamp as_of;
-  std::vector<KeyState> keys;  // One for each op that HasCondition, in order.
+  absl::InlinedVector<KeyState, 1> keys;  // One for each op that HasCondition, in order.
   std::optional<TokenUse> token;
 };
 

@@ -47,7 +47,7 @@ Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
     case OpKind::kDelete:
     case OpKind::kDel:
       if (!key.present) break;
-      verdict.mutations.push_back({.key = std::move(op.key), .kind = RowKind::kDelete});
+      verdict.mutations.push_back({.key = op.key, .kind = RowKind::kDelete});
       break;
     case OpKind::kIncrement: {
       ASSIGN_OR_RETURN(verdict.receipt.number, Incremented(key.present, key.number, op.delta));
@@ -57,9 +57,9 @@ Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
     case OpKind::kPut:
     case OpKind::kInsert:
     case OpKind::kUpdate:
-      verdict.mutations.push_back({.key = std::move(op.key),
+      verdict.mutations.push_back({.key = op.key,
                                    .kind = op.separated ? RowKind::kPointer : RowKind::kInline,
-                                   .payload = std::move(op.value)});
+                                   .payload = op.value.view()});
   }
   return kOk;
 }
@@ -78,28 +78,24 @@ bool Judge::CanDecide(const Proposal& proposal, const View& view) {
 Verdict Judge::Decide(Proposal proposal, Timestamp ts, const View& view,
                       const ClusterState& state) {
   Verdict verdict{.id = proposal.id, .receipt = {ts}};
-  if (const Status resolved = Resolve(proposal, view, state, verdict); !resolved.ok()) {
-    return {.id = proposal.id, .refusal = resolved.error()};
+  Kept& kept = kept_.emplace_back(std::move(proposal));
+  if (const Status resolved = Resolve(kept, view, state, verdict); !resolved.ok()) {
+    verdict = {.id = verdict.id, .refusal = resolved.error()};
   }
-  for (const Mutation& mutation : verdict.mutations) {
-    auto& rows = in_flight_[static_cast<size_t>(mutation.space)];
-    rows.erase(mutation.key);  // The older entry's key points into a batch that ends sooner.
-    rows.emplace(mutation.key, mutation.At(ts));
-  }
+  if (verdict.mutations.empty()) kept_.pop_back();
+  for (const Mutation& mutation : verdict.mutations) recent_.Add(mutation, ts);
   return verdict;
 }
 
 void Judge::Forget(const Verdict& verdict) {
-  for (const Mutation& mutation : verdict.mutations) {
-    auto& rows = in_flight_[static_cast<size_t>(mutation.space)];
-    if (const auto row = rows.find(mutation.key); row->second.ts == verdict.receipt.ts) {
-      rows.erase(row);
-    }
-  }
+  if (verdict.mutations.empty()) return;
+  recent_.Forget(verdict.mutations.size());
+  kept_.pop_front();
 }
 
-Status Judge::Resolve(Proposal& proposal, const View& view, const ClusterState& state,
+Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
                       Verdict& verdict) const {
+  Proposal& proposal = kept.proposal;
   auto& commit = std::get<Commit>(proposal.command);
   const Timestamp ts = verdict.receipt.ts;
   if (const auto use = FindToken(proposal, view); use && use->receipt.ts > state.token_horizon) {
@@ -120,6 +116,7 @@ Status Judge::Resolve(Proposal& proposal, const View& view, const ClusterState& 
   }
   RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
 
+  verdict.mutations.reserve(commit.ops.size());
   auto seen = proposal.evidence.keys.begin();
   for (Op& op : commit.ops) {
     KeyState key;
@@ -138,8 +135,9 @@ Status Judge::Resolve(Proposal& proposal, const View& view, const ClusterState& 
         std::ranges::count(verdict.mutations, RowKind::kDelete, &Mutation::kind);
   }
   if (!commit.token.empty()) {
-    verdict.mutations.push_back({Space::kTokens, std::move(commit.token), RowKind::kInline,
-                                 Encode(TokenUse{proposal.fingerprint, verdict.receipt})});
+    kept.token_use = Encode(TokenUse{proposal.fingerprint, verdict.receipt});
+    verdict.mutations.push_back(
+        {Space::kTokens, commit.token, RowKind::kInline, kept.token_use.view()});
   }
   return kOk;
 }
@@ -155,12 +153,12 @@ std::optional<TokenUse> Judge::FindToken(const Proposal& proposal, const View& v
 
 std::optional<RowView> Judge::WrittenSince(Space space, std::string_view key, Timestamp since,
                                            const View& view) const {
-  const auto& rows = in_flight_[static_cast<size_t>(space)];
-  if (const auto row = rows.find(key);
-      row != rows.end() && !PLANTED_BUG("writes_in_flight_ignored")) {
+  const RecentWrites::Found found = recent_.Find(space, key, since);
+  if (found.in_flight && !PLANTED_BUG("writes_in_flight_ignored")) {
     PROBE("judge.rests_on_write_in_flight");
-    return row->second;
+    return found.in_flight;
   }
+  if (!found.may_have_changed) return std::nullopt;
   return view.FindInIngest(space, key, since);
 }
 

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <array>
+#include <deque>
 #include <optional>
 #include <string_view>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "layers/view.h"
 #include "leader/proposal.h"
+#include "leader/recent_writes.h"
 
 namespace varve {
 
@@ -15,24 +14,33 @@ namespace varve {
 // leader's ingest, then the evidence that came with the commit. It never waits.
 class Judge {
  public:
+  // Every earlier commit is at or before `start`. Up to about `rows_in_flight` are found quickly.
+  Judge(Timestamp start, size_t rows_in_flight) : recent_(start, rows_in_flight) {}
+
   // Whether `view` holds in ingest all that was written after the proposal's evidence.
   static bool CanDecide(const Proposal& proposal, const View& view);
 
   // The verdict on a commit that CanDecide, if it is given timestamp `ts`. Its mutations count as
-  // in flight, and must stay in their vector, until Forget.
+  // in flight, and their bytes are kept, until Forget.
   Verdict Decide(Proposal proposal, Timestamp ts, const View& view, const ClusterState& state);
 
-  // The View now has this verdict's mutations.
+  // The View now has this verdict's mutations. Call it in the order of deciding.
   void Forget(const Verdict& verdict);
 
  private:
+  // What a verdict's mutations point into.
+  struct Kept {
+    Proposal proposal;
+    Bytes token_use;
+  };
+
   std::optional<RowView> WrittenSince(Space space, std::string_view key, Timestamp since,
                                       const View& view) const;
   std::optional<TokenUse> FindToken(const Proposal& proposal, const View& view) const;
-  Status Resolve(Proposal& proposal, const View& view, const ClusterState& state,
-                 Verdict& verdict) const;
+  Status Resolve(Kept& kept, const View& view, const ClusterState& state, Verdict& verdict) const;
 
-  std::array<absl::flat_hash_map<std::string_view, RowView>, 2> in_flight_;  // By Space.
+  std::deque<Kept> kept_;
+  RecentWrites recent_;
 };
 
 }  // namespace varve

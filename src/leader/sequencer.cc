@@ -23,7 +23,9 @@ constexpr Duration kClockCheckInterval = 250ms;
 constexpr size_t kMaxGenerations = 8;
 // Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
 constexpr int64_t kNodesPerSpacing = 4;
-constexpr int64_t kMostSpacings = 8;
+constexpr int64_t kMostSpacings = 4;
+// The judge's index of recent writes is sized for a few full records of small rows.
+constexpr size_t kRecordBytesPerBucket = 48;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census
       handlers_(std::move(handlers)),
       clock_(*views.Load()),
       state_(*views.Load()->state),
+      judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket)),
       followed_at_(Now()),
       admission_(
           views, tuning.queue_bytes,
@@ -46,6 +49,7 @@ Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census
           *storage.store, storage.cluster, first,
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
+           .compress = tuning.compress_records,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .on_deposed =
                [this](const Error& error) {
@@ -190,17 +194,15 @@ void Sequencer::Seal() {
   MarkCut(*views_.Load());
   if (std::exchange(state_changed_, false)) open_.state = state_;
 
-  std::string encoded;
-  encoded.reserve(open_bytes_);
-  EncodeTo(encoded, open_);
+  const Bytes encoded = Encode(open_);
   in_flight_.push_back(std::exchange(open_, {}));
   open_bytes_ = 0;
   if (successor_) {
     sealed_last_ = true;
     handlers_.on_handover();
-    writer_.HandOver(Bytes(std::move(encoded)), *successor_);
+    writer_.HandOver(encoded, *successor_);
   } else {
-    writer_.Append(Bytes(std::move(encoded)), state_.settings.lease);
+    writer_.Append(encoded, state_.settings.lease);
   }
 }
 

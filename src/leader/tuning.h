@@ -22,9 +22,9 @@ struct Tuning {
   size_t queue_bytes = 64 * kMiB;
   // Recent records that the leader keeps for followers that reconnect.
   size_t backlog_bytes = 32 * kMiB;
-  // Whether to spend the leader's time to spare its network, which carries every record to every
-  // follower.
-  bool compress_pushes = false;
+  // Whether to spend the leader's time to spare its network, which carries every record to the
+  // store and to followers.
+  bool compress_records = false;
   // A commit with more inline bytes than this sends its values by way of a blob.
   size_t inline_commit_bytes = 1 * kMiB;
 

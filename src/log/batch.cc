@@ -1,28 +1,40 @@
 #include "log/batch.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "base/repeats.h"
 
 namespace varve {
 
 bool CanFollow(const Batch& batch, Timestamp closed_before) {
   Timestamp last = closed_before;
-  absl::flat_hash_set<std::pair<Space, std::string_view>> written;
+  const auto place = [](const Mutation& mutation) {
+    return std::pair(mutation.space, mutation.key);
+  };
   for (const Verdict& verdict : batch.verdicts) {
     if (verdict.mutations.empty()) continue;
     if (verdict.receipt.ts <= std::exchange(last, verdict.receipt.ts)) return false;
-    written.clear();
+    if (FirstRepeat(verdict.mutations | std::views::transform(place))) return false;
     for (const Mutation& mutation : verdict.mutations) {
       if (mutation.key.empty() || mutation.key.size() > kMaxKeyBytes) return false;
-      if (verdict.mutations.size() > 1 && !written.emplace(mutation.space, mutation.key).second) {
-        return false;
-      }
     }
   }
   return last < batch.closed.ts && IsSound(batch.closed) && (!batch.state || IsSound(*batch.state));
+}
+
+std::vector<RowView> RowsOf(const Batch& batch, Space space) {
+  std::vector<RowView> rows;
+  for (const Verdict& verdict : batch.verdicts) {
+    for (const Mutation& mutation : verdict.mutations) {
+      if (mutation.space != space) continue;
+      if (rows.empty()) rows.reserve(batch.verdicts.size());
+      rows.push_back(mutation.At(verdict.receipt.ts));
+    }
+  }
+  return rows;
 }
 
 Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
@@ -32,13 +44,13 @@ Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
     earlier_parts_ = std::string();
     return std::nullopt;
   }
-  Bytes encoded = part->bytes;
+  encoded_ = part->bytes;
   if (!part->last || !earlier_parts_.empty()) {
     earlier_parts_.append(part->bytes.view());
     if (!part->last) return std::nullopt;
-    encoded = Bytes(std::exchange(earlier_parts_, {}));
+    encoded_ = Bytes(std::exchange(earlier_parts_, {}));
   }
-  Result<Batch> batch = Decode<Batch>(encoded);
+  Result<Batch> batch = Decode<Batch>(encoded_);
   if (!batch.ok()) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch",
                      RecordName(record.position));

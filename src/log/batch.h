@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/result.h"
 #include "layers/manifest.h"
 #include "log/receipt.h"
@@ -13,13 +15,14 @@
 
 namespace varve {
 
+// It owns nothing, since every node decodes every one: whoever makes a batch keeps its bytes alive.
 struct Mutation {
   Space space = Space::kRows;
-  std::string key;
+  std::string_view key;
   RowKind kind = RowKind::kDelete;
-  Bytes payload;
+  std::string_view payload;
 
-  RowView At(Timestamp ts) const { return {key, ts, kind, payload.view()}; }
+  RowView At(Timestamp ts) const { return {key, ts, kind, payload}; }
 };
 
 struct WriteId {
@@ -33,7 +36,7 @@ struct Verdict {
   WriteId id;
   std::optional<Error> refusal;
   Receipt receipt;
-  std::vector<Mutation> mutations;  // At `receipt.ts`.
+  absl::InlinedVector<Mutation, 1> mutations;  // At `receipt.ts`.
 };
 
 struct Batch {
@@ -51,14 +54,19 @@ struct Batch {
 // Whether a leader could have written this batch next after one that closed `closed_before`.
 bool CanFollow(const Batch& batch, Timestamp closed_before);
 
+// The rows that the batch writes in one space, oldest first.
+std::vector<RowView> RowsOf(const Batch& batch, Space space);
+
 // Turns the log's records, in order, back into batches.
 class BatchAssembler {
  public:
-  // The batch that `record` completes, if any. Fails with kCorrupt.
+  // The batch that `record` completes, if any. It is valid until the next call. Fails with
+  // kCorrupt.
   Result<std::optional<Batch>> Add(const Record& record);
 
  private:
   std::string earlier_parts_;
+  Bytes encoded_;
 };
 
 }  // namespace varve

@@ -67,7 +67,7 @@ void LogWriter::SendWaiting() {
     record.confirmed = confirmed_;
     next_ = record.next();
 
-    Bytes object = SealRecord(cluster_, record);
+    Bytes object = SealRecord(cluster_, options_.compress ? Compressed(record) : record);
     in_flight_.push_back({{std::move(record), std::move(object), now, lease_until}});
     tasks_.Spawn(Create(in_flight_.back()));
   }

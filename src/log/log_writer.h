@@ -27,6 +27,7 @@ class LogWriter {
   struct Options {
     size_t record_bytes = 0;
     size_t records_in_flight = 0;
+    bool compress = false;
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // The epoch is over: nothing more will be confirmed.

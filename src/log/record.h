@@ -31,6 +31,11 @@ struct Fence {
   Leadership successor;
 };
 
+// A BatchPart whose bytes are a zstd frame. It is only stored: UnsealRecord gives the part itself.
+struct CompressedPart {
+  BatchPart part;
+};
+
 struct Record {
   LogPosition position;
   // The writer knew that this slot and all before it were durable.
@@ -39,7 +44,7 @@ struct Record {
   Duration lease{};
   // Set in a leader's last record, to the node that should take over. Empty means any.
   std::optional<std::string> handover;
-  std::variant<BatchPart, Fence> body;
+  std::variant<BatchPart, Fence, CompressedPart> body;
 
   const Fence* fence() const { return std::get_if<Fence>(&body); }
   size_t bytes() const;
@@ -51,6 +56,9 @@ inline constexpr std::string_view kLogPrefix = "log/";
 // Names sort by epoch, then slot.
 std::string RecordName(LogPosition position);
 std::optional<LogPosition> ParseRecordName(std::string_view name);
+
+// The record with its part compressed, if that makes it much smaller.
+Record Compressed(Record record);
 
 Bytes SealRecord(ClusterId cluster, const Record& record);
 Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes& object);

@@ -167,6 +167,7 @@ def test_records_are_compressed_for_peers_beyond_loopback(start_cluster, tmp_pat
     follower.client().mset(rows)
     assert follower.client().mget(list(rows)) == list(rows.values())
     assert int(leader.info()["varve_pushed_bytes"]) < 100_000
+    assert int(leader.info()["varve_log_written_bytes"]) < 100_000
     assert int(follower.info()["varve_store_read_bytes"]) < 100_000
 
 

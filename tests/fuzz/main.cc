@@ -45,10 +45,10 @@ extern "C" size_t LLVMFuzzerCustomMutator(char* data, size_t size, size_t max_si
   std::string changed(data, random.Below(size));
   while (!changed.empty() && static_cast<uint8_t>(changed.back()) >= 0x80) changed.pop_back();
   std::string_view rest(data + changed.size(), size - changed.size());
-  uint64_t replaced = 0;
-  varve::GetVarint(rest, replaced);
+  while (rest.size() > 1 && static_cast<uint8_t>(rest.front()) >= 0x80) rest.remove_prefix(1);
+  rest.remove_prefix(1);
   const uint64_t bits = random.Chance(0.5) ? 63 : random.Below(64);
-  varve::PutVarint(changed, (uint64_t{1} << bits) - random.Below(3));
+  varve::EncodeTo(changed, (uint64_t{1} << bits) - random.Below(3));
   return changed.append(rest).copy(data, max_size);
 }
 

@@ -90,7 +90,7 @@ Inputs ToLeaderSeeds() {
                               {.kind = OpKind::kIncrement, .key = "b", .delta = 2},
                               {.kind = OpKind::kDel, .key = "c", .read_at = kStart}},
                       .token = "token"};
-  const Evidence evidence{kStart, std::vector<KeyState>(3)};
+  const Evidence evidence{kStart, {{}, {}, {}}};
   Inputs seeds;
   for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
                                                      SetSetting{"lease", 1s}, RemovePin{1}}) {
@@ -104,11 +104,6 @@ Inputs ToLeaderSeeds() {
   return seeds;
 }
 
-Bytes SealAsIs(ClusterId cluster, LogPosition position, std::string_view body) {
-  return internal::FinishEnvelope(cluster, RecordName(position),
-                                  internal::StartEnvelope().append(body));
-}
-
 // A record and its batch, side by side, so that either can change its length.
 struct OpenRecord {
   Record record;
@@ -116,7 +111,8 @@ struct OpenRecord {
 };
 
 std::optional<Record> Closed(const std::string& open_record) {
-  Result<OpenRecord> open = Decode<OpenRecord>(Bytes(open_record));
+  const Bytes bytes(open_record);
+  Result<OpenRecord> open = Decode<OpenRecord>(bytes);
   if (!open.ok()) return std::nullopt;
   if (auto* part = std::get_if<BatchPart>(&open->record.body)) part->bytes = Encode(open->batch);
   return open->record;
@@ -133,7 +129,7 @@ bool RunToFollower(const std::string& input) {
     Result<ToFollower> decoded = Decode<ToFollower>(Bytes(message));
     if (!decoded.ok() || !std::holds_alternative<Push>(*decoded)) continue;
     Push& push = std::get<Push>(*decoded);
-    push.object = SealAsIs(rig.cluster_id(), push.position, push.object.view());
+    push.object = SealAsIs(rig.cluster_id(), RecordName(push.position), push.object.view());
     message = Text(*decoded);
   }
   rig.ElectPeer();
@@ -148,10 +144,11 @@ std::string SampleRecord(int64_t slot, const Batch& batch) {
 }
 
 Inputs SampleLog() {
+  const Bytes use = Encode(TokenUse{});
   const Verdict put{.receipt = {kStart - 1us},
-                    .mutations = {{Space::kRows, "a", RowKind::kInline, Bytes("1")},
-                                  {Space::kRows, "b", RowKind::kInline, Bytes("2")},
-                                  {Space::kTokens, "t", RowKind::kInline, Encode(TokenUse{})}}};
+                    .mutations = {{Space::kRows, "a", RowKind::kInline, "1"},
+                                  {Space::kRows, "b", RowKind::kInline, "2"},
+                                  {Space::kTokens, "t", RowKind::kInline, use.view()}}};
   const Verdict deleted{.receipt = {kStart + 1us}, .mutations = {{.key = "a"}}};
   const Verdict refused{.refusal = Error{ErrorCode::kConflict, "no"}};
   const ClusterState state{.settings = kSettings, .pins = {{1, kStart, kStart + 1h}}};
@@ -173,8 +170,8 @@ bool RunLog(const std::string& input) {
   LogPosition position{kPeersEpoch, Slot{2}};
   for (const std::string& body : Split(input)) {
     const std::optional<Record> record = Closed(body);
-    rig.store().Write(RecordName(position),
-                      SealAsIs(rig.cluster_id(), position, record ? Text(*record) : body));
+    rig.store().Write(RecordName(position), SealAsIs(rig.cluster_id(), RecordName(position),
+                                                     record ? Text(*record) : body));
     position.slot = position.slot + 1;
   }
   rig.node().Start();

@@ -69,8 +69,7 @@ Manifest WriteSampleTables(TestLayers& layers) {
 bool RunManifest(const std::string& input) {
   TestLayers layers(kTiny, kMiB);
   const std::string name = ManifestName(WriteSampleTables(layers).ref);
-  layers.objects().Write(name, internal::FinishEnvelope(layers.storage().cluster, name,
-                                                        internal::StartEnvelope() + input));
+  layers.objects().Write(name, SealAsIs(layers.storage().cluster, name, input));
   const Result<Manifest> manifest = layers.box().Run(LoadManifest(layers.storage(), {}));
   return manifest.ok() && ReadAll(layers, *manifest);
 }

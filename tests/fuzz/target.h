@@ -10,6 +10,8 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
+#include "base/envelope.h"
+
 namespace varve::fuzz {
 
 using Inputs = std::vector<std::string>;
@@ -34,6 +36,13 @@ inline Inputs Split(const std::string& input) {
 }
 inline std::string Join(const Inputs& parts) {
   return absl::StrJoin(parts, std::string(kSeparator));
+}
+
+// An envelope with a good checksum around any body.
+inline Bytes SealAsIs(ClusterId cluster, std::string_view name, std::string_view body) {
+  std::string envelope = std::string(internal::kEnvelopeHeaderBytes, '\0').append(body);
+  internal::FinishEnvelope(cluster, name, envelope);
+  return Bytes(std::move(envelope));
 }
 
 }  // namespace varve::fuzz

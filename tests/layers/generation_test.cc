@@ -17,7 +17,12 @@ TEST(Generation, FindsAndWalksLikeSortedRows) {
     sim::Random random(seed);
     const TestRows rows = RandomRows(random, random.Spread(1, 1'500));
     Generation generation({});
-    for (const TestRow& row : rows) generation.Add(Space::kRows, row.view());
+    std::vector<RowView> batch;
+    for (const TestRow& row : rows) {
+      batch.push_back(row.view());
+      if (random.Chance(0.05)) generation.Add(Space::kRows, std::exchange(batch, {}));
+    }
+    generation.Add(Space::kRows, batch);
 
     const TestRows sorted = Sorted(rows);
     for (int read = 0; read < 100; ++read) {

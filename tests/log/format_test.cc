@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
+#include "base/split_mix.h"
 #include "log/batch.h"
 #include "log/identity.h"
 #include "log/roots.h"
@@ -17,7 +18,7 @@ TEST(LogFormat, Batch) {
   const Batch batch{.closed = {{100}, 2us},
                     .verdicts = {{.id = {7, 8},
                                   .receipt = {{99}, 1},
-                                  .mutations = {{Space::kRows, "k", RowKind::kInline, Bytes("v")}}},
+                                  .mutations = {{Space::kRows, "k", RowKind::kInline, "v"}}},
                                  {.id = {7, 9}, .refusal = Error{ErrorCode::kConflict, "no"}}},
                     .checkpoint = CheckpointRef{{3}, 4},
                     .cut = true};
@@ -37,6 +38,37 @@ TEST(LogFormat, Records) {
   EXPECT_EQ(Hex(Encode(record)), "01020504090000016201");
   record.body = Fence{{{2, 3}, "n", "h:1"}};
   EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a31");
+  record.body = CompressedPart{{Bytes("z")}};
+  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a01");
+}
+
+TEST(LogFormat, CompressedRecordIsReadAsThePartItHolds) {
+  const BatchPart part{Bytes(std::string(100'000, 'a')), false};
+  const Record record{.position = {{1, 2}, {5}}, .confirmed = {4}, .body = part};
+  const Bytes object = SealRecord({1}, Compressed(record));
+  EXPECT_LT(object.size(), 1000);
+  const Result<Record> read = UnsealRecord({1}, record.position, object);
+  ASSERT_TRUE(read.ok());
+  EXPECT_EQ(Encode(*read), Encode(record));
+}
+
+TEST(LogFormat, PartThatDoesNotCompressIsStoredAsItIs) {
+  std::string noise;
+  for (SplitMix random(1); noise.size() < 10'000;) noise += static_cast<char>(random.Next());
+  const Record record{.body = BatchPart{Bytes(noise)}};
+  EXPECT_EQ(Encode(Compressed(record)), Encode(record));
+}
+
+TEST(LogFormat, FrameThatIsCutShortOrTooLargeIsCorrupt) {
+  const Record sound = Compressed({.body = BatchPart{Bytes(std::string(100'000, 'a'))}});
+  const Bytes frame = std::get<CompressedPart>(sound.body).part.bytes;
+  // The second is a frame's header, which claims 4 GiB.
+  for (const Bytes& bad :
+       {frame.Slice(0, frame.size() - 1), Bytes("\x28\xb5\x2f\xfd\xa0\xff\xff\xff\xff")}) {
+    const Record record{.position = {{1, 2}, {5}}, .confirmed = {4}, .body = CompressedPart{{bad}}};
+    EXPECT_TRUE(
+        UnsealRecord({1}, record.position, SealRecord({1}, record)).Is(ErrorCode::kCorrupt));
+  }
 }
 
 TEST(LogFormat, RootAndIdentity) {
