@@ -1,6 +1,7 @@
 #include "admin/backup.h"
 
 #include "admin/backup_store.h"
+#include "admin/offline_tree.h"
 #include "base/units.h"
 #include "client/pin.h"
 #include "leader/jobs.h"
@@ -60,7 +61,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Timestamp ts,
   }
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   TreeWriter writer(last->storage(), NextManifest(last->manifest(), ts, settings, keep));
-  ChangeCopier copier(client, ts, last, writer);
+  ChangeCopier copier(client, ts, *last, writer);
   CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
   CO_ASSIGN_OR_RETURN(auto backups, co_await writer.Finish());
   CO_RETURN_IF_ERROR(co_await Commit(std::move(backups)));

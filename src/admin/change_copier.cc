@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/offline_tree.h"
 #include "client/progress_bar.h"
 
 namespace varve {
@@ -10,105 +11,138 @@ namespace {
 constexpr size_t kPageRows = 20'000;
 // Sizes are unknown until fetched, so each request is sized by the last reply.
 constexpr size_t kFetchBytes = 4 * kMiB;
-constexpr size_t kMostKeysPerFetch = 512;
+constexpr size_t kMostKeysPerFetch = 2'048;
 
 }  // namespace
 
-ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts,
-                           const std::shared_ptr<const Checkpoint>& last, TreeWriter& writer)
+ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last,
+                           TreeWriter& writer)
     : client_(client),
       ts_(ts),
-      last_ts_(last->cut_ts()),
+      last_ts_(last.cut_ts()),
       writer_(writer),
-      keys_only_(!last->manifest().tree.row_runs.empty()),
-      old_scan_(last, last_ts_, true) {}
+      keys_only_(!last.manifest().tree.row_runs.empty()),
+      old_rows_(NewStateCursor(last, last_ts_, /*keys_only=*/true)) {}
 
 Task<Result<CopyCounts>> ChangeCopier::Copy() {
   client::ProgressBar progress("backup", "rows", 0);
   client::Scan scan(client_, ts_, {.keys_only = keys_only_, .page_rows = kPageRows});
   while (!scan.done()) {
-    CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
-    for (const client::Row& row : page.rows) {
-      while (!DeleteBefore(row.key)) CO_RETURN_IF_ERROR(co_await LoadOldRows());
-      CO_RETURN_IF_ERROR(Compare(row));
-    }
-    while (!changed_.empty()) CO_RETURN_IF_ERROR(co_await FetchChanged());
-    CO_RETURN_IF_ERROR(co_await writer_.FlushIfFull());
+    CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
     counts_.rows += page.rows.size();
     progress.Add(page.rows.size());
+    CO_RETURN_IF_ERROR(
+        co_await (keys_only_ ? CopyChanges(std::move(page)) : CopyWhole(std::move(page))));
   }
-  while (!DeleteBefore(std::nullopt)) CO_RETURN_IF_ERROR(co_await LoadOldRows());
+  CO_RETURN_IF_ERROR(co_await Reach(std::nullopt));
+  CO_RETURN_IF_ERROR(co_await WriteChanges());
   co_return counts_;
 }
 
-bool ChangeCopier::DeleteBefore(std::optional<std::string_view> key) {
-  for (; !old_rows_.empty(); old_rows_.pop_front()) {
-    const std::string_view old_key = old_rows_.front().key.view();
-    if (key && old_key >= *key) return true;
-    writer_.Add({old_key, ts_, RowKind::kDelete});
+Task<Status> ChangeCopier::CopyWhole(client::Page page) {
+  RowBatch batch{.kept = {page.reply}};
+  batch.rows.reserve(page.rows.size());
+  for (const client::Row& row : page.rows) {
+    CO_RETURN_IF_ERROR(CheckIsNew(row));
+    Add(row, batch);
+  }
+  co_return co_await writer_.Add(std::move(batch));
+}
+
+Task<Status> ChangeCopier::CopyChanges(client::Page page) {
+  for (const client::Row& row : page.rows) {
+    if (!Reached(row.key)) CO_RETURN_IF_ERROR(co_await Reach(row.key));
+    if (!old_rows_->done() && old_rows_->row().key == row.key) {
+      const bool unchanged = old_rows_->row().ts == row.version;
+      old_rows_->NextKey();
+      if (unchanged) continue;
+    }
+    CO_RETURN_IF_ERROR(CheckIsNew(row));
+    changes_.push_back({std::string(row.key)});
+  }
+  co_return co_await WriteChanges();
+}
+
+bool ChangeCopier::Reached(std::optional<std::string_view> key) const {
+  return old_rows_->done() || (!old_rows_->waiting() && key && old_rows_->row().key >= *key);
+}
+
+Task<Status> ChangeCopier::Reach(std::optional<std::string_view> key) {
+  while (!Reached(key)) {
+    if (old_rows_->waiting()) {
+      CO_RETURN_IF_ERROR(co_await old_rows_->Load());
+      continue;
+    }
+    changes_.push_back({std::string(old_rows_->row().key), /*deleted=*/true});
     ++counts_.deleted_rows;
+    old_rows_->NextKey();
+    if (changes_.size() >= kPageRows) CO_RETURN_IF_ERROR(co_await WriteChanges());
   }
-  return old_scan_.done();
+  co_return kOk;
 }
 
-Task<Status> ChangeCopier::LoadOldRows() {
-  CO_ASSIGN_OR_RETURN(const std::vector<PageRow> rows, co_await old_scan_.Next());
-  old_rows_.assign(rows.begin(), rows.end());
-  co_return co_await writer_.FlushIfFull();
+Status ChangeCopier::CheckIsNew(const client::Row& row) const {
+  if (row.version > last_ts_) return kOk;
+  return MakeError(ErrorCode::kInvalid,
+                   "this store holds backups of another cluster: the last, at {}, lacks version {} "
+                   "of {}. Use an empty store",
+                   last_ts_, row.version, Quoted(row.key));
 }
 
-Status ChangeCopier::Compare(const client::Row& row) {
-  if (!old_rows_.empty() && old_rows_.front().key.view() == row.key) {
-    const Timestamp old_version = old_rows_.front().version;
-    old_rows_.pop_front();
-    if (row.version == old_version) return kOk;
+Task<Status> ChangeCopier::WriteChanges() {
+  while (!changes_.empty()) {
+    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await TakeChanges());
+    CO_RETURN_IF_ERROR(co_await writer_.Add(std::move(batch)));
   }
-  if (row.version <= last_ts_) {
-    return MakeError(ErrorCode::kInvalid,
-                     "this store holds backups of another cluster: the last, at {}, lacks version "
-                     "{} of {}. Use an empty store",
-                     last_ts_, row.version, Quoted(row.key));
-  }
-  if (keys_only_) {
-    changed_.emplace_back(row.key);
-  } else {
-    Write(row);
-  }
-  return kOk;
+  co_return kOk;
 }
 
-Task<Status> ChangeCopier::FetchChanged() {
-  const size_t count = std::min(keys_per_fetch_, changed_.size());
+// As many as one request fetches the values of, which may be none.
+Task<Result<RowBatch>> ChangeCopier::TakeChanges() {
   client::Request request = {"GETAT", fmt::to_string(ts_.value)};
-  request.insert(request.end(), changed_.begin(), changed_.begin() + static_cast<ptrdiff_t>(count));
-  const Result<Bytes> reply = co_await client_.Call(std::move(request));
-  if (reply.Is(ErrorCode::kInvalid) && count > 1) {  // More than one reply may hold.
+  size_t changes = 0;
+  size_t values = 0;
+  for (; changes < changes_.size() && values < keys_per_fetch_; ++changes) {
+    if (changes_[changes].deleted) continue;
+    request.push_back(changes_[changes].key);
+    ++values;
+  }
+  if (values == 0) co_return TakeFetched({}, changes, values);
+
+  Result<Bytes> reply = co_await client_.Call(std::move(request));
+  if (reply.Is(ErrorCode::kInvalid) && values > 1) {  // More than one reply may hold.
     keys_per_fetch_ = 1;
-    co_return kOk;
+    co_return RowBatch();
   }
   CO_RETURN_IF_ERROR(reply);
-
-  client::ReplyReader reader(reply->view());
-  reader.ExpectArray(2);
-  reader.Integer();
-  reader.ExpectArray(count);
-  std::vector<client::Row> rows;
-  for (size_t i = 0; i < count; ++i) {
-    reader.ExpectArray(2);
-    rows.push_back({changed_[i], reader.Text(), {reader.Integer()}});
-  }
-  CO_RETURN_IF_ERROR(reader.Finish());
-  for (const client::Row& row : rows) {
-    Write(row);
-    changed_.pop_front();
-  }
-  keys_per_fetch_ = std::clamp(count * kFetchBytes / reply->size(), size_t{1},
+  keys_per_fetch_ = std::clamp(values * kFetchBytes / reply->size(), size_t{1},
                                std::min(2 * keys_per_fetch_, kMostKeysPerFetch));
-  co_return co_await writer_.FlushIfFull();
+  co_return TakeFetched(*std::move(reply), changes, values);
 }
 
-void ChangeCopier::Write(const client::Row& row) {
-  writer_.Add({row.key, row.version, RowKind::kInline, row.value});
+Result<RowBatch> ChangeCopier::TakeFetched(Bytes reply, size_t changes, size_t values) {
+  RowBatch batch;
+  client::ReplyReader reader(batch.Keep(std::move(reply)));
+  if (values > 0) {
+    reader.ExpectArray(2);
+    reader.Integer();
+    reader.ExpectArray(values);
+  }
+  for (; changes > 0; --changes, changes_.pop_front()) {
+    const std::string_view key = batch.Copy(changes_.front().key);
+    if (changes_.front().deleted) {
+      batch.rows.push_back({key, ts_, RowKind::kDelete});
+    } else {
+      reader.ExpectArray(2);
+      Add({key, reader.Text(), {reader.Integer()}}, batch);
+    }
+  }
+  RETURN_IF_ERROR(reader.Finish());
+  return batch;
+}
+
+void ChangeCopier::Add(const client::Row& row, RowBatch& batch) {
+  batch.rows.push_back({row.key, row.version, RowKind::kInline, row.value});
   ++counts_.copied_rows;
   counts_.copied_bytes += row.key.size() + row.value.size();
 }

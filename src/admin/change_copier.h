@@ -4,8 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "admin/offline_tree.h"
+#include "admin/tree_writer.h"
 #include "client/scan.h"
+#include "table/row_cursor.h"
 
 namespace varve {
 
@@ -20,20 +21,29 @@ struct CopyCounts {
 // keys and versions side by side, and fetches only the values that changed.
 class ChangeCopier {
  public:
-  ChangeCopier(client::Client& client, Timestamp ts, const std::shared_ptr<const Checkpoint>& last,
-               TreeWriter& writer);
+  // `last` must outlive it.
+  ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last, TreeWriter& writer);
 
   // Fails with kInvalid if the rows cannot have come about since the last backup.
   Task<Result<CopyCounts>> Copy();
 
  private:
-  // Writes a delete for each backed-up key before `key`, or for all that are left. Stops early if
-  // it needs the next page of them, and then gives false.
-  bool DeleteBefore(std::optional<std::string_view> key);
-  Task<Status> LoadOldRows();
-  Status Compare(const client::Row& row);
-  Task<Status> FetchChanged();
-  void Write(const client::Row& row);
+  struct Change {
+    std::string key;
+    bool deleted = false;
+  };
+
+  Task<Status> CopyWhole(client::Page page);
+  Task<Status> CopyChanges(client::Page page);
+  // Whether the backed-up rows have been passed up to `key`, or all of them if there is none.
+  bool Reached(std::optional<std::string_view> key) const;
+  // Notes a delete for each backed-up key on the way there.
+  Task<Status> Reach(std::optional<std::string_view> key);
+  Status CheckIsNew(const client::Row& row) const;
+  Task<Status> WriteChanges();
+  Task<Result<RowBatch>> TakeChanges();
+  Result<RowBatch> TakeFetched(Bytes reply, size_t changes, size_t values);
+  void Add(const client::Row& row, RowBatch& batch);
 
   client::Client& client_;
   Timestamp ts_;
@@ -42,9 +52,8 @@ class ChangeCopier {
   // With nothing to compare against, values come with their keys.
   bool keys_only_;
 
-  TreeScan old_scan_;
-  std::deque<PageRow> old_rows_;
-  std::deque<std::string> changed_;
+  std::unique_ptr<RowCursor> old_rows_;
+  std::deque<Change> changes_;  // In key order.
   size_t keys_per_fetch_ = 1;
   CopyCounts counts_;
 };

@@ -6,11 +6,16 @@
 
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
+#include "admin/tree_writer.h"
 #include "client/progress_bar.h"
+#include "leader/jobs/fetch_values.h"
 #include "store/open_store.h"
+#include "table/blob_format.h"
 
 namespace varve {
 namespace {
+
+constexpr size_t kBatchBytes = 16 * kMiB;
 
 // A backup store that holds at least one backup.
 struct Source {
@@ -34,17 +39,39 @@ Task<Result<Source>> OpenSource(Store& store) {
   co_return source;
 }
 
-Task<Result<uint64_t>> CopyRows(TreeScan scan, TreeWriter& writer) {
+// The next rows, with the values that were in blobs.
+Task<Result<RowBatch>> ReadBatch(RowCursor& cursor, const Storage& storage) {
+  RowBatch batch;
+  std::vector<BlobPointer> pointers;
+  for (size_t bytes = 0; bytes < kBatchBytes; cursor.NextKey()) {
+    if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
+    if (cursor.done()) break;
+    const RowView& row = cursor.row();
+    batch.rows.push_back({batch.Copy(row.key), row.ts, row.kind, batch.Copy(row.payload)});
+    bytes += sizeof(row) + row.key.size() + row.payload.size();
+    if (row.kind != RowKind::kPointer) continue;
+    CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
+    bytes += pointers.back().value_size;
+  }
+
+  std::vector<Result<std::string>> values = co_await FetchValues(storage, pointers);
+  auto value = values.begin();
+  for (RowView& row : batch.rows) {
+    if (row.kind != RowKind::kPointer) continue;
+    CO_ASSIGN_OR_RETURN(std::string bytes, std::move(*value++));
+    row = {row.key, row.ts, RowKind::kInline, batch.Keep(Bytes(std::move(bytes)))};
+  }
+  co_return batch;
+}
+
+Task<Result<uint64_t>> CopyRows(const Checkpoint& backups, Timestamp ts, TreeWriter& writer) {
   client::ProgressBar progress("restore", "rows", 0);
   uint64_t copied = 0;
-  while (!scan.done()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<PageRow> rows, co_await scan.Next());
-    for (const PageRow& row : rows) {
-      writer.Add({row.key.view(), row.version, RowKind::kInline, row.value.view()});
-    }
-    CO_RETURN_IF_ERROR(co_await writer.FlushIfFull());
-    copied += rows.size();
-    progress.Add(rows.size());
+  for (const auto cursor = NewStateCursor(backups, ts, /*keys_only=*/false); !cursor->done();) {
+    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadBatch(*cursor, backups.storage()));
+    copied += batch.rows.size();
+    progress.Add(batch.rows.size());
+    CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));
   }
   co_return copied;
 }
@@ -69,8 +96,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts,
 
   const OfflineStorage storage(store, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
-  CO_ASSIGN_OR_RETURN(const uint64_t rows,
-                      co_await CopyRows(TreeScan(source.checkpoint, at, false), writer));
+  CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(*source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
   CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
       store, identity.id, source.checkpoint->manifest().cut.state.settings,

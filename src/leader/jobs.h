@@ -26,6 +26,9 @@ struct Job {
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.
 Task<Result<TreeEdit>> Flush(Job job, std::vector<std::shared_ptr<const Generation>> sealed,
                              Cut cut);
+// The same, for rows and tokens that come from elsewhere.
+Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
+                                 std::unique_ptr<RowCursor> new_tokens, Cut cut);
 
 // Whether Compact has something to do: runs to merge, or much history below the horizons to drop.
 bool NeedsCompaction(const Checkpoint& checkpoint);

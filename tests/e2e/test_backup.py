@@ -138,3 +138,14 @@ def test_wrong_stores_are_refused(start_cluster, new_store):
         result = varve(*command, check=False)
         assert (result.returncode, cause in result.stderr) == (2, True), result.stderr
     varve("verify", "--store", backups)
+
+
+def test_later_backup_has_long_runs_of_deletes_among_its_changes(cluster, new_store, restored):
+    node, backups = cluster.nodes[0], new_store()
+    fill(node, 70_000)
+    back_up(cluster, backups)
+    for first in (*range(1000, 31_000, 1000), *range(40_000, 70_000, 1000)):
+        node.call("DEL", *(f"row/{key:06}" for key in range(first, first + 1000)))
+    node.call("MSET", "row/000999", "before", "row/025000", "among", "row/031000", "after")
+    assert back_up(cluster, backups)[1:] == (3, 59_999)
+    assert restored(backups).call("DIGEST", "LATEST")[1:] == node.call("DIGEST", "LATEST")[1:]

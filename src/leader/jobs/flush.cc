@@ -9,11 +9,14 @@ Counter written_bytes("flush_written_bytes", "Bytes of tables that flushes wrote
 
 using Generations = std::vector<std::shared_ptr<const Generation>>;
 
-Rewrite RowsOf(const Generations& sealed, Space space, const Tree& base, const Cut& cut) {
+std::unique_ptr<RowCursor> Merged(const Generations& sealed, Space space) {
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (const auto& generation : sealed) cursors.push_back(generation->NewCursor(space));
-  return {space, NewMergingCursor(std::move(cursors)),
-          RowFilter(space, cut.state, !base.runs(space).empty())};
+  return NewMergingCursor(std::move(cursors));
+}
+
+Rewrite RowsOf(std::unique_ptr<RowCursor> cursor, Space space, const Tree& base, const Cut& cut) {
+  return {space, std::move(cursor), RowFilter(space, cut.state, !base.runs(space).empty())};
 }
 
 absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {
@@ -31,13 +34,19 @@ absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {
 }  // namespace
 
 Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
+  co_return co_await FlushRows(std::move(job), Merged(sealed, Space::kRows),
+                               Merged(sealed, Space::kTokens), std::move(cut));
+}
+
+Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
+                                 std::unique_ptr<RowCursor> new_tokens, Cut cut) {
   const Tree& base = job.base->manifest().tree;
   const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(base);
   // A draining blob's ticket closed before the base's cut, so no row here points to one.
   Rewriter rewriter(job, {});
   TreeEdit edit;
 
-  Rewrite rows = RowsOf(sealed, Space::kRows, base, cut);
+  Rewrite rows = RowsOf(std::move(new_rows), Space::kRows, base, cut);
   rows.on_read = [&](const RowView& row) -> Status {
     const uint64_t hash = SampleHash(row.key);
     if (sampled.contains(hash)) edit.overwritten[hash] = row.ts;  // The oldest comes last.
@@ -48,8 +57,9 @@ Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
     return kOk;
   };
   CO_ASSIGN_OR_RETURN(edit.rows.added.tables, co_await rewriter.Write(std::move(rows)));
-  CO_ASSIGN_OR_RETURN(edit.tokens.added.tables,
-                      co_await rewriter.Write(RowsOf(sealed, Space::kTokens, base, cut)));
+  CO_ASSIGN_OR_RETURN(
+      edit.tokens.added.tables,
+      co_await rewriter.Write(RowsOf(std::move(new_tokens), Space::kTokens, base, cut)));
   CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
   co_return edit;
 }

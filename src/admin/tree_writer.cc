@@ -1,0 +1,98 @@
+#include "admin/tree_writer.h"
+
+#include "leader/jobs.h"
+#include "table/merging_cursor.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kQueuedBatches = 3;
+
+Job JobOn(const std::shared_ptr<const Checkpoint>& base) {
+  return {base, base->manifest().closed_job_ticket};
+}
+
+}  // namespace
+
+std::string_view RowBatch::Copy(std::string_view bytes) {
+  auto* copy = reinterpret_cast<char*>(copies->Allocate(bytes.size()));
+  return {copy, bytes.copy(copy, bytes.size())};
+}
+
+// Takes the rows out of the queue.
+class TreeWriter::Cursor final : public RowCursor {
+ public:
+  explicit Cursor(TreeWriter& writer) : writer_(writer) {}
+
+  Task<Status> Load() override {
+    std::deque<RowBatch>& queue = writer_.queue_;
+    while (queue.empty() && !writer_.finishing_) co_await writer_.changed_.Wait();
+    state_ = State::kDone;
+    if (queue.empty()) co_return kOk;
+    batch_ = std::move(queue.front());
+    queue.pop_front();
+    writer_.changed_.Notify();
+    next_ = 0;
+    NextKey();
+    co_return kOk;
+  }
+
+  void SkipTo(Timestamp /*ts*/) override {
+    state_ = next_ < batch_.rows.size() ? State::kOnRow : State::kWaiting;
+    if (!waiting()) row_ = batch_.rows[next_++];
+  }
+
+ private:
+  TreeWriter& writer_;
+  RowBatch batch_;
+  size_t next_ = 0;
+};
+
+TreeWriter::TreeWriter(const Storage& storage, Manifest manifest)
+    : checkpoint_(std::make_shared<const Checkpoint>(storage, std::move(manifest))) {
+  thread_.Start("writer");
+  thread_.Post([this] { thread_.tasks().Spawn(WriteRun()); });
+}
+
+Future<Status> TreeWriter::Add(RowBatch batch) {
+  return RunOn(thread_,
+               [this, batch = std::move(batch)]() mutable { return Enqueue(std::move(batch)); });
+}
+
+Future<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Finish() {
+  return RunOn(thread_, [this] { return Compacted(); });
+}
+
+Task<Status> TreeWriter::Enqueue(RowBatch batch) {
+  if (!batch.rows.empty()) queue_.push_back(std::move(batch));
+  changed_.Notify();
+  while (queue_.size() >= kQueuedBatches && !written_) co_await changed_.Wait();
+  co_return written_.value_or(kOk);
+}
+
+Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Compacted() {
+  finishing_ = true;
+  changed_.Notify();
+  while (!written_) co_await changed_.Wait();
+  CO_RETURN_IF_ERROR(*written_);
+  while (NeedsCompaction(*checkpoint_)) {
+    CO_RETURN_IF_ERROR(Apply(co_await Compact(JobOn(checkpoint_))));
+  }
+  co_return checkpoint_;
+}
+
+Task<> TreeWriter::WriteRun() {
+  written_ = Apply(co_await FlushRows(JobOn(checkpoint_), std::make_unique<Cursor>(*this),
+                                      NewMergingCursor({}), checkpoint_->manifest().cut));
+  changed_.Notify();
+}
+
+Status TreeWriter::Apply(const Result<TreeEdit>& edit) {
+  RETURN_IF_ERROR(edit);
+  Manifest manifest = checkpoint_->manifest();
+  ApplyEdit(*edit, manifest.tree);
+  checkpoint_ = std::make_shared<const Checkpoint>(checkpoint_->storage(), std::move(manifest));
+  return kOk;
+}
+
+}  // namespace varve
