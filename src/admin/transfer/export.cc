@@ -1,7 +1,6 @@
 #include "admin/transfer/export.h"
 
 #include <algorithm>
-#include <span>
 
 #include "admin/transfer/json_lines.h"
 #include "admin/transfer/text.h"
@@ -13,7 +12,7 @@ namespace varve::transfer {
 namespace {
 
 constexpr size_t kPageRows = 10'000;
-constexpr size_t kWriteBytes = 256 * kKiB;
+constexpr size_t kWriteBytes = 1 * kMiB;
 
 void AppendTextLine(std::string& out, const client::Row& row, bool keys_only) {
   AppendEscaped(out, row.key);
@@ -24,33 +23,39 @@ void AppendTextLine(std::string& out, const client::Row& row, bool keys_only) {
   out += '\n';
 }
 
-Task<Status> WriteRows(std::span<const client::Row> rows, const ExportOptions& options,
-                       Output& output) {
+// Gives whether anyone still reads the output.
+Task<Result<bool>> WriteRows(client::Page page, const ExportOptions& options, Output& output) {
   std::string text;
-  for (const client::Row& row : rows) {
+  for (const client::Row& row : page.rows) {
     (options.json ? AppendJsonLine : AppendTextLine)(text, row, options.scan.keys_only);
     if (text.size() < kWriteBytes) continue;
     CO_RETURN_IF_ERROR(output.Write(text));
     text.clear();
   }
-  co_return output.Write(text);
+  CO_RETURN_IF_ERROR(output.Write(text));
+  co_return !output.closed();
 }
 
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,
                                         Output& output, client::ProgressBar* progress) {
   options.scan.page_rows = std::min<uint64_t>(kPageRows, options.limit);
   client::Scan scan(client, ts, options.scan);
-  EventLoop writer;  // Writes block, and must not hold up the pin's renewal.
+  EventLoop writer;  // Writes block, and must not hold up the pin's renewal or the next page.
   writer.Start("writer");
+  auto writing = Future<Result<bool>>::Ready(true);
   ExportReport report{.ts = ts};
-  while (!scan.done() && report.rows < options.limit && !output.closed()) {
+  while (!scan.done() && report.rows < options.limit) {
     CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
     page.rows.resize(std::min<uint64_t>(page.rows.size(), options.limit - report.rows));
-    CO_RETURN_IF_ERROR(
-        co_await RunOn(writer, [&] { return WriteRows(page.rows, options, output); }));
+    CO_ASSIGN_OR_RETURN(const bool wanted, co_await writing);
+    if (!wanted) co_return report;
     report.rows += page.rows.size();
     if (progress != nullptr) progress->Add(page.rows.size());
+    writing = RunOn(writer, [&, page = std::move(page)]() mutable {
+      return WriteRows(std::move(page), options, output);
+    });
   }
+  CO_RETURN_IF_ERROR(co_await writing);
   co_return report;
 }
 

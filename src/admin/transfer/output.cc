@@ -43,6 +43,8 @@ Status Output::Write(std::string_view bytes) {
       return CannotWrite(ErrorCode::kUnavailable, path_);
     }
   }
+  // The disk can work meanwhile, so that little is left for Finish, which reports any failure.
+  if (!partial_path_.empty()) sync_file_range(file_.number(), 0, 0, SYNC_FILE_RANGE_WRITE);
   return kOk;
 }
 

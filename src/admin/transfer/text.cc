@@ -3,7 +3,9 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <iterator>
+#include <numeric>
 
 #include <fmt/format.h>
 #include <rapidjson/encodings.h>
@@ -69,6 +71,8 @@ bool MoveSimpleBytes(std::string& out, std::string_view& bytes, const Escapes& e
 
 size_t Utf8Prefix(std::string_view bytes) {
   constexpr uint64_t kHighBits = 0x8080'8080'8080'8080;
+  const char all_bits = std::accumulate(bytes.begin(), bytes.end(), '\0', std::bit_or<char>());
+  if (static_cast<uint8_t>(all_bits) < 0x80) return bytes.size();
   std::string_view rest = bytes;
   while (!rest.empty()) {
     uint64_t word = kHighBits;
