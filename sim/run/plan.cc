@@ -21,6 +21,7 @@ Tuning DrawTuning(Random& random) {
   tuning.compress_records = random.Chance(0.5);
   Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
   Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
+  Shake(random, tuning.fan_out, 1, 3);
   Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);
   Shake(random, tuning.retire_patience, 1ms, 5s);
   tuning.ticket_patience = random.Spread(500ms, 10s);
@@ -119,10 +120,10 @@ std::string Describe(const Plan& plan) {
     const Tuning& tuning = node.tuning;
     text += fmt::format(
         "\n  node: may lead {}, drift {} ppm, wall offset {} us, records {} x {}, generation {}, "
-        "ingest {}, queue {}, backlog {}, large values {}, ticket patience {}",
+        "ingest {}, queue {}, backlog {}, fan-out {}, large values {}, ticket patience {}",
         node.may_lead, node.clock.drift_ppm, node.clock.wall_offset.count(),
         tuning.records_in_flight, tuning.record_bytes, tuning.generation_bytes, tuning.ingest_bytes,
-        tuning.queue_bytes, tuning.backlog_bytes, node.storage.large_value_bytes,
+        tuning.queue_bytes, tuning.backlog_bytes, tuning.fan_out, node.storage.large_value_bytes,
         FormatDuration(tuning.ticket_patience));
   }
   return text;

@@ -58,6 +58,9 @@ class SimNetwork::SimLink : public Link {
     if (const std::shared_ptr<End> peer = end_->peer.lock()) network_.Send(peer, message);
   }
 
+  // Send has already started it on its way.
+  void Flush() override {}
+
   size_t queued_bytes() const override {
     const std::shared_ptr<End> peer = end_->peer.lock();
     const size_t unread = peer ? peer->unread_bytes : 0;

@@ -28,6 +28,8 @@ class Link {
   virtual void Start(Handlers handlers) = 0;
   // Queues the message, even while the link is still connecting.
   virtual void Send(Bytes message) = 0;
+  // Hands what is queued to the network now, and not at the end of the turn. No handler runs.
+  virtual void Flush() = 0;
   // Bytes sent that the network has not yet taken.
   virtual size_t queued_bytes() const = 0;
 };

@@ -47,7 +47,8 @@ Task<Result<Identity>> NodeProcess::OpenStorage() {
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(const Identity identity, co_await OpenStorage());
-  const Tuning tuning{.compress_records = !ports.peer->endpoint().IsLoopback()};
+  const Tuning tuning{.fan_out = options_.fan_out,
+                      .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
                                                 PeerSecurity{identity.secret, options_.server.tls});

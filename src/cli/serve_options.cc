@@ -29,6 +29,9 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
   add("--threads", options.threads, "Threads that serve clients")
       ->check(CLI::Range(1, 256).description(""))
       ->type_name("N");
+  add("--fan-out", options.fan_out, "The most followers that a leader sends records to itself")
+      ->check(CLI::Range(1, 1000).description(""))
+      ->type_name("N");
   FromEnvironment(AddSize(command, "--cache-memory", options.cache.memory_bytes,
                           "Memory for cached checkpoints and values"));
   FromEnvironment(AddSize(command, "--cache-disk", options.cache.disk_bytes,

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cache/cache.h"
+#include "leader/tuning.h"
 #include "net/address.h"
 #include "net/ports.h"
 #include "net/resources.h"
@@ -23,6 +24,7 @@ struct ServeOptions {
   Address http_listen;
   std::string advertise;
   size_t threads = std::min<size_t>(UsableCores(), 16);
+  size_t fan_out = Tuning().fan_out;
   bool never_lead = false;
   CacheOptions cache{.disk_bytes = 10 * kGiB};
   ServerOptions server;

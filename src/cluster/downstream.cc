@@ -26,7 +26,10 @@ constexpr Duration kRosterSpacingPerFollower = 4ms;
 }  // namespace
 
 Downstream::Downstream(NodeContext& node, std::function<void(Forward)> on_forward)
-    : node_(node), on_forward_(std::move(on_forward)), began_at_(Now()) {
+    : node_(node),
+      on_forward_(std::move(on_forward)),
+      began_at_(Now()),
+      tree_(node.shared.tuning.fan_out) {
   node_.shared.environment.transport->OnAccept(
       PeerService::kLeader, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
   tasks_.Spawn(RosterLoop());
@@ -40,8 +43,7 @@ void Downstream::Push(const Confirmation& confirmation) {
   const LogPosition position = confirmation.record.position;
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
   for (Peer& peer : peers_) {
-    if (!peer.member) continue;
-    Send(peer, message);
+    if (peer.subscribed) Send(peer, message);
     if (peer.awaits_reply) Reply(peer);
   }
   backlog_.push_back({position.slot, message});
@@ -76,11 +78,23 @@ void Downstream::On(Peer& peer, Hello hello) {
     return other.member && other.member->peer_address == hello.member.peer_address;
   });
   peer.member = std::move(hello.member);
-  for (auto pushed = std::ranges::lower_bound(backlog_, hello.next_slot, {}, &Pushed::slot);
-       pushed != backlog_.end(); ++pushed) {
-    peer.link->Send(pushed->message);
-  }
+  tree_.Add(peer.member->peer_address);
   roster_ = {};
+  On(peer, Subscribe{hello.next_slot});
+}
+
+void Downstream::On(Peer& peer, Subscribe subscribe) {
+  peer.subscribed = true;
+  for (auto pushed = std::ranges::lower_bound(backlog_, subscribe.next_slot, {}, &Pushed::slot);
+       pushed != backlog_.end(); ++pushed) {
+    Send(peer, pushed->message);
+  }
+}
+
+void Downstream::On(Peer& peer, Unsubscribe /*unsubscribe*/) { peer.subscribed = false; }
+
+void Downstream::On(Peer& peer, const RelayFailed& failed) {
+  if (peer.member) tree_.OnLeft(peer.member->peer_address, failed.address, Now());
 }
 
 void Downstream::On(Peer& peer, const Probe& probe) {
@@ -119,6 +133,7 @@ void Downstream::Send(Peer& peer, const Bytes& message) {
 
 void Downstream::Drop(Peer& peer) {
   peer.link.reset();
+  if (peer.member) tree_.Remove(peer.member->peer_address);
   membership_.Notify();
 }
 
@@ -126,12 +141,24 @@ bool Downstream::IsLive(const Peer& peer) const {
   return peer.link && peer.report && Now() < peer.heard_at + kLiveWithin;
 }
 
+void Downstream::MendTree() {
+  for (const RelayTree::Move& move : tree_.Mend(Now())) {
+    for (Peer& peer : peers_) {
+      if (!peer.member || peer.member->peer_address != move.node) continue;
+      Send(peer, Encode(ToFollower(UseRelay{move.relay})));
+    }
+  }
+}
+
 Task<> Downstream::RosterLoop() {
+  const Duration patience = std::max(node_.shared.tuning.retire_patience, kSettleTime);
   for (;;) {
-    peers_.remove_if([&](const Peer& peer) {
-      return (!peer.link && !peer.member) ||
-             Now() >= peer.heard_at + std::max(node_.shared.tuning.retire_patience, kSettleTime);
+    peers_.remove_if([&](Peer& peer) {
+      const bool gone = (!peer.link && !peer.member) || Now() >= peer.heard_at + patience;
+      if (gone) Drop(peer);
+      return gone;
     });
+    MendTree();
     std::vector<Member> members = live_followers();
     members.push_back(node_.shared.self);
     std::ranges::sort(members, {}, &Member::name);

@@ -9,13 +9,15 @@
 #include "base/async.h"
 #include "cluster/context.h"
 #include "cluster/messages.h"
+#include "cluster/relay_tree.h"
 #include "leader/census.h"
 #include "log/log_writer.h"
 
 namespace varve {
 
-// The leader's links to its followers. It pushes records, answers probes, and keeps what each
-// follower reports. A follower that cannot keep up is dropped, and catches up from the store (W7).
+// The leader's links to its followers. It pushes records to some, and has those relay them to the
+// rest. It answers every follower's probes, and keeps what each reports. A follower that cannot
+// keep up is dropped, and catches up later (W7).
 class Downstream : public Census {
  public:
   Downstream(NodeContext& node, std::function<void(Forward)> on_forward);
@@ -39,6 +41,7 @@ class Downstream : public Census {
     std::optional<Probe> report;
     Instant heard_at;
     bool awaits_reply = false;
+    bool subscribed = false;
   };
 
   struct Pushed {
@@ -51,10 +54,14 @@ class Downstream : public Census {
   void On(Peer& peer, Hello hello);
   void On(Peer& peer, const Probe& probe);
   void On(Peer& peer, Forward forward);
+  void On(Peer& peer, Subscribe subscribe);
+  static void On(Peer& peer, Unsubscribe unsubscribe);
+  void On(Peer& peer, const RelayFailed& failed);
   void Reply(Peer& peer);
   void Send(Peer& peer, const Bytes& message);
   void Drop(Peer& peer);
   bool IsLive(const Peer& peer) const;
+  void MendTree();
   Task<> RosterLoop();
 
   NodeContext& node_;
@@ -63,6 +70,7 @@ class Downstream : public Census {
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
+  RelayTree tree_;
   Bytes roster_;
   Signal membership_;
   TaskScope tasks_;

@@ -18,9 +18,12 @@ bool IsSound(const Probe& probe) { return varve::IsSound(probe.wall_time); }
 bool IsSound(const ProbeReply& reply) {
   return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min;
 }
-// Its record is checked as a stored one is.
-bool IsSound(const Push& /*push*/) { return true; }
-bool IsSound(const Roster& /*roster*/) { return true; }
+// The rest can hold nothing impossible, but for a push's record, which is checked as a stored one
+// is.
+template <typename Body>
+bool IsSound(const Body& /*body*/) {
+  return true;
+}
 
 template <typename Message>
 Result<Message> DecodeSound(const Bytes& bytes) {

@@ -1,6 +1,8 @@
-// What a follower and the leader say over the link that the follower dials.
+// What a follower and the leader say over the link that the follower dials. A relay sends only
+// pushes.
 #pragma once
 
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -10,7 +12,7 @@
 
 namespace varve {
 
-// The first message on a link.
+// The first message on a link. It subscribes too.
 struct Hello {
   Member member;
   Slot next_slot;
@@ -30,7 +32,19 @@ struct Forward {
   std::vector<Proposal> proposals;
 };
 
-using ToLeader = std::variant<Hello, Probe, Forward>;
+// Asks for the records from this slot on, as far back as the leader has them.
+struct Subscribe {
+  Slot next_slot;
+};
+
+// The sender's relay has begun to feed it.
+struct Unsubscribe {};
+
+struct RelayFailed {
+  std::string address;
+};
+
+using ToLeader = std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed>;
 
 // A confirmed record, as it is stored.
 struct Push {
@@ -51,7 +65,12 @@ struct Roster {
   std::vector<Member> members;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster>;
+// Names the peer that the follower should take records from. Empty for the leader.
+struct UseRelay {
+  std::string address;
+};
+
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

@@ -16,6 +16,10 @@ Counter probes_sent("probes_sent", "Probes that this node has sent to a leader")
 
 // Keeps the lag low, and the leader told of what this node holds, when no read asks for a probe.
 constexpr Duration kIdleProbeInterval = 100ms;
+// Only a probe's reply can show that a relay is keeping back a write's verdict.
+constexpr Duration kVerdictProbeInterval = 15ms;
+// Forwards of this size fill their packets, so nothing is gained by holding them.
+constexpr size_t kMostHeldBytes = 64 * kKiB;
 // A read need not wait for an earlier probe's reply, which on a slow link would double its wait.
 constexpr Duration kOverlapSpacing = 1ms;
 constexpr size_t kMaxUnanswered = 16;
@@ -41,13 +45,16 @@ Task<> Upstream::DialLoop(std::string address) {
     link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
     link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
                   .on_close = [this] { Break(); }});
+    feed_ = std::make_unique<Feed>(
+        node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
+                              .on_push = [this] { OnPush(); }});
     Send(Hello{node_.shared.self, node_.replica.tailer().next().slot});
-    co_await ProbeUntilBroken();
+    co_await SendUntilBroken();
     if (replied_at_ > dialled_at) backoff = first_pauses;
   }
 }
 
-Task<> Upstream::ProbeUntilBroken() {
+Task<> Upstream::SendUntilBroken() {
   ProbeDemand& demand = node_.shared.probe_demand;
   probed_at_ = kLongAgo;
   while (link_) {
@@ -58,21 +65,21 @@ Task<> Upstream::ProbeUntilBroken() {
     } else if (link_->queued_bytes() > node_.shared.tuning.queue_bytes + kMaxPeerMessageBytes) {
       // More than all the undecided writes, so it is clogged with expired ones (W7).
       Break();
-    } else if (const Instant due = NextProbeTime(); now < due) {
+    } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
       co_await demand.signal().WaitUntil(std::min(due, heard_at_ + kSilenceLimit));
     } else {
-      probed_at_ = now;
-      demand.OnProbeSent(now);
-      if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
-      unanswered_.push_back({++last_probe_id_, now});
-      probes_sent.Add();
-      Send(Probe{last_probe_id_, node_.holds(), Executor::Current().WallTime()});
+      // What is waiting shares one packet, and one wake-up of the leader.
+      sent_at_ = now;
+      SendForwards();
+      if (NextProbeTime() <= now + kOverlapSpacing) SendProbe();
     }
   }
 }
 
 Instant Upstream::NextProbeTime() const {
-  const Instant idle = probed_at_ + kIdleProbeInterval;
+  const bool awaits_relay = feed_->relayed() && Now() < forwarded_at_ + kIdleProbeInterval;
+  const Instant idle = probed_at_ + (awaits_relay ? std::max(kVerdictProbeInterval, probe_spacing_)
+                                                  : kIdleProbeInterval);
   const Instant arrived = node_.shared.probe_demand.newest();
   if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return idle;
   const Duration spacing =
@@ -80,10 +87,40 @@ Instant Upstream::NextProbeTime() const {
   return std::min(idle, std::max(probed_at_ + spacing, std::min(arrived, Now()) + 1ns));
 }
 
+Instant Upstream::NextForwardTime() const {
+  if (held_forwards_.empty()) return Instant::max();
+  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + probe_spacing_;
+}
+
+void Upstream::SendProbe() {
+  probed_at_ = Now();
+  node_.shared.probe_demand.OnProbeSent(probed_at_);
+  if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
+  unanswered_.push_back({++last_probe_id_, probed_at_});
+  probes_sent.Add();
+  Send(Probe{last_probe_id_, node_.holds(), Executor::Current().WallTime()});
+}
+
+void Upstream::SendForwards() {
+  if (!held_forwards_.empty()) forwarded_at_ = sent_at_;
+  for (Bytes& message : held_forwards_) link_->Send(std::move(message));
+  held_forwards_.clear();
+  held_bytes_ = 0;
+}
+
+void Upstream::Hold(Forward forward) {
+  const Instant due = NextForwardTime();
+  held_bytes_ += held_forwards_.emplace_back(Encode(ToLeader(std::move(forward)))).size();
+  if (NextForwardTime() < due) node_.shared.probe_demand.signal().Notify();
+}
+
 void Upstream::Send(const ToLeader& message) { link_->Send(Encode(message)); }
 
 void Upstream::Break() {
   link_.reset();
+  feed_.reset();
+  held_forwards_.clear();
+  held_bytes_ = 0;
   unanswered_.clear();
   node_.forwarder.Disconnect();
   node_.shared.probe_demand.signal().Notify();
@@ -93,12 +130,19 @@ void Upstream::Break() {
 void Upstream::OnMessage(const Bytes& message) {
   heard_at_ = Now();
   const Result<ToFollower> decoded = DecodeToFollower(message);
-  if (!decoded.ok()) {
-    spdlog::warn("the leader sent a malformed message");
+  if (const Status handled = decoded.ok() ? Handle(*decoded, message) : decoded.error();
+      !handled.ok()) {
+    spdlog::warn("the leader sent a damaged message: {}", handled.error());
     Break();
-    return;
   }
-  std::visit([this](const auto& body) { this->On(body); }, *decoded);
+}
+
+Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
+  if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
+  if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
+  if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
+  if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
+  return kOk;
 }
 
 bool Upstream::pushed_steadily() const {
@@ -106,31 +150,21 @@ bool Upstream::pushed_steadily() const {
          pushed_at_ >= pushed_since_ + kComplaintInterval;
 }
 
-void Upstream::On(const Push& push) {
-  if (heard_at_ >= pushed_at_ + kComplaintInterval) pushed_since_ = heard_at_;
-  pushed_at_ = heard_at_;
-  if (node_.replica.full()) {
-    PROBE("upstream.push_dropped");
-    return;
-  }
-  Result<Record> record =
-      UnsealRecord(node_.shared.environment.storage.cluster, push.position, push.object);
-  if (!record.ok()) {
-    spdlog::warn("the leader pushed a damaged record: {}", record.error());
-    Break();
-    return;
-  }
-  Tailer& tailer = node_.replica.tailer();
-  tailer.Offer(*std::move(record));
+void Upstream::OnPush() {
+  const Instant now = Now();
+  if (now >= pushed_at_ + kComplaintInterval) pushed_since_ = now;
+  pushed_at_ = now;
   CreditReplies();
+  const Tailer& tailer = node_.replica.tailer();
   if (tailer.has_gap() || tailer.tail().handover) on_trouble_();
 }
 
-void Upstream::On(const ProbeReply& reply) {
+void Upstream::OnReply(const ProbeReply& reply) {
   const auto probe = std::ranges::find(unanswered_, reply.id, &SentProbe::id);
   if (probe == unanswered_.end()) return;
   replied_at_ = heard_at_;
   probe_spacing_ = reply.spacing;
+  feed_->Expect(reply.confirmed, Elapsed(probe->at, replied_at_));
   if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
   uncredited_.push_back(
       {PLANTED_BUG("lag_runs_from_reply") ? replied_at_ : probe->at, reply.confirmed});
@@ -143,12 +177,10 @@ void Upstream::On(const ProbeReply& reply) {
   // Only now is the cluster's clock known well enough to set deadlines by.
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();
-    node_.forwarder.Connect([this](Forward forward) { Send(std::move(forward)); });
+    node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); });
   }
   if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
 }
-
-void Upstream::On(const Roster& roster) { node_.shared.SetMembers(roster.members); }
 
 void Upstream::CreditReplies() {
   Freshness& freshness = node_.replica.freshness();

@@ -3,15 +3,17 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/async.h"
 #include "cluster/context.h"
+#include "cluster/feed.h"
 #include "cluster/messages.h"
 
 namespace varve {
 
-// A follower's link to one epoch's leader, dialled again whenever it breaks. Records come down it,
-// and probes and forwarded commands go up.
+// A follower's link to one epoch's leader, dialled again whenever it breaks. Probes and
+// forwarded commands go up it. Records come down it, or by way of a relay.
 class Upstream {
  public:
   // `on_trouble` runs when the link breaks, or brings a record that the store must be read to use.
@@ -40,18 +42,23 @@ class Upstream {
   };
 
   Task<> DialLoop(std::string address);
-  Task<> ProbeUntilBroken();
+  Task<> SendUntilBroken();
   Instant NextProbeTime() const;
+  Instant NextForwardTime() const;
+  void SendProbe();
+  void SendForwards();
+  void Hold(Forward forward);
   void Send(const ToLeader& message);
   void Break();
   void OnMessage(const Bytes& message);
-  void On(const Push& push);
-  void On(const ProbeReply& reply);
-  void On(const Roster& roster);
+  Status Handle(const ToFollower& decoded, const Bytes& message);
+  void OnPush();
+  void OnReply(const ProbeReply& reply);
 
   NodeContext& node_;
   std::function<void()> on_trouble_;
   std::unique_ptr<Link> link_;
+  std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
   Instant heard_at_;
   Instant replied_at_;
@@ -63,6 +70,11 @@ class Upstream {
   Duration probe_spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;
+
+  Instant sent_at_ = kLongAgo;
+  Instant forwarded_at_ = kLongAgo;
+  std::vector<Bytes> held_forwards_;
+  size_t held_bytes_ = 0;
   TaskScope tasks_;
 };
 

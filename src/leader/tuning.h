@@ -22,6 +22,8 @@ struct Tuning {
   size_t queue_bytes = 64 * kMiB;
   // Recent records that the leader keeps for followers that reconnect.
   size_t backlog_bytes = 32 * kMiB;
+  // The most followers that the leader pushes records to. They relay them to the rest.
+  size_t fan_out = 15;
   // Whether to spend the leader's time to spare its network, which carries every record to the
   // store and to followers.
   bool compress_records = false;

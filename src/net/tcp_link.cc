@@ -59,6 +59,10 @@ void TcpLink::Send(Bytes message) {
   stream_->Write(std::move(message));
 }
 
+void TcpLink::Flush() {
+  if (stream_) stream_->Flush();
+}
+
 size_t TcpLink::queued_bytes() const { return stream_ ? held_bytes_ + stream_->queued_bytes() : 0; }
 
 void TcpLink::OnOpen() {

@@ -33,6 +33,7 @@ class TcpLink final : public Link, private Stream::Handler {
 
   void Start(Handlers handlers) override { shared_->handlers = std::move(handlers); }
   void Send(Bytes message) override;
+  void Flush() override;
   size_t queued_bytes() const override;
 
   const std::string& peer() const { return peer_; }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/async.h"
+#include "cluster/context.h"
+#include "cluster/messages.h"
+#include "cluster/relay.h"
+
+namespace varve {
+
+// Where a follower's records come from, for as long as one link to the leader lasts. At first the
+// leader pushes them. If it names a relay, the follower changes over once that relay has shown that
+// it works, and comes back as soon as the relay is gone or late.
+class Feed {
+ public:
+  // Neither may destroy the feed.
+  struct Handlers {
+    std::function<void(const ToLeader&)> send;
+    // A record has come, whether or not the tailer could use it.
+    std::function<void()> on_push;
+  };
+
+  Feed(NodeContext& node, Handlers handlers);
+
+  // Takes a push from the leader, which `message` encodes. Fails if the record is damaged.
+  Status OnPush(const Push& push, const Bytes& message);
+  void OnMove(const UseRelay& move);
+  // The leader has said, `round_trip` after it was asked, that it has pushed `slot`.
+  void Expect(Slot slot, Duration round_trip);
+
+  // Whether the leader has been told to stop pushing.
+  bool relayed() const { return relayed_; }
+
+ private:
+  struct Debt {
+    Slot slot;
+    Instant due;
+  };
+
+  Status Take(const Push& push);
+  void OnRelayMessage(const Bytes& message);
+  Task<> WatchRelay();
+  void AbandonRelay();
+  void LeaveRelay();
+
+  NodeContext& node_;
+  Handlers handlers_;
+  Relay children_;
+  Slot newest_;  // Of all pushes.
+
+  std::string relay_address_;
+  std::unique_ptr<Link> relay_;
+  bool relayed_ = false;
+  // What the relay must send next, and by when.
+  std::optional<Debt> debt_;
+  Signal debt_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace varve {
+
+// The leader's plan of who feeds whom. It feeds `fan_out` followers itself, and spreads the rest
+// evenly over those. Nodes go by their peer addresses. The plan is advice: a follower that is not
+// fed well comes back, so safety never rests on it.
+class RelayTree {
+ public:
+  struct Move {
+    std::string node;
+    std::string relay;  // Empty for the leader.
+  };
+
+  explicit RelayTree(size_t fan_out) : fan_out_(fan_out) {}
+
+  // The leader feeds a new node.
+  void Add(std::string node);
+  void Remove(const std::string& node);
+  // `node` has left `relay` unasked. That relay gets no more children for a while, and gives up its
+  // place if it has none.
+  void OnLeft(const std::string& node, const std::string& relay, Instant now);
+
+  // The moves that restore the shape, which it takes as made. A relay with children stays put.
+  std::vector<Move> Mend(Instant now);
+
+ private:
+  struct Place {
+    std::string node;
+    std::string relay;
+    size_t children = 0;
+    Instant suspect_until = kLongAgo;
+  };
+
+  Place* Find(const std::string& node);
+  void Detach(Place& place);
+
+  const size_t fan_out_;
+  std::vector<Place> places_;  // The oldest first.
+};
+
+}  // namespace varve
