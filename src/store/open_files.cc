@@ -24,7 +24,9 @@ std::shared_ptr<const File> OpenFiles::Find(const std::string& name) {
   Shard& shard = ShardOf(name);
   const std::lock_guard lock(shard.mutex);
   const auto found = shard.files.find(name);
-  return found == shard.files.end() ? nullptr : found->second;
+  if (found == shard.files.end()) return nullptr;
+  found->second.last_use = ++shard.uses;
+  return found->second.file;
 }
 
 std::optional<Bytes> OpenFiles::ReadIfResident(const std::string& name, uint64_t offset,
@@ -44,8 +46,11 @@ Result<std::shared_ptr<const File>> OpenFiles::Open(const File& directory,
   Files::node_type evicted;
   Shard& shard = ShardOf(name);
   const std::lock_guard lock(shard.mutex);
-  if (shard.files.size() >= files_per_shard_) evicted = shard.files.extract(shard.files.begin());
-  shard.files.try_emplace(name, file);
+  if (shard.files.size() >= files_per_shard_) {
+    const auto last_use = [](const Files::value_type& named) { return named.second.last_use; };
+    evicted = shard.files.extract(std::ranges::min_element(shard.files, {}, last_use));
+  }
+  shard.files.try_emplace(name, Entry{file, ++shard.uses});
   return file;
 }
 
@@ -61,8 +66,8 @@ void OpenFiles::CloseDeleted() {
     std::unique_lock lock(shard.mutex);
     const Files files = shard.files;
     lock.unlock();
-    for (const auto& [name, file] : files) {
-      if (file->Deleted()) Forget(name);
+    for (const auto& [name, entry] : files) {
+      if (entry.file->Deleted()) Forget(name);
     }
   }
 }

@@ -11,8 +11,8 @@
 
 namespace varve {
 
-// A bounded set of open files, so that reading one costs a single system call. Any thread may
-// call.
+// A bounded set of open files, so that reading one costs a single system call. The one that has
+// gone unused for longest makes room. Any thread may call.
 class OpenFiles {
  public:
   OpenFiles();
@@ -28,10 +28,15 @@ class OpenFiles {
  private:
   static constexpr size_t kShards = 32;
 
-  using Files = absl::flat_hash_map<std::string, std::shared_ptr<const File>>;
+  struct Entry {
+    std::shared_ptr<const File> file;
+    uint64_t last_use = 0;
+  };
+  using Files = absl::flat_hash_map<std::string, Entry>;
   struct alignas(64) Shard {
     std::mutex mutex;
     Files files;
+    uint64_t uses = 0;
   };
 
   std::shared_ptr<const File> Find(const std::string& name);

@@ -2,6 +2,7 @@
 
 #include "store/backend.h"
 #include "store/directory/mount.h"
+#include "store/open_files.h"
 #include "tests/store/harness.h"
 
 namespace varve {
@@ -99,6 +100,23 @@ TEST_F(DirectoryStore, OpenTablesStayWithinAnEighthOfTheDescriptors) {
     ASSERT_EQ(store.Text(name), name);
   }
   EXPECT_TRUE(Eventually([&] { return OpenObjects() <= 32; }));
+}
+
+TEST_F(DirectoryStore, FilesInUseStayOpenWhileManyOthersAreReadOnce) {
+  const Limit few(RLIMIT_NOFILE, 4096);
+  OpenFiles files;
+  const File root = *File::OpenDirectory(directory_.path(), false);
+  const auto open = [&](int number) {
+    const std::string name = fmt::to_string(number);
+    if (!fs::exists(directory_ / name)) std::ofstream(directory_ / name) << name;
+    return *files.Open(root, name);
+  };
+  std::vector<std::shared_ptr<const File>> in_use(16);
+  for (int i = 0; i < 16; ++i) in_use[i] = open(i);
+  for (int once = 16; once < 3000; ++once) {
+    open(once);
+    ASSERT_EQ(open(once % 16), in_use[once % 16]);
+  }
 }
 
 TEST_F(DirectoryStore, StalledLaneRefusesRequestsAndSparesTheLog) {
