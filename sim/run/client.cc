@@ -6,6 +6,10 @@ namespace varve::sim {
 namespace {
 
 auto Ask(Session& session, const GetCall& call) {
+  // As the server does for a point read.
+  if (call.keys.size() == 1 && call.part == ValueRange{}) {
+    return session.GetSome(call.when, call.keys);
+  }
   return session.Get(call.when, call.keys, call.part);
 }
 auto Ask(Session& session, const RangeCall& call) { return session.Range(call.when, call.query); }

@@ -64,6 +64,10 @@ auto RunOn(Executor& executor, Function function) {
   return promise.future();
 }
 
+inline Error TimedOut() {
+  return {ErrorCode::kUnavailable, "the store did not answer in time; try again"};
+}
+
 // The task's result, or kUnavailable if it is not done by the time that `deadline` gives, when it
 // is cancelled. The deadline may move later meanwhile. A task that never waits costs no timer.
 template <typename T, std::invocable Deadline>
@@ -75,7 +79,7 @@ Task<Result<T>> Within(Deadline deadline, Task<Result<T>> task) {
   while (!result) {
     co_await done.emplace().future().OrAt(deadline(), {});
     if (!result && Now() >= deadline()) {
-      co_return Error{ErrorCode::kUnavailable, "the store did not answer in time; try again"};
+      co_return TimedOut();
     }
   }
   co_return *std::move(result);

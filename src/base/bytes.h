@@ -38,9 +38,12 @@ class Bytes {
   size_t size() const { return view_.size(); }
   bool empty() const { return view_.empty(); }
 
-  // Both keep all of these bytes alive. `part` must lie within view().
-  Bytes Slice(size_t offset, size_t size = std::string_view::npos) const {
+  // These keep all of these bytes alive. `part` must lie within view().
+  Bytes Slice(size_t offset, size_t size = std::string_view::npos) const& {
     return {owner_, view_.substr(offset, size)};
+  }
+  Bytes Slice(size_t offset, size_t size = std::string_view::npos) && {
+    return {std::move(owner_), view_.substr(offset, size)};
   }
   Bytes Share(std::string_view part) const { return {owner_, part}; }
 

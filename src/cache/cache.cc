@@ -11,7 +11,6 @@
 namespace varve {
 namespace {
 
-Counter hits("cache_hits", "Pieces of tables and blobs that were found in memory.");
 Counter misses("cache_misses", "Pieces that had to be loaded from the disk cache or the store.");
 
 class TieredCache : public Cache {
@@ -19,11 +18,7 @@ class TieredCache : public Cache {
   TieredCache(Store& store, ClusterId cluster, size_t memory_bytes, std::unique_ptr<DiskTier> disk)
       : store_(store), cluster_(cluster), memory_(memory_bytes), disk_(std::move(disk)) {}
 
-  std::optional<Bytes> Find(const Piece& piece) override {
-    std::optional<Bytes> decoded = memory_.Find(PieceKey(piece));
-    if (decoded) hits.Add();
-    return decoded;
-  }
+  MemoryCache& memory() override { return memory_; }
 
   Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) override {
     return flights_.Join(PieceKey(piece), LoadAlone(piece, decoder));
@@ -76,6 +71,8 @@ class TieredCache : public Cache {
 };
 
 }  // namespace
+
+std::optional<Bytes> Cache::Find(const Piece& piece) { return memory().Find(PieceKey(piece)); }
 
 Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
                                            const CacheOptions& options) {

@@ -23,6 +23,8 @@ struct Piece {
 // Checks a piece's stored bytes and turns them into the form that readers use. Fails with kCorrupt.
 using PieceDecoder = Result<Bytes> (*)(ClusterId cluster, const Piece& piece, const Bytes& stored);
 
+class MemoryCache;
+
 struct CacheOptions {
   size_t memory_bytes = 1 * kGiB;
   uint64_t disk_bytes = 0;  // Zero for no disk cache.
@@ -43,8 +45,10 @@ class Cache {
 
   virtual ~Cache() = default;
 
-  // The decoded piece, if it is in memory. A hot piece costs no shared lock or counter.
-  virtual std::optional<Bytes> Find(const Piece& piece) = 0;
+  // The decoded piece, if it is in memory.
+  std::optional<Bytes> Find(const Piece& piece);
+  // For point reads, which can look there without a shared lock or counter.
+  virtual MemoryCache& memory() = 0;
 
   // Fetches and decodes a piece that Find missed, and keeps it in memory. Identical fetches join.
   virtual Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) = 0;

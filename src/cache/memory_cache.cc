@@ -3,18 +3,23 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/counter.h"
+#include "base/prefetch.h"
+
 namespace varve {
 namespace {
 
 constexpr size_t kMinShardBytes = 16 * kMiB;
 constexpr size_t kMaxShards = 64;
 constexpr size_t kTypicalPieceBytes = 4 * kKiB;
-// An entry, its place in the hash table and its buffer's reference count.
-constexpr size_t kEntryBytes = 224;
-// A shortcut and its reference count.
-constexpr size_t kShortcutBytes = 128;
-// The part of the budget that is set aside for all the fronts.
-constexpr size_t kFrontShare = 64;
+// With two chains for each piece, most pieces are the first of theirs.
+constexpr size_t kChainsPerPiece = 2;
+// An entry and its buffer's reference count.
+constexpr size_t kEntryBytes = 192;
+// The part of the budget that is set aside for evicted pieces that are not yet freed.
+constexpr size_t kEvictedShare = 64;
+
+Counter hits("cache_hits", "Pieces of tables and blobs that were found in memory.");
 
 // Allocators round a request up to one of four sizes between each power of two and the next.
 size_t Allocated(size_t bytes) {
@@ -24,41 +29,68 @@ size_t Allocated(size_t bytes) {
 
 }  // namespace
 
+MemoryCache::Reader::Reader(MemoryCache& cache)
+    : cache_(cache), gate_(cache.gates_[ThreadGate()].mutex) {}
+
+MemoryCache::Reader::~Reader() { hits.Add(hits_); }
+
+const Bytes* MemoryCache::Reader::Find(const PieceKey& key) {
+  Entry* entry = cache_.EntryOf(key);
+  if (entry == nullptr) return nullptr;
+  entry->Use();
+  ++hits_;
+  return &entry->bytes;
+}
+
+void MemoryCache::Reader::Prefetch(const PieceKey& key, int hop) const {
+  const Link& chain = cache_.chains_[cache_.ChainOf(key)];
+  if (hop == 0) {
+    varve::Prefetch(&chain, sizeof(chain));
+  } else if (const Entry* first = chain) {
+    varve::Prefetch(first, sizeof(Entry));
+  }
+}
+
+void MemoryCache::Reader::PrefetchBytes(const PieceKey& key, size_t most) const {
+  if (const Entry* entry = cache_.EntryOf(key)) {
+    varve::Prefetch(entry->bytes.data(), std::min(entry->bytes.size(), most));
+  }
+}
+
 MemoryCache::MemoryCache(size_t budget_bytes)
-    : shortcuts_per_front_(
-          std::bit_floor(budget_bytes / kFrontShare / kFronts / kShortcutBytes | 1)) {
+    : chains_(std::max<size_t>(budget_bytes / kTypicalPieceBytes * kChainsPerPiece, 1)) {
   const size_t shards = std::clamp<size_t>(budget_bytes / kMinShardBytes, 1, kMaxShards);
   const size_t pieces = budget_bytes / shards / kTypicalPieceBytes;
-  shard_budget_ = (budget_bytes - budget_bytes / kFrontShare) / shards - pieces * sizeof(uint32_t);
+  shard_budget_ = (budget_bytes - budget_bytes / kEvictedShare) / shards -
+                  pieces * (sizeof(uint32_t) + kChainsPerPiece * sizeof(Link));
   for (size_t i = 0; i < shards; ++i) shards_.push_back(std::make_unique<Shard>(pieces));
 }
 
-std::optional<Bytes> MemoryCache::Find(const PieceKey& key) {
-  if (auto bytes = FindInFront(key)) return bytes;
+MemoryCache::~MemoryCache() {
+  for (const Link& chain : chains_) {
+    for (Entry* entry = chain; entry != nullptr;) delete std::exchange(entry, entry->next);
+  }
+}
 
-  Shard& shard = *shards_[key.Place(shards_.size())];
-  const std::lock_guard lock(shard.mutex);
-  const auto found = shard.entries.find(key);
-  if (found == shard.entries.end()) return std::nullopt;
-  Entry& entry = found->second;
-  if (entry.hot()) AddToFront(entry);
-  entry.Use();
-  return entry.bytes;
+std::optional<Bytes> MemoryCache::Find(const PieceKey& key) {
+  Reader reader(*this);
+  const Bytes* bytes = reader.Find(key);
+  return bytes == nullptr ? std::nullopt : std::optional(*bytes);
 }
 
 void MemoryCache::Add(const PieceKey& key, const Bytes& bytes, size_t buffer_bytes) {
   const size_t charge = Allocated(buffer_bytes) + kEntryBytes;
   if (charge > shard_budget_ / 2) return;
 
-  Shard& shard = *shards_[key.Place(shards_.size())];
+  Shard& shard = *shards_[ChainOf(key) % shards_.size()];
   const std::lock_guard lock(shard.mutex);
-  const auto [place, added] = shard.entries.try_emplace(key);
-  if (!added) return;
-  Entry& entry = place->second;
-  entry.key = &place->first;
-  entry.bytes = bytes;
+  if (EntryOf(key) != nullptr) return;
   while (shard.policy.charge() + charge > shard_budget_) EvictOne(shard);
-  shard.policy.Add(entry, key.hash, charge);
+  Link& chain = chains_[ChainOf(key)];
+  auto* entry = new Entry(key, bytes, chain);
+  shard.policy.Add(*entry, key.hash, charge);
+  chain = entry;
+  FreeEvicted(shard);
 }
 
 size_t MemoryCache::bytes() const {
@@ -70,48 +102,43 @@ size_t MemoryCache::bytes() const {
   return total;
 }
 
-// Fronts are all alike, so which one a thread gets changes no behaviour.
-size_t MemoryCache::ThreadFront() {
+// Gates are all alike, so which one a thread gets changes no behaviour.
+size_t MemoryCache::ThreadGate() {
   static std::atomic<size_t> threads = 0;
-  thread_local const size_t front = threads++ % kFronts;
-  return front;
+  thread_local const size_t gate = threads++ % kGates;
+  return gate;
 }
 
-std::optional<Bytes> MemoryCache::FindInFront(const PieceKey& key) {
-  Front& front = fronts_[ThreadFront()];
-  const std::lock_guard lock(front.mutex);
-  if (front.shortcuts.empty()) return std::nullopt;
-  Shortcut& shortcut = front.shortcuts[key.hash & (shortcuts_per_front_ - 1)];
-  if (shortcut.hash != key.hash || shortcut.entry == nullptr || *shortcut.entry->key != key) {
-    return std::nullopt;
-  }
-  shortcut.used = true;
-  shortcut.entry->Use();
-  return shortcut.bytes;
+MemoryCache::Entry* MemoryCache::EntryOf(const PieceKey& key) const {
+  Entry* entry = chains_[ChainOf(key)];
+  while (entry != nullptr && entry->key != key) entry = entry->next;
+  return entry;
 }
 
-void MemoryCache::AddToFront(Entry& entry) {
-  Front& front = fronts_[ThreadFront()];
-  const std::lock_guard lock(front.mutex);
-  front.shortcuts.resize(shortcuts_per_front_);
-  Shortcut& shortcut = front.shortcuts[entry.key->hash & (shortcuts_per_front_ - 1)];
-  // A second chance keeps the hotter of two pieces that want one place.
-  if (std::exchange(shortcut.used, false)) return;
-  shortcut = {entry.key->hash, &entry,
-              Bytes(std::make_shared<Bytes>(entry.bytes), entry.bytes.view()), true};
-  entry.fronts |= 1U << ThreadFront();
-}
-
+// The entry keeps its own link, so a reader that is on it can go on down the chain.
 void MemoryCache::EvictOne(Shard& shard) {
   auto& entry = static_cast<Entry&>(shard.policy.Evict());
-  const PieceKey key = *entry.key;
-  for (uint32_t left = entry.fronts; left != 0; left &= left - 1) {
-    Front& front = fronts_[std::countr_zero(left)];
-    const std::lock_guard lock(front.mutex);
-    Shortcut& shortcut = front.shortcuts[key.hash & (shortcuts_per_front_ - 1)];
-    if (shortcut.entry == &entry) shortcut = {};
+  Link* link = &chains_[ChainOf(entry.key)];
+  while (*link != &entry) link = &link->load()->next;
+  *link = entry.next.load();
+  shard.evicted_charge += entry.charge();
+  shard.evicted.emplace_back(&entry);
+}
+
+// Tries from when half of their share is used, and waits for a reader only once all of it is.
+void MemoryCache::FreeEvicted(Shard& shard) {
+  const size_t share = shard_budget_ / kEvictedShare;
+  if (shard.evicted_charge <= share / 2) return;
+  for (Gate& gate : gates_) {
+    if (shard.evicted_charge > share) {
+      gate.mutex.lock();
+    } else if (!gate.mutex.try_lock()) {
+      return;
+    }
+    gate.mutex.unlock();
   }
-  shard.entries.erase(key);
+  shard.evicted.clear();
+  shard.evicted_charge = 0;
 }
 
 }  // namespace varve

@@ -24,7 +24,7 @@ class S3Fifo {
       const uint8_t uses = uses_.load(std::memory_order_relaxed);
       if (uses < kMaxUses) uses_.store(uses + 1, std::memory_order_relaxed);
     }
-    bool hot() const { return uses_.load(std::memory_order_relaxed) == kMaxUses; }
+    uint64_t charge() const { return charge_; }
 
    private:
     friend class S3Fifo;

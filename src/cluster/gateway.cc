@@ -49,27 +49,39 @@ Task<> Gateway::EndTurn() {
   if (probe_after_ != kLongAgo) {
     shared().probe_demand.Request(std::exchange(probe_after_, kLongAgo));
   }
-  if (outbox_.empty()) co_return;
-  shared().environment.protocol->Post(
-      [&node = node_, submissions = std::exchange(outbox_, {})]() mutable {
-        node.Submit(std::move(submissions));
-      });
+  if (!outbox_.empty()) {
+    shared().environment.protocol->Post(
+        [&node = node_, submissions = std::exchange(outbox_, {})]() mutable {
+          node.Submit(std::move(submissions));
+        });
+  }
+  searches_.Run();
 }
 
-Task<> Gateway::WaitForView(std::function<bool(const View&)> test, Instant deadline) {
-  if (test(*TakeView())) co_return;
-  Waiter waiter{.test = std::move(test), .deadline = deadline};
-  waiters_.push_back(waiter);
-  waiter_added_.Notify();
-  co_await waiter.done.future();
+bool Gateway::Waiter::await_ready() const {
+  const ViewPtr view = gateway_.TakeView();
+  return test_(*view, Now());
 }
 
+void Gateway::Waiter::await_suspend(std::coroutine_handle<> task) {
+  task_ = task;
+  if (gateway_.waiters_.empty()) gateway_.waiter_added_.Notify();
+  gateway_.waiters_.push_back(*this);
+}
+
+// A task that goes on may add waiters, and cancel others.
 void Gateway::TestWaiters() {
   const ViewPtr view = TakeView();
   const Instant now = Now();
+  Waiters done;
   waiters_.remove_and_dispose_if(
-      [&](const Waiter& waiter) { return now >= waiter.deadline || waiter.test(*view); },
-      [](Waiter* waiter) { waiter->done.Set({}); });
+      [&](const Waiter& waiter) { return now >= waiter.deadline_ || waiter.test_(*view, now); },
+      [&](Waiter* waiter) { done.push_back(*waiter); });
+  while (!done.empty()) {
+    const std::coroutine_handle<> task = done.front().task_;
+    done.pop_front();
+    task.resume();
+  }
 }
 
 Task<> Gateway::WatchViews() {

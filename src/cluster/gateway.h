@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/async.h"
+#include "base/watchdog.h"
 #include "cluster/node.h"
+#include "cluster/search_batch.h"
 
 namespace varve {
 
@@ -13,6 +15,28 @@ namespace varve {
 // sessions.
 class Gateway {
  public:
+  using Test = std::function<bool(const View& view, Instant now)>;
+
+  // What WaitForView gives, to be awaited at once. Most LATEST reads wait, so it allocates nothing.
+  class [[nodiscard]] Waiter : public boost::intrusive::list_base_hook<
+                                   boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    Waiter(Gateway& gateway, Test test, Instant deadline)
+        : gateway_(gateway), test_(std::move(test)), deadline_(deadline) {}
+
+    bool await_ready() const;
+    void await_suspend(std::coroutine_handle<> task);
+    void await_resume() const {}
+
+   private:
+    friend class Gateway;
+
+    Gateway& gateway_;
+    Test test_;
+    Instant deadline_;
+    std::coroutine_handle<> task_;
+  };
+
   explicit Gateway(Node& node);
   ~Gateway();
 
@@ -29,22 +53,25 @@ class Gateway {
 
   // Waits until a View passes `test`, or until about `deadline`. Each new View is tested, and the
   // same one again as time passes.
-  Task<> WaitForView(std::function<bool(const View&)> test, Instant deadline);
+  Waiter WaitForView(Test test, Instant deadline) { return {*this, std::move(test), deadline}; }
 
   // Asks, at the end of the turn, for a probe sent after `arrived`. So one probe serves all the
   // turn's reads.
   void RequestProbe(Instant arrived);
 
+  // Advances the search at the end of the turn, in step with the turn's others.
+  SearchBatch::Member AdvanceWithOthers(Search& search) {
+    EndTurnSoon();
+    return searches_.Join(search);
+  }
+
+  Watchdog& watchdog() { return watchdog_; }
+
   // Hands the turn's submissions to the protocol thread together, in order.
   void Submit(Submission submission);
 
  private:
-  struct Waiter : boost::intrusive::list_base_hook<
-                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    std::function<bool(const View&)> test;
-    Instant deadline;
-    Promise<Unit> done;
-  };
+  using Waiters = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
 
   void EndTurnSoon();
   Task<> EndTurn();
@@ -59,7 +86,9 @@ class Gateway {
   std::vector<Submission> outbox_;
   Instant probe_after_ = kLongAgo;
   bool turn_ending_ = false;
-  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+  SearchBatch searches_;
+  Watchdog watchdog_;
+  Waiters waiters_;
   Signal waiter_added_;
   TaskScope tasks_;
 };

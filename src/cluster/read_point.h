@@ -14,6 +14,8 @@ struct When {
   static When At(Timestamp ts) { return {Kind::kAt, ts}; }
   static When Ago(Duration ago) { return {Kind::kAgo, {}, ago}; }
 
+  friend bool operator==(const When&, const When&) = default;
+
   Kind kind = Kind::kLatest;
   Timestamp ts;
   Duration ago{};

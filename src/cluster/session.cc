@@ -1,6 +1,6 @@
 #include "cluster/session.h"
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include <xxhash.h>
@@ -13,31 +13,52 @@ namespace varve {
 namespace {
 
 constexpr size_t kGetsInFlight = 64;
+// A millisecond or less of work. A longer read lets its thread serve others in between.
+constexpr size_t kKeysPerTurn = 512;
 // How long a read that met a missing object waits for the pickup that would explain it.
 constexpr Duration kPickupPatience = 1s;
 constexpr Duration kCheckpointPatience = 10min;
 constexpr Duration kHandoverPatience = 15s;
 
-Task<Result<Entries>> GetAll(const Snapshot& snapshot, const std::vector<std::string>& keys,
+Task<Result<Entries>> GetWithOthers(Gateway& gateway, const Snapshot& snapshot,
+                                    std::string_view key) {
+  Search search = snapshot.NewSearch(key);
+  co_await gateway.AdvanceWithOthers(search);
+  Entries result{snapshot.ts()};
+  CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(std::move(search)));
+  co_return result;
+}
+
+Task<Result<Entries>> GetFirstFew(const Snapshot& snapshot, std::span<const std::string> keys) {
+  Entries result{snapshot.ts()};
+  result.entries.reserve(keys.size());
+  if (snapshot.GetFromMemory(keys, {}, result.entries) == 0) {
+    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front()));
+  }
+  co_return result;
+}
+
+Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::string> keys,
                              ValueRange part) {
   Entries result{snapshot.ts()};
   result.entries.reserve(keys.size());
-  if (keys.size() == 1) {
-    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front(), part));
-    co_return result;
-  }
   TaskScope scope;
-  std::deque<Future<Result<Entry>>> gets;
-  size_t bytes = 0;
-  for (auto key = keys.begin(); key != keys.end() || !gets.empty();) {
-    if (key != keys.end() && gets.size() < kGetsInFlight &&
-        (gets.empty() || !gets.front().ready())) {
-      gets.push_back(Start(scope, snapshot.Get(*key++, part)));
-      continue;
+  std::list<Future<Result<Entry>>> gets;
+  for (size_t bytes = 0, taken = 0; !keys.empty() || !gets.empty();) {
+    if (gets.empty() && snapshot.GetFromMemory(keys, part, result.entries) > 0) {
+      keys = keys.subspan(result.entries.size() - taken);
+    } else if (!keys.empty() && gets.size() < kGetsInFlight &&
+               (gets.empty() || !gets.front().ready())) {
+      gets.push_back(Start(scope, snapshot.Get(keys.front(), part)));
+      keys = keys.subspan(1);
+    } else {
+      CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await gets.front());
+      gets.pop_front();
     }
-    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await gets.front());
-    gets.pop_front();
-    bytes += result.entries.back().value.size();
+    while (taken < result.entries.size()) {
+      bytes += result.entries[taken++].value.size();
+      if (taken % kKeysPerTurn == 0) co_await Yield();
+    }
     if (bytes > kMaxReadBytes) {
       co_return MakeError(ErrorCode::kInvalid,
                           "one read returns at most {} bytes of values; ask for fewer keys",
@@ -80,8 +101,8 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began) {
     view.reset();
     if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
     co_await gateway_.WaitForView(
-        [&request](const View& next) {
-          return !ChooseTimestamp(request, next, Now()).Is(ErrorCode::kNotYet);
+        [&request](const View& next, Instant then) {
+          return !ChooseTimestamp(request, next, then).Is(ErrorCode::kNotYet);
         },
         deadline);
   }
@@ -99,7 +120,7 @@ Task<Result<T>> Session::Read(When when, Function read) {
       const auto deadline = [&] {
         return began + std::max(kRequestTimeout, TransferTime(snapshot.transfer_bytes()));
       };
-      Result<T> result = co_await Within(deadline, read(snapshot));
+      Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot));
       if (!result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kCorrupt)) co_return result;
       tried = snapshot.view().checkpoint->id();
       error = result.error();
@@ -107,7 +128,9 @@ Task<Result<T>> Session::Read(When when, Function read) {
 
     // V6: the object may have been collected because this node was slow to move on.
     PROBE("read.object_missing");
-    const auto moved_on = [tried](const View& next) { return next.checkpoint->id() > tried; };
+    const auto moved_on = [tried](const View& next, Instant /*now*/ = {}) {
+      return next.checkpoint->id() > tried;
+    };
     if (error.code == ErrorCode::kNotFound) {
       error.code = ErrorCode::kUnavailable;
       co_await gateway_.WaitForView(moved_on, began + kPickupPatience);
@@ -124,6 +147,15 @@ Task<Result<Timestamp>> Session::Resolve(When when) {
 Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, ValueRange part) {
   return Read<Entries>(when, [keys = std::move(keys), part](const Snapshot& snapshot) {
     return GetAll(snapshot, keys, part);
+  });
+}
+
+// A lone key waits for other connections' keys. The later ones of a pipeline do not, since each
+// would take a turn, and its reply a system call.
+Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> keys) {
+  const bool lone = std::exchange(first_since_arrival_, false) && keys.size() == 1;
+  return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot) {
+    return lone ? GetWithOthers(gateway_, snapshot, keys.front()) : GetFirstFew(snapshot, keys);
   });
 }
 
@@ -194,7 +226,7 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
     return view.checkpoint->cut_ts() >= receipt.ts;
   };
   co_await gateway_.WaitForView(
-      [&](const View& view) { return covered(view) || view.Lag(Now()) > 2 * kMaxLag; },
+      [&](const View& view, Instant now) { return covered(view) || view.Lag(now) > 2 * kMaxLag; },
       Now() + kCheckpointPatience);
   const ViewPtr view = gateway_.TakeView();
   if (covered(*view)) co_return view->checkpoint->id();
@@ -208,7 +240,7 @@ Task<Status> Session::StepDown(std::string successor) {
   CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await Submit(HandOver{successor}));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
-  const auto succeeded = [&receipt](const View& view) {
+  const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {
     return view.leadership->epoch.number > receipt.number &&
            view.last_cut->leadership.epoch == view.leadership->epoch;
   };

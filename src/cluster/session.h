@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -44,11 +45,17 @@ class Session {
   // Says that every request that will be made before the next such call has now reached this
   // process. Pipelined LATEST reads then share one round trip to the leader. Without this call, a
   // request counts as arriving when it is made.
-  void MarkArrival() { arrived_ = Now(); }
+  void MarkArrival() {
+    arrived_ = Now();
+    first_since_arrival_ = true;
+  }
 
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
   Task<Result<Entries>> Get(When when, std::vector<std::string> keys, ValueRange part = {});
+  // Whole values of the first key, and of as many of the next as can be had at once. So a failure
+  // is the first key's. The keys must outlive the task.
+  Task<Result<Entries>> GetSome(When when, std::span<const std::string> keys);
   Task<Result<Page>> Range(When when, RangeQuery query);
   Task<Result<std::vector<HistoryEntry>>> History(std::string key, size_t limit);
   // Hashes the keys, values and versions in the range.
@@ -73,6 +80,7 @@ class Session {
   Gateway& gateway_;
   WritePipeline writes_;
   std::optional<Instant> arrived_;
+  bool first_since_arrival_ = false;
 };
 
 }  // namespace varve

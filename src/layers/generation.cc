@@ -63,7 +63,8 @@ class GenerationCursor final : public RowCursor {
   const RowNode* row_node_ = nullptr;
 };
 
-// Fetches what adding rows with these hashes will read, one link of every chain at a time.
+// Fetches what finding or adding rows with these hashes will read, one link of every chain at a
+// time.
 void PrefetchChains(const KeyIndex& index, std::span<const uint64_t> hashes) {
   for (const uint64_t hash : hashes) index.PrefetchSlot(hash);
   boost::container::static_vector<const KeyNode*, KeyTree::kGroupKeys> nodes;
@@ -111,11 +112,16 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
   keys.sorted.Insert({new_keys.data(), new_keys.size()});
 }
 
-std::optional<RowView> Generation::Find(Space space, std::string_view key, Timestamp at) const {
-  const KeyNode* node = spaces_[static_cast<size_t>(space)].index.Find(key, KeyHash(key));
+std::optional<RowView> Generation::Find(Space space, std::string_view key, uint64_t key_hash,
+                                        Timestamp at) const {
+  const KeyNode* node = spaces_[static_cast<size_t>(space)].index.Find(key, key_hash);
   const RowNode* row = node == nullptr ? nullptr : node->newest()->AtOrBefore(at);
   if (row == nullptr) return std::nullopt;
   return row->Row(node->key());
+}
+
+void Generation::PrefetchKeys(Space space, std::span<const uint64_t> key_hashes) const {
+  PrefetchChains(spaces_[static_cast<size_t>(space)].index, key_hashes);
 }
 
 std::unique_ptr<RowCursor> Generation::NewCursor(Space space, const CursorStart& start) const {

@@ -10,6 +10,7 @@
 #include "layers/key_index.h"
 #include "layers/key_tree.h"
 #include "layers/space.h"
+#include "table/filter.h"
 #include "table/row.h"
 #include "table/row_cursor.h"
 
@@ -32,7 +33,13 @@ class Generation {
   void Add(Space space, const RowView& row) { Add(space, std::span(&row, 1)); }
 
   // The key's newest row at or before `at`, deletes included.
-  std::optional<RowView> Find(Space space, std::string_view key, Timestamp at) const;
+  std::optional<RowView> Find(Space space, std::string_view key, Timestamp at) const {
+    return Find(space, key, KeyHash(key), at);
+  }
+  std::optional<RowView> Find(Space space, std::string_view key, uint64_t key_hash,
+                              Timestamp at) const;
+  // A hint that these keys will be wanted. It takes at most KeyTree::kGroupKeys.
+  void PrefetchKeys(Space space, std::span<const uint64_t> key_hashes) const;
 
   // The cursor never waits, and must not outlive the generation. It may or may not see rows that
   // are added while it lives.

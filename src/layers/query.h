@@ -13,6 +13,8 @@ namespace varve {
 
 // The part of each value to fetch. A size of zero fetches nothing.
 struct ValueRange {
+  friend bool operator==(const ValueRange&, const ValueRange&) = default;
+
   uint64_t offset = 0;
   uint64_t size = UINT64_MAX;
 };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/task.h"
@@ -16,7 +15,9 @@ namespace varve {
 // holds neither a View nor blocks that are mostly other rows.
 class RowCollector {
  public:
-  explicit RowCollector(bool keys_only) : keys_only_(keys_only) {}
+  RowCollector(bool keys_only, size_t expected_rows) : keys_only_(keys_only) {
+    rows_.reserve(expected_rows);
+  }
 
   // A delete gets an empty value. Fails with kCorrupt.
   Status Add(const RowView& row);
@@ -34,12 +35,12 @@ class RowCollector {
     BlobPointer pointer;
   };
 
-  std::string_view Copy(std::string_view bytes);
-  Task<Status> FetchLargeValues(Storage storage, std::span<PageRow> rows);
+  Bytes Copy(std::string_view bytes);
+  Task<Status> FetchLargeValues(Storage storage);
 
   bool keys_only_;
   std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
-  std::vector<RowView> rows_;
+  std::vector<PageRow> rows_;
   uint64_t bytes_ = 0;
   std::vector<LargeValue> large_values_;
   size_t next_large_value_ = 0;

@@ -17,6 +17,8 @@ constexpr Duration kLongestPage = 1s;
 // A millisecond or so of work. A longer page lets its thread serve others in between.
 constexpr size_t kStepsPerTurn = 2'000;
 
+constexpr size_t kMostExpectedRows = 16'384;
+
 // A query's range, as the scan meets it.
 class Course {
  public:
@@ -107,7 +109,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       PLANTED_BUG("cursor_needs_its_key") && co_await ResumesFromLostKey(view_, course.start());
 
   Page page{.ts = ts_};
-  RowCollector rows(query.keys_only);
+  RowCollector rows(query.keys_only, std::min(query.limit, kMostExpectedRows));
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
@@ -150,8 +152,9 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
       NewViewCursor(*view_, {.key = key, .ts = ts_}, 0, {.at = ts_, .stop_key = std::string(key)});
 
   std::vector<HistoryEntry> history;
-  RowCollector rows(/*keys_only=*/false);
+  RowCollector rows(/*keys_only=*/false, /*expected_rows=*/1);
   for (; history.size() < limit; cursor->Next()) {
+    if (history.size() % kStepsPerTurn == kStepsPerTurn - 1) co_await Yield();
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
     if (cursor->done() || cursor->row().key != key) break;
     const RowView& row = cursor->row();

@@ -4,13 +4,21 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/hooks.h"
 #include "table/blob.h"
 #include "table/blob_format.h"
-#include "table/block.h"
-#include "table/lookup.h"
 
 namespace varve {
+namespace {
+
+bool IsLarge(const std::optional<Version>& row) { return row && row->kind == RowKind::kPointer; }
+
+Entry SmallEntry(std::optional<Version> row, ValueRange part) {
+  if (!row || row->kind == RowKind::kDelete) return {};
+  const uint64_t size = row->payload.size();
+  return {row->ts, std::move(row->payload).Slice(std::min(part.offset, size), part.size), size};
+}
+
+}  // namespace
 
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   if (ts < view->horizon()) return TooOld(ts, view->horizon());
@@ -21,43 +29,33 @@ Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   return Snapshot(std::move(view), ts);
 }
 
-// Each layer's rows of a key are newer than the next layer's, so the first row found is the answer.
 Task<Result<std::optional<Version>>> Snapshot::Find(Space space, std::string_view key) const {
-  for (const auto& generation : view_->generations | std::views::reverse) {
-    if (generation->after_ts() >= ts_) continue;
-    if (const std::optional<RowView> row = generation->Find(space, key, ts_)) {
-      co_return Version{row->ts, row->kind, Bytes::Copy(row->payload)};
-    }
-  }
-
-  Cache& cache = *view_->checkpoint->storage().cache;
-  Lookup lookup(key, ts_);
-  for (const Run& run : view_->checkpoint->manifest().tree.runs(space)) {
-    lookup.Start(run.tables);
-    while (const std::optional<Piece>& wanted = lookup.wanted()) {
-      std::optional<Bytes> block = cache.Find(*wanted);
-      if (!block) {
-        Result<Bytes> loaded = co_await cache.Load(*wanted, Block::Decode);
-        if (loaded.Is(ErrorCode::kNotFound)) {
-          PROBE("snapshot.table_missing");
-          if (PLANTED_BUG("missing_table_is_absent")) break;
-        }
-        CO_ASSIGN_OR_RETURN(block, std::move(loaded));
-      }
-      CO_RETURN_IF_ERROR(lookup.Feed(*block));
-    }
-    if (lookup.found()) break;
-  }
-  co_return std::move(lookup.found());
+  Search search(*view_, space, key, ts_);
+  co_await search.Finish();
+  co_return std::move(search.outcome());
 }
 
-Task<Result<Entry>> Snapshot::Get(std::string_view key, ValueRange part) const {
-  CO_ASSIGN_OR_RETURN(const std::optional<Version> row, co_await Find(Space::kRows, key));
-  if (!row || row->kind == RowKind::kDelete) co_return Entry{};
-  if (row->kind == RowKind::kInline) {
-    const uint64_t size = row->payload.size();
-    co_return Entry{row->ts, row->payload.Slice(std::min(part.offset, size), part.size), size};
+size_t Snapshot::GetFromMemory(std::span<const std::string> keys, ValueRange part,
+                               std::vector<Entry>& entries) const {
+  boost::container::static_vector<Search, Search::kGroupSize> searches;
+  Search::Group group;
+  for (const std::string& key : keys | std::views::take(Search::kGroupSize)) {
+    group.push_back(&searches.emplace_back(*view_, Space::kRows, key, ts_));
   }
+  Search::Advance(group);
+  size_t count = 0;
+  for (Search& search : searches) {
+    if (!search.over() || !search.outcome().ok() || IsLarge(*search.outcome())) break;
+    entries.push_back(SmallEntry(*std::move(search.outcome()), part));
+    ++count;
+  }
+  return count;
+}
+
+Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
+  if (!search.over()) co_await search.Finish();
+  CO_ASSIGN_OR_RETURN(std::optional<Version> row, std::move(search.outcome()));
+  if (!IsLarge(row)) co_return SmallEntry(std::move(row), part);
 
   CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row->payload.view()));
   Entry entry{.version = row->ts, .value_size = pointer.value_size};

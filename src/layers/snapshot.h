@@ -1,11 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/task.h"
 #include "layers/query.h"
+#include "layers/search.h"
 #include "layers/view.h"
 
 namespace varve {
@@ -27,7 +30,17 @@ class Snapshot {
   // the horizon may be gone.
   Task<Result<std::optional<Version>>> Find(Space space, std::string_view key) const;
 
-  Task<Result<Entry>> Get(std::string_view key, ValueRange part = {}) const;
+  Task<Result<Entry>> Get(std::string_view key, ValueRange part = {}) const {
+    return Get(NewSearch(key), part);
+  }
+  // The same in two steps, between which the search may be advanced with others.
+  Search NewSearch(std::string_view key) const { return {*view_, Space::kRows, key, ts_}; }
+  Task<Result<Entry>> Get(Search search, ValueRange part = {}) const;
+
+  // Adds to `entries` what Get would give for the first few keys, for much less work. It stops at
+  // any key for which Get would wait or fail, and returns how many it added.
+  size_t GetFromMemory(std::span<const std::string> keys, ValueRange part,
+                       std::vector<Entry>& entries) const;
 
   Task<Result<Page>> Range(const RangeQuery& query) const;
 

@@ -86,9 +86,9 @@ void Stream::Write(std::string_view bytes) {
   DeferToTurnEnd();
 }
 
-void Stream::Write(Bytes bytes) {
+void Stream::Write(const Bytes& bytes) {
   if (state_ == State::kClosed) return;
-  output().Append(std::move(bytes));
+  output().Append(bytes);
   written_ = true;
   DeferToTurnEnd();
 }

@@ -46,7 +46,7 @@ class Stream final : private Pollable {
 
   // Both queue without limit: watch queued_bytes(). The second shares large bytes, with no copy.
   void Write(std::string_view bytes);
-  void Write(Bytes bytes);
+  void Write(const Bytes& bytes);
   // Takes all that `bytes` holds.
   void Write(WriteQueue& bytes);
   // Sends now, not at the end of the turn. For a caller that is about to compute for long.

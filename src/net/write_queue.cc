@@ -1,13 +1,15 @@
 #include "net/write_queue.h"
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kLeastSharedBytes = 2 * kKiB;
-constexpr size_t kMostTailBytes = 256 * kKiB;
-constexpr size_t kIdleCapacityBytes = 256;
+// The tail grows fourfold from the first size. From the second on it is sealed instead.
+constexpr size_t kLeastTailBytes = 1 * kKiB;
+constexpr size_t kMostTailBytes = 64 * kKiB;
 
 iovec PartOf(std::string_view bytes) {
   return {const_cast<char*>(bytes.data()), bytes.size()};  // NOLINT(*-const-cast)
@@ -15,31 +17,48 @@ iovec PartOf(std::string_view bytes) {
 
 }  // namespace
 
-void WriteQueue::Append(std::string_view bytes) {
-  if (tail_.size() + bytes.size() > kMostTailBytes) SealTail();
-  tail_.append(bytes);
-  size_ += bytes.size();
+WriteQueue::Buffer::Buffer(size_t bytes)
+    : data(std::make_unique_for_overwrite<char[]>(bytes)), capacity(bytes) {}  // NOLINT(*-c-arrays)
+
+WriteQueue::Buffer& WriteQueue::Buffer::operator=(Buffer&& other) noexcept {
+  data = std::move(other.data);
+  size = std::exchange(other.size, 0);
+  capacity = std::exchange(other.capacity, 0);
+  return *this;
 }
 
-void WriteQueue::Append(Bytes bytes) {
-  if (bytes.size() < kLeastSharedBytes) {
-    Append(bytes.view());
-    return;
-  }
+void WriteQueue::Share(Bytes bytes) {
   SealTail();
-  size_ += bytes.size();
+  sealed_bytes_ += bytes.size();
   sealed_.push_back(std::move(bytes));
 }
 
 void WriteQueue::Splice(WriteQueue& other) {
   if (empty()) return std::swap(*this, other);
-  for (size_t i = other.first_; i < other.sealed_.size(); ++i) Append(std::move(other.sealed_[i]));
-  Append(other.tail_);
-  other.Consume(other.size_);
+  for (size_t i = other.first_; i < other.sealed_.size(); ++i) Append(other.sealed_[i]);
+  Append(other.tail_.view());
+  other = {};
 }
 
+void WriteQueue::MakeRoom(size_t bytes) {
+  const size_t next = std::clamp(4 * tail_.capacity, kLeastTailBytes, kMostTailBytes);
+  if (tail_.size + bytes > kMostTailBytes) SealTail();
+  Buffer larger(std::max(next, tail_.size + bytes));
+  larger.size = tail_.view().copy(larger.data.get(), tail_.size);
+  tail_ = std::move(larger);
+}
+
+// A tail that is mostly empty is copied, so that the queue holds little more than its size.
 void WriteQueue::SealTail() {
-  if (!tail_.empty()) sealed_.emplace_back(std::exchange(tail_, {}));
+  const std::string_view bytes = tail_.view();
+  if (bytes.empty()) return;
+  sealed_bytes_ += bytes.size();
+  if (bytes.size() < tail_.capacity / 2) {
+    sealed_.push_back(Bytes::Copy(bytes));
+    tail_.size = 0;
+  } else {
+    sealed_.emplace_back(std::exchange(tail_, {}).data, bytes);
+  }
 }
 
 std::span<iovec> WriteQueue::Peek(std::span<iovec> parts) const {
@@ -47,20 +66,17 @@ std::span<iovec> WriteQueue::Peek(std::span<iovec> parts) const {
   for (size_t i = first_; i < sealed_.size() && count < parts.size(); ++i) {
     parts[count++] = PartOf(sealed_[i].view());
   }
-  if (count < parts.size() && !tail_.empty()) parts[count++] = PartOf(tail_);
+  if (count < parts.size() && tail_.size > 0) parts[count++] = PartOf(tail_.view());
   return parts.first(count);
 }
 
 void WriteQueue::Consume(size_t count) {
-  size_ -= count;
-  if (size_ == 0) {
-    sealed_ = std::vector<Bytes>();
-    first_ = 0;
-    tail_.clear();
-    if (tail_.capacity() > kIdleCapacityBytes) tail_.shrink_to_fit();
+  if (count == size()) {
+    *this = {};
     return;
   }
-  if (size_ < tail_.size()) SealTail();
+  if (count > sealed_bytes_) SealTail();
+  sealed_bytes_ -= count;
   for (; count > 0 && count >= sealed_[first_].size(); ++first_) {
     count -= std::exchange(sealed_[first_], {}).size();
   }

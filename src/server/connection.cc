@@ -130,7 +130,7 @@ void Connection::Pump(std::string_view fresh) {
   Client& client = interpreter_.client();
   const bool broken = parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp;
   const bool over = client.quitting || broken || past_last_request();
-  finished_ = over && interpreter_.idle();
+  finished_ = over && interpreter_.idle() && !interpreter_.has_reads();
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
   if (client.reply.size() > 0) stream_.Write(client.reply.bytes());
@@ -142,19 +142,30 @@ void Connection::Pump(std::string_view fresh) {
 void Connection::RunRequests(std::string_view& fresh) {
   const bool must_queue = !std::exchange(has_turn_, false) && worker_.backlog().crowded() &&
                           input_.size() + fresh.size() >= kBacklogBytes;
+  const size_t allowance = must_queue ? kWorkPerRequest : kWorkPerTurn;
   for (size_t work = 0; interpreter_.ready() && !replies_backed_up();) {
-    if (parsed_ == Outcome::kIncomplete && input_.empty() && fresh.empty()) return;
-    if (work >= (must_queue ? kWorkPerRequest : kWorkPerTurn)) return tasks_.Spawn(PumpNextTurn());
-    if (parsed_ == Outcome::kIncomplete) {
-      if (past_last_request()) return;
-      work += ParseSome(fresh);
+    const bool has_input = parsed_ != Outcome::kIncomplete || !input_.empty() || !fresh.empty();
+    if (has_input && work < allowance && TakeInput(fresh, work)) continue;
+    if (interpreter_.has_reads()) {
+      interpreter_.RunReads();
       continue;
     }
-    if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return;
-    if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) return;
-    parsed_ = Outcome::kIncomplete;
-    work += kWorkPerRequest;
+    if (has_input && work >= allowance) tasks_.Spawn(PumpNextTurn());
+    return;
   }
+}
+
+bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
+  if (parsed_ == Outcome::kIncomplete) {
+    if (past_last_request()) return false;
+    work += ParseSome(fresh);
+    return true;
+  }
+  if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return false;
+  if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) return false;
+  parsed_ = Outcome::kIncomplete;
+  work += kWorkPerRequest;
+  return true;
 }
 
 size_t Connection::ParseSome(std::string_view& fresh) {

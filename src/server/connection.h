@@ -37,6 +37,8 @@ class Connection final : private Stream::Handler {
   // Runs requests from `input_`, and then from `fresh`, whose remainder it keeps.
   void Pump(std::string_view fresh = {});
   void RunRequests(std::string_view& fresh);
+  // Parses some input, or hands over a parsed request, and adds to `work`. False if it cannot.
+  bool TakeInput(std::string_view& fresh, size_t& work);
   size_t ParseSome(std::string_view& fresh);
   void Settle();
   void NoteIfSocketDrained();

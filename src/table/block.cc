@@ -128,7 +128,7 @@ Status Block::Inflate(const Piece& piece, std::string& buffer) {
 Status Block::InflateTo(const Piece& piece, char* out) const {
   const auto size = static_cast<int>(tail_size_);
   if (tail_.size() == tail_size_) {
-    std::ranges::copy(tail_, out);
+    tail_.copy(out, tail_.size());
   } else if (LZ4_decompress_safe(tail_.data(), out, static_cast<int>(tail_.size()), size) != size) {
     return DamagedBlock(piece, "does not decompress");
   }
@@ -139,15 +139,26 @@ void Block::PrefetchEntries() const {
   Prefetch(prefix_.data(), std::min<size_t>(suffixes_.end() - prefix_.begin(), kMaxPrefetchBytes));
 }
 
+bool Block::IsBefore(size_t entry, std::string_view suffix, Timestamp ts) const {
+  const int order = Suffix(entry).compare(suffix);
+  return order < 0 || (order == 0 && this->ts(entry) > ts);
+}
+
 size_t Block::LowerBound(std::string_view key, Timestamp ts) const {
   if (const int order = key.substr(0, prefix_.size()).compare(prefix_); order != 0) {
     return order < 0 ? 0 : count_;
   }
   key.remove_prefix(prefix_.size());
-  return PartitionPoint(count_, [&](size_t entry) {
-    const int order = Suffix(entry).compare(key);
-    return order < 0 || (order == 0 && this->ts(entry) > ts);
-  });
+  return PartitionPoint(count_, [&](size_t entry) { return IsBefore(entry, key, ts); });
+}
+
+size_t Block::LowerBoundFrom(size_t entry, std::string_view key, Timestamp ts) const {
+  if (key.starts_with(prefix_)) {
+    for (const size_t end = std::min<size_t>(entry + 2, count_); entry < end; ++entry) {
+      if (!IsBefore(entry, key.substr(prefix_.size()), ts)) return entry;
+    }
+  }
+  return LowerBound(key, ts);
 }
 
 size_t Block::FirstOfKey(size_t entry) const {

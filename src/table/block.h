@@ -17,6 +17,9 @@ namespace varve {
 
 inline constexpr size_t kBlockChecksumBytes = 8;
 
+// Enough of a data block to hold its header and entries, unless its rows are very small.
+inline constexpr size_t kUsualHeadBytes = 192;
+
 // How a block begins. It locates all the rest, so opening a block touches little memory.
 struct BlockHeader {
   struct Column {
@@ -62,6 +65,8 @@ class Block {
   void PrefetchEntries() const;
   // The first entry at or after (key, ts), or count().
   size_t LowerBound(std::string_view key, Timestamp ts) const;
+  // The same, for a target that is known not to lie before `entry`, and is likely to be near it.
+  size_t LowerBoundFrom(size_t entry, std::string_view key, Timestamp ts) const;
   // The first entry with the same key as this one.
   size_t FirstOfKey(size_t entry) const;
 
@@ -105,6 +110,7 @@ class Block {
 
   bool Parse(std::string_view bytes);
   bool IsWellFormed() const;
+  bool IsBefore(size_t entry, std::string_view suffix, Timestamp ts) const;
   Status InflateTo(const Piece& piece, char* out) const;
 
   std::string_view Suffix(size_t entry) const {

@@ -8,6 +8,7 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kMaxReadAheadBytes = 4 * kMiB;
+constexpr size_t kMostPrefetchedBytes = 4 * kKiB;
 
 uint64_t End(const Piece& piece) { return piece.offset + piece.size; }
 
@@ -26,6 +27,17 @@ bool BlockReader::MoveTo(const Piece& piece) {
   if (!decoded) return false;
   TakeDecoded(*std::move(decoded));
   return true;
+}
+
+// Each block comes one hop nearer at each move.
+void BlockReader::Expect(std::span<const Piece> pieces) const {
+  if (options_.lane == Lane::kBulk || pieces.empty()) return;
+  const MemoryCache::Reader cache(cache_.memory());
+  for (size_t distance = 1; distance < pieces.size(); ++distance) {
+    cache.Prefetch(PieceKey(pieces[distance]), MemoryCache::kHops - static_cast<int>(distance));
+  }
+  cache.PrefetchBytes(PieceKey(pieces.front()),
+                      options_.needs_tail ? kMostPrefetchedBytes : kUsualHeadBytes);
 }
 
 Task<Status> BlockReader::Fetch(uint64_t limit) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <span>
 #include <string>
 
+#include "cache/memory_cache.h"
 #include "table/block.h"
 #include "table/storage.h"
 
@@ -19,6 +21,8 @@ class BlockReader {
     bool needs_tail = false;
   };
 
+  static constexpr size_t kExpectedBlocks = MemoryCache::kHops + 1;
+
   BlockReader(const Storage& storage, Options options)
       : cache_(*storage.cache), cluster_(storage.cluster), options_(options) {}
 
@@ -27,6 +31,10 @@ class BlockReader {
 
   // Moves to the block that MoveTo last refused. It reads ahead no further than byte `limit`.
   Task<Status> Fetch(uint64_t limit);
+
+  // A hint, at each move, of the blocks that come next, nearest first. Where they are in memory, it
+  // has each in the processor's cache by its turn.
+  void Expect(std::span<const Piece> pieces) const;
 
   const Piece& piece() const { return piece_; }
   const Block& block() const { return block_; }

@@ -20,11 +20,11 @@ void Lookup::Start(std::span<const TableInfo> tables) {
   wanted_ = RootPiece(*table);
 }
 
-Status Lookup::Feed(const Bytes& decoded) {
+Status Lookup::Feed(std::string_view decoded) {
   INVARIANT(wanted_, "a lookup is fed only what it wants");
   const Piece piece = *wanted_;
   wanted_.reset();
-  const Block block = Block::Of(decoded.view());
+  const Block block = Block::Of(decoded);
   if (level_ == Level::kIndex && !FilterMayContain(block.tail(), key_hash_)) return kOk;
 
   if (level_ != Level::kRoot) block.PrefetchEntries();
@@ -40,7 +40,7 @@ Status Lookup::Feed(const Bytes& decoded) {
   }
   if (!block.holds_rows()) return DamagedBlock(piece, "is not a data block");
   if (block.HasKey(entry, key_)) {
-    found_ = Version{block.ts(entry), block.kind(entry), decoded.Share(block.Payload(entry))};
+    found_ = RowView{key_, block.ts(entry), block.kind(entry), block.Payload(entry)};
   }
   return kOk;
 }

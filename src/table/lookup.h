@@ -17,16 +17,20 @@ class Lookup {
   // The key must outlive the lookup.
   Lookup(std::string_view key, Timestamp at);
 
+  std::string_view key() const { return key_; }
+  uint64_t hash() const { return key_hash_; }
+  Timestamp at() const { return at_; }
+
   // Begins to search a run: tables in key order that do not overlap.
   void Start(std::span<const TableInfo> tables);
 
   // The next block to read. Unset once the search of this run is over.
   const std::optional<Piece>& wanted() const { return wanted_; }
   // Takes the wanted block, as Block::Decode gave it. Fails with kCorrupt.
-  Status Feed(const Bytes& decoded);
+  Status Feed(std::string_view decoded);
 
-  // Shares its block's memory.
-  std::optional<Version>& found() { return found_; }
+  // Its payload lies in the last block.
+  const std::optional<RowView>& found() const { return found_; }
 
  private:
   enum class Level : uint8_t { kRoot, kIndex, kData };
@@ -37,7 +41,7 @@ class Lookup {
   const TableInfo* table_ = nullptr;
   Level level_ = Level::kRoot;
   std::optional<Piece> wanted_;
-  std::optional<Version> found_;
+  std::optional<RowView> found_;
 };
 
 }  // namespace varve

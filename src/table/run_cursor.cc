@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/hooks.h"
 #include "table/block_reader.h"
 
@@ -25,14 +27,16 @@ class RunCursor final : public RowCursor {
 
   const TableInfo& table() const { return reverse_ ? tables_.back() : tables_.front(); }
   const Block& block(size_t level) const { return readers_[level].block(); }
-  void LeaveTable() { tables_ = tables_.subspan(reverse_ ? 0 : 1, tables_.size() - 1); }
 
+  void LeaveTable();
   bool StepBack();
   void Seek();
   void SeekForward();
   void SeekBackward();
   bool ChooseTable();
   Descent Descend(Timestamp ts);
+  void Locate(size_t level, Timestamp ts);
+  void AnnounceNextBlocks();
   Descent Fail(Error error);
   bool TargetPreviousKey();
   void LandOn(size_t entry);
@@ -152,6 +156,11 @@ void RunCursor::SeekBackward() {
   }
 }
 
+void RunCursor::LeaveTable() {
+  tables_ = tables_.subspan(reverse_ ? 0 : 1, tables_.size() - 1);
+  entries_ = {};
+}
+
 // Leaves the tables that have nothing to give. False, and done, if none is left.
 bool RunCursor::ChooseTable() {
   const std::optional<std::string>& stop = options_.stop_key;
@@ -172,7 +181,7 @@ RunCursor::Descent RunCursor::Descend(Timestamp ts) {
       missing_level_ = level;
       return Descent::kStopped;
     }
-    entries_[level] = block(level).LowerBound(key_, ts);
+    Locate(level, ts);
     if (entries_[level] == block(level).count()) {
       if (level == kRoot) return Descent::kPastTable;
       return Fail(DamagedBlock(piece, "ends before its index says"));
@@ -184,6 +193,25 @@ RunCursor::Descent RunCursor::Descend(Timestamp ts) {
   }
   return block(kData).holds_rows() ? Descent::kFound
                                    : Fail(DamagedBlock(piece, "is not a data block"));
+}
+
+// Going forward, the target is never before the path, and is most often the next block's first row.
+void RunCursor::Locate(size_t level, Timestamp ts) {
+  const size_t entry = reverse_ ? block(level).LowerBound(key_, ts)
+                                : block(level).LowerBoundFrom(entries_[level], key_, ts);
+  if (std::exchange(entries_[level], entry) == entry) return;
+  std::fill(entries_.begin() + static_cast<ptrdiff_t>(level) + 1, entries_.end(), 0);
+  if (level == kIndex) AnnounceNextBlocks();
+}
+
+void RunCursor::AnnounceNextBlocks() {
+  boost::container::static_vector<Piece, BlockReader::kExpectedBlocks> pieces;
+  for (size_t entry = entries_[kIndex]; pieces.size() < pieces.capacity();) {
+    if ((reverse_ ? --entry : ++entry) >= block(kIndex).count()) break;
+    pieces.push_back(
+        TablePiece(table(), block(kIndex).offset(entry), block(kIndex).offset(entry + 1)));
+  }
+  readers_[kData].Expect({pieces.data(), pieces.size()});
 }
 
 // The cursor stays waiting, and Load gives the error.

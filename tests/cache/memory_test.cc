@@ -127,15 +127,15 @@ TEST_F(MemoryCacheTest, CachesShareNothingEvenAtAReusedAddress) {
   EXPECT_FALSE(memory->Find(key));
 }
 
-TEST_F(MemoryCacheTest, HotPieceIsReadWithoutItsSharedCountAndIsFreedOnEviction) {
+TEST_F(MemoryCacheTest, PieceIsReadWithoutItsSharedCountAndIsFreedAfterEviction) {
   MemoryCache memory(kBudget);
   const auto buffer = std::make_shared<std::string>("hot");
   const PieceKey key(BlockOf(table_, 0));
   memory.Add(key, Bytes(buffer, *buffer), 3);
-  for (int i = 0; i < 10; ++i) ASSERT_TRUE(memory.Find(key));
   {
     const auto owners = buffer.use_count();
-    const std::optional<Bytes> held = memory.Find(key);
+    MemoryCache::Reader reader(memory);
+    EXPECT_EQ(reader.Find(key)->view(), "hot");
     EXPECT_EQ(buffer.use_count(), owners);
   }
   for (uint64_t block = 1; block < 2048; ++block) {
@@ -150,14 +150,16 @@ TEST_F(MemoryCacheTest, ThreadsGetTheRightBytesWhileOthersEvict) {
   MemoryCache memory(8 * kMiB);
   const auto work = [&](uint64_t seed) {
     std::mt19937_64 random(seed);
-    for (int i = 0; i < 10'000; ++i) {
+    for (int i = 0; i < 5'000; ++i) {
       const Piece piece = Part(table_, random() % (1 + random() % 1000), 8);
-      const std::optional<Bytes> found = memory.Find(PieceKey(piece));
-      if (!found) memory.Add(PieceKey(piece), ContentOf(piece), 64 * kKiB);
-      ASSERT_TRUE(!found || *found == ContentOf(piece));
+      if (!memory.Find(PieceKey(piece))) memory.Add(PieceKey(piece), ContentOf(piece), 64 * kKiB);
+      MemoryCache::Reader reader(memory);
+      const Bytes* found = reader.Find(PieceKey(piece));
+      if (i % 64 == 0) std::this_thread::yield();
+      ASSERT_TRUE(found == nullptr || *found == ContentOf(piece));
     }
   };
-  std::vector<std::jthread> threads(40);
+  std::vector<std::jthread> threads(80);
   for (size_t i = 0; i < threads.size(); ++i) threads[i] = std::jthread(work, i);
   threads.clear();
   EXPECT_LE(memory.bytes(), 8 * kMiB);

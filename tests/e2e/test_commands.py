@@ -128,6 +128,18 @@ def test_digests_agree_on_all_nodes_and_follow_the_rows(shared_cluster, connect,
     assert wires[1]("DIGEST", "LATEST", "PREFIX", key)[2] != digests[0][2]
 
 
+def test_pipelined_reads_of_every_kind_are_answered_as_if_sent_alone(db, key):
+    keys = [key + b"%d" % number for number in range(60)]
+    for number, name in enumerate(keys[:50]):
+        written = db("PUT", name, name * (1 if number % 7 else 5000))
+        if number == 30:
+            db("CHECKPOINT")
+    forms = [["GET"], ["GETAT", written], ["GETAT", written - 1], ["GETAT", "never"], ["STRLEN"]]
+    reads = [(*form, name) for form in forms for name in keys]
+    reads += [(*form, name) for name in keys for form in forms]
+    assert db.pipeline(*reads) == [db(*read) for read in reads]
+
+
 def test_a_pipeline_takes_effect_and_is_answered_in_order(db, key):
     round_ = [("INSERT", key, 1), ("INSERT", key, 2), ("PUT", key), ("INCR", key), ("DELETE", key)]
     replies = db.pipeline(*round_ * 100, ("SET", key, "a"), ("GET", key), ("SET", key, "b"))
@@ -259,5 +271,7 @@ def test_a_damaged_or_missing_value_is_never_absent(start_cluster, connect, tmp_
     node.start()
     db = connect(node)
     assert db("GET", "k").word == word
+    before, damaged, after = db.pipeline(("GET", "a"), ("GET", "k"), ("GET", "z"))
+    assert (before, damaged.word, after) == (None, word, None)
     assert db.pipeline(["MULTI"], ("SET", "other", 1), ("GET", "k"), ["EXEC"])[-1].word == word
     assert db("EXISTS", "other") == 0

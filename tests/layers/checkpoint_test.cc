@@ -92,7 +92,7 @@ class CacheWithDisk : public Cache {
  public:
   explicit CacheWithDisk(Cache& inner) : inner_(inner) {}
 
-  std::optional<Bytes> Find(const Piece& piece) override { return inner_.Find(piece); }
+  MemoryCache& memory() override { return inner_.memory(); }
   Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) override {
     mebibytes_touched.insert(piece.offset / kMiB);
     return inner_.Load(piece, decoder);

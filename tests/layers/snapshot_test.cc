@@ -36,6 +36,25 @@ TEST(Snapshot, MissingTableIsAnErrorAndNeverAnOlderValue) {
   EXPECT_EQ(test.Get(view, Timestamp{1}, "k")->value.view(), "old") << "it needs no newer table";
 }
 
+TEST(Snapshot, KeysComeFromMemoryUpToTheFirstThatMustWait) {
+  TestLayers test;
+  const ViewPtr view = test.MakeView({{Put("cold", 1)}, {Put("cached", 2), Put("deleted", 3)}},
+                                     {{Put("large", 4, std::string(kMiB, 'x')),
+                                       {"deleted", Timestamp{5}, RowKind::kDelete},
+                                       Put("ingest", 6)}});
+  const Snapshot snapshot = *Snapshot::At(view, Timestamp{6});
+  ASSERT_TRUE(test.Get(view, Timestamp{6}, "cached").ok());
+
+  for (const char* obstacle : {"cold", "large"}) {
+    const std::vector<std::string> keys = {"ingest", "cached", "deleted", "zz", obstacle, "ingest"};
+    std::vector<Entry> entries;
+    EXPECT_EQ(snapshot.GetFromMemory(keys, {}, entries), 4);
+    std::vector<int64_t> versions;
+    for (const Entry& entry : entries) versions.push_back(entry.version.value);
+    EXPECT_THAT(versions, testing::ElementsAre(6, 2, 0, 0));
+  }
+}
+
 TEST(Snapshot, PageThatMeetsAStoreFaultFailsWholeAndCanBeAskedAgain) {
   TestLayers test;
   const TestRows rows = NumberedRows(900, Timestamp{2});

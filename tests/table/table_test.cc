@@ -35,9 +35,12 @@ class SmallTable : public testing::Test {
     for (lookup.Start(run); lookup.wanted();) {
       ASSIGN_OR_RETURN(const Bytes block,
                        test.box().Run(test.storage().cache->Load(*lookup.wanted(), Block::Decode)));
-      RETURN_IF_ERROR(lookup.Feed(block));
+      RETURN_IF_ERROR(lookup.Feed(block.view()));
+      if (const auto& row = lookup.found()) {
+        return Version{row->ts, row->kind, block.Share(row->payload)};
+      }
     }
-    return lookup.found();
+    return std::nullopt;
   }
 
   // Every block's place.

@@ -1,6 +1,7 @@
 // How a command is declared and called. Each group of commands has a file, which ends in its table.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,6 +42,15 @@ struct Write {
 
 void Tell(Answer answer, const Result<Receipt>& verdict, Reply& reply);
 
+// A read of one key's whole value, which can be looked up together with those around it.
+struct PointRead {
+  using Teller = void (*)(Timestamp ts, std::span<const Entry> entries, Reply& reply);
+
+  When when;
+  std::string_view key;
+  Teller tell = nullptr;
+};
+
 using Immediate = Status (*)(Call call);
 using Waiting = Task<Status> (*)(Call call);
 using Planner = Result<Write> (*)(const Request& request);
@@ -74,6 +84,8 @@ struct CommandSpec {
   KeyPlaces keys;
   // For a command whose options change its nature: the spec to use instead, or null.
   const CommandSpec* (*refine)(const Request& request) = nullptr;
+  // For a command that is often a point read. Where this gives one, the handler is not called.
+  std::optional<PointRead> (*as_point_read)(const Call& call) = nullptr;
 };
 
 std::span<const CommandSpec> ReadCommands();

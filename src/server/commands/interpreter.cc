@@ -42,9 +42,13 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
   const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
   const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
   if (!overlaps && !writes_.empty()) return false;
+  const std::optional<PointRead> read = AsPointRead(spec, request);
+  if (read ? !reads_.TryAdd(*read) : has_reads()) return false;
 
   commands.Add();
-  if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
+  if (read) {
+    // RunReads answers it.
+  } else if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
     client_.reply.Fail("NOAUTH Authentication required.");
   } else if (spec == nullptr) {
     Refuse(request, admitted.error());
@@ -94,6 +98,12 @@ Call Interpreter::MakeCall(const Request& request) {
   return {client_, request, client_.reply, client_.plain_when()};
 }
 
+std::optional<PointRead> Interpreter::AsPointRead(const CommandSpec* spec, const Request& request) {
+  if (spec == nullptr || spec->as_point_read == nullptr) return std::nullopt;
+  if (client_.needs_login() || Queues(*spec)) return std::nullopt;
+  return spec->as_point_read(MakeCall(request));
+}
+
 // As in Redis, a refusal dooms an open transaction, and a refused EXEC ends it.
 void Interpreter::Refuse(const Request& request, const Error& error) {
   client_.reply.Fail(error);
@@ -134,6 +144,13 @@ Task<> Interpreter::CollectVerdicts() {
     if (writes_.empty() || !writes_.front().verdict.ready()) on_progress_();
   }
   collecting_ = false;
+}
+
+Task<> Interpreter::AnswerReads() {
+  running_ = true;
+  reads_.Answer(co_await reads_.ReadSome(client_.session), client_);
+  running_ = false;
+  on_progress_();
 }
 
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {

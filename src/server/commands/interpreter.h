@@ -5,11 +5,12 @@
 #include <absl/functional/function_ref.h>
 
 #include "server/commands/command.h"
+#include "server/commands/read_queue.h"
 
 namespace varve::resp {
 
 // Runs one connection's requests, and adds their replies to client().reply in order. Writes that
-// need no read overlap. Any other request runs alone. It does no I/O.
+// need no read overlap, and point reads are gathered. Any other request runs alone. It does no I/O.
 class Interpreter {
  public:
   // `on_progress` is called when work that had to wait has added replies.
@@ -25,10 +26,15 @@ class Interpreter {
   // The memory held by writes in flight, queued commands and watches.
   size_t bytes() const;
 
-  // False if the request must wait for the writes before it. Otherwise it is cleared when it is
-  // done with, which is before the next ready(). An empty request stands for one that was skipped
-  // for lack of memory. A stale one may not change the cluster (W6).
+  // False if the request must wait for the writes or the gathered reads before it. Otherwise it is
+  // cleared when it is done with, which is before the next ready(). An empty request stands for one
+  // that was skipped for lack of memory. A stale one may not change the cluster (W6).
   bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
+
+  // Gathered reads wait until the caller has no request to add to them, and calls RunReads.
+  bool has_reads() const { return !reads_.empty(); }
+  // Answers one or more of them. Needs ready().
+  void RunReads() { tasks_.Spawn(AnswerReads()); }
 
  private:
   struct WriteInFlight {
@@ -42,11 +48,13 @@ class Interpreter {
   Status CheckQueueable(const CommandSpec& spec, const Request& request) const;
   bool Queues(const CommandSpec& spec) const { return client_.multi && !spec.Has(kSkipsQueue); }
   Call MakeCall(const Request& request);
+  std::optional<PointRead> AsPointRead(const CommandSpec* spec, const Request& request);
 
   void Refuse(const Request& request, const Error& error);
   void Enqueue(const CommandSpec& spec, Request& request);
   void Submit(Planner plan, const Request& request);
   Task<> CollectVerdicts();
+  Task<> AnswerReads();
   Task<> Run(const CommandSpec& spec, Request& request);
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
 
@@ -56,6 +64,7 @@ class Interpreter {
   bool collecting_ = false;
   std::list<WriteInFlight> writes_;
   size_t write_bytes_ = 0;
+  ReadQueue reads_;
   TaskScope tasks_;
 };
 

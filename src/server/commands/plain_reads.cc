@@ -15,16 +15,24 @@ namespace {
 
 constexpr ValueRange kNoValue{.size = 0};
 
+void TellValue(Timestamp /*ts*/, std::span<const Entry> entries, Reply& reply) {
+  AddValue(entries.front(), reply);
+}
+
+std::optional<PointRead> GetAsPointRead(const Call& call) {
+  return PointRead{call.when, call.request[1], TellValue};
+}
+
 Task<Status> RunGet(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  CO_RETURN_IF_ERROR(AdmitValues(call, found));
+  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   AddValue(found.entries.front(), call.reply);
   co_return kOk;
 }
 
 Task<Status> RunMget(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  CO_RETURN_IF_ERROR(AdmitValues(call, found));
+  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   call.reply.Array(found.entries.size());
   for (const Entry& entry : found.entries) AddValue(entry, call.reply);
   co_return kOk;
@@ -69,7 +77,7 @@ Task<Status> RunGetRange(Call call) {
   const auto size = static_cast<int64_t>(sized.entries.front().value_size);
   CO_ASSIGN_OR_RETURN(const Entries found,
                       co_await Within(deadline, call.Get(key, ResolveEnds(start, end, size))));
-  CO_RETURN_IF_ERROR(AdmitValues(call, found));
+  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   call.reply.Bulk(found.entries.front().value);
   co_return kOk;
 }
@@ -147,7 +155,7 @@ Task<Status> RunScan(Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"get", 2, RunGet, kQueues, kOneKey},
+    {"get", 2, RunGet, kQueues, kOneKey, nullptr, GetAsPointRead},
     {"mget", -2, RunMget, kQueues, kAllKeys},
     {"exists", -2, RunExists, kQueues, kAllKeys},
     {"strlen", 2, RunStrlen, kQueues, kOneKey},

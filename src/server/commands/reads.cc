@@ -14,21 +14,31 @@ Task<Status> RunNow(Call call) {
   co_return kOk;
 }
 
-Task<Status> RunGetAt(Call call) {
-  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
-  CO_ASSIGN_OR_RETURN(const Entries found,
-                      co_await call.client.session.Get(when, Strings(call.request, 2)));
-  CO_RETURN_IF_ERROR(AdmitValues(call, found));
-  Reply& reply = call.reply;
+void TellVersions(Timestamp ts, std::span<const Entry> entries, Reply& reply) {
   reply.Array(2);
-  reply.Integer(found.ts);
-  reply.Array(found.entries.size());
-  for (const Entry& entry : found.entries) {
+  reply.Integer(ts);
+  reply.Array(entries.size());
+  for (const Entry& entry : entries) {
     reply.Array(2);
     AddValue(entry, reply);
     reply.Integer(entry.version);
   }
+}
+
+Task<Status> RunGetAt(Call call) {
+  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await call.client.session.Get(when, Strings(call.request, 2)));
+  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
+  TellVersions(found.ts, found.entries, call.reply);
   co_return kOk;
+}
+
+std::optional<PointRead> GetAtAsPointRead(const Call& call) {
+  if (call.request.size() != 3) return std::nullopt;
+  const Result<When> when = ParseWhen(call.request[1]);
+  if (!when.ok()) return std::nullopt;
+  return PointRead{*when, call.request[2], TellVersions};
 }
 
 Task<Status> RunRange(Call call) {
@@ -88,7 +98,7 @@ Task<Status> RunDigest(Call call) {
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"now", 1, RunNow},
-    {"getat", -3, RunGetAt, 0, {2, -1, 1}},
+    {"getat", -3, RunGetAt, 0, {2, -1, 1}, nullptr, GetAtAsPointRead},
     {"range", -2, RunRange},
     {"history", -2, RunHistory, 0, kOneKey},
     {"digest", -2, RunDigest},

@@ -1,8 +1,6 @@
 #include "server/resp/reply.h"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 
 namespace varve::resp {
 
@@ -15,14 +13,6 @@ void Reply::Text(std::string_view text) {
   }
   constexpr std::string_view kFormat = "txt:";
   bytes_.Append(fmt::format("={}\r\n{}{}\r\n", kFormat.size() + text.size(), kFormat, text));
-}
-
-void Reply::Header(char type, int64_t number) {
-  std::array<char, 24> line{type};
-  char* end = std::to_chars(line.data() + 1, line.data() + line.size(), number).ptr;
-  *end++ = '\r';
-  *end++ = '\n';
-  bytes_.Append(std::string_view(line.data(), end));
 }
 
 void Reply::Line(char type, std::string_view text) {

@@ -4,6 +4,8 @@
 #include <optional>
 #include <string_view>
 
+#include <fmt/compile.h>
+
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/types.h"
@@ -46,7 +48,18 @@ class Reply {
 
  private:
   bool resp3() const { return protocol_ == Protocol::kResp3; }
-  void Header(char type, int64_t number);
+
+  void Header(char type, int64_t number) {
+    constexpr size_t kLongestHeader = 24;
+    bytes_.Compose(kLongestHeader, [=](char* out) {
+      *out++ = type;
+      out = fmt::format_to(out, FMT_COMPILE("{}"), number);
+      *out++ = '\r';
+      *out++ = '\n';
+      return out;
+    });
+  }
+
   void Line(char type, std::string_view text);
 
   template <typename T>

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include <boost/container/static_vector.hpp>
+
+#include "cache/memory_cache.h"
+#include "layers/view.h"
+#include "table/lookup.h"
+
+namespace varve {
+
+// The search of a View's layers for a key's newest row at or before a timestamp, deletes included.
+// Each layer's rows of a key are newer than the next layer's, so the first row found is the answer.
+// The View and the key must outlive it.
+class Search {
+ public:
+  static constexpr size_t kGroupSize = KeyTree::kGroupKeys;
+  using Group = boost::container::static_vector<Search*, kGroupSize>;
+  using Outcome = Result<std::optional<Version>>;
+
+  Search(const View& view, Space space, std::string_view key, Timestamp at)
+      : view_(view), space_(space), lookup_(key, at) {}
+
+  // Takes one node's searches as far as memory allows. They go in step, and each prefetches what
+  // it needs next while the others work.
+  static void Advance(const Group& searches);
+  // Takes this one to its end, and loads the blocks that are not in memory.
+  Task<> Finish();
+
+  bool over() const { return outcome_.has_value(); }
+  // Of a search that is over. A missing or damaged block is an error.
+  Outcome& outcome() { return outcome_.value(); }  // NOLINT(bugprone-unchecked-optional-access)
+
+ private:
+  static void PrefetchIngest(const Group& searches);
+  static bool DescendOneLevel(const Group& searches, MemoryCache::Reader& memory);
+
+  Cache& cache() const { return *view_.checkpoint->storage().cache; }
+  bool descending() const { return lookup_.wanted() && !stopped_; }
+  void SearchIngest();
+  void EnterNextRun();
+  void Feed(std::string_view block);
+  void Take(const RowView& row);
+  void CopyRow();
+
+  const View& view_;
+  Space space_;
+  Lookup lookup_;
+  bool begun_ = false;
+  bool stopped_ = false;  // The wanted block is not in memory.
+  size_t next_run_ = 0;
+  std::string_view block_;      // The wanted one.
+  std::optional<RowView> row_;  // Found, and not yet copied.
+  std::optional<Outcome> outcome_;
+};
+
+}  // namespace varve
