@@ -16,6 +16,8 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.record_bytes, 50, 16 * kKiB);
   Shake(random, tuning.records_in_flight, 1, 16);
   Shake(random, tuning.record_spacing, 10us, 20ms);
+  Shake(random, tuning.lull, 1ms, 100ms);
+  tuning.probes_for_lulls = random.OneOf({1, 1, 2, 20});
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
   tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
   tuning.compress_records = random.Chance(0.5);

@@ -25,9 +25,9 @@ constexpr Duration kRosterSpacingPerFollower = 4ms;
 
 }  // namespace
 
-Downstream::Downstream(NodeContext& node, std::function<void(Forward)> on_forward)
+Downstream::Downstream(NodeContext& node, Handlers handlers)
     : node_(node),
-      on_forward_(std::move(on_forward)),
+      handlers_(std::move(handlers)),
       began_at_(Now()),
       tree_(node.shared.tuning.fan_out) {
   node_.shared.environment.transport->OnAccept(
@@ -52,6 +52,17 @@ void Downstream::Push(const Confirmation& confirmation) {
     backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
     backlog_.pop_front();
   }
+}
+
+void Downstream::AnnounceLull(Instant end) {
+  const Bytes message = Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end)}));
+  for (Peer& peer : peers_) {
+    if (peer.subscribed) Send(peer, message);
+  }
+}
+
+LeaderTime Downstream::TimeAt(Instant instant) const {
+  return {node_.replica.view().leadership->epoch, Elapsed(began_at_, instant)};
 }
 
 void Downstream::Accept(std::unique_ptr<Link> link) {
@@ -100,10 +111,11 @@ void Downstream::On(Peer& peer, const RelayFailed& failed) {
 void Downstream::On(Peer& peer, const Probe& probe) {
   if (!peer.report) membership_.Notify();
   peer.report = probe;
+  if (probe.for_read) handlers_.on_read_waited();
   Reply(peer);
 }
 
-void Downstream::On(Peer& /*peer*/, Forward forward) { on_forward_(std::move(forward)); }
+void Downstream::On(Peer& /*peer*/, Forward forward) { handlers_.on_forward(std::move(forward)); }
 
 void Downstream::Reply(Peer& peer) {
   const View& view = node_.replica.view();
@@ -114,9 +126,9 @@ void Downstream::Reply(Peer& peer) {
     PROBE("downstream.probe_waits_for_lease");
     return;
   }
-  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
-                                          view.EstimateTime(now),
-                                          kProbeSpacingPerFollower * std::ssize(peers_)})));
+  Send(peer, Encode(ToFollower(
+                 ProbeReply{peer.report->id, node_.replica.applied_slot(), view.EstimateTime(now),
+                            kProbeSpacingPerFollower * std::ssize(peers_), TimeAt(now)})));
 }
 
 void Downstream::Send(Peer& peer, const Bytes& message) {

@@ -20,11 +20,18 @@ namespace varve {
 // keep up is dropped, and catches up later (W7).
 class Downstream : public Census {
  public:
-  Downstream(NodeContext& node, std::function<void(Forward)> on_forward);
+  struct Handlers {
+    std::function<void(Forward)> on_forward;
+    // A follower has probed because a read was waiting.
+    std::function<void()> on_read_waited;
+  };
+
+  Downstream(NodeContext& node, Handlers handlers);
   ~Downstream() override;
 
   // Call once the View has the record, and the lease that it earned.
   void Push(const Confirmation& confirmation);
+  void AnnounceLull(Instant end);
 
   // The followers that have lately been heard from.
   std::vector<Member> live_followers() const;
@@ -60,12 +67,13 @@ class Downstream : public Census {
   void Reply(Peer& peer);
   void Send(Peer& peer, const Bytes& message);
   void Drop(Peer& peer);
+  LeaderTime TimeAt(Instant instant) const;
   bool IsLive(const Peer& peer) const;
   void MendTree();
   Task<> RosterLoop();
 
   NodeContext& node_;
-  std::function<void(Forward)> on_forward_;
+  Handlers handlers_;
   const Instant began_at_;
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;

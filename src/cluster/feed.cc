@@ -29,8 +29,13 @@ Feed::Feed(NodeContext& node, Handlers handlers)
 }
 
 Status Feed::OnPush(const Push& push, const Bytes& message) {
-  children_.Pass(push.position.slot, message);
+  if (push.position.slot > newest_) children_.Pass(message);
   return Take(push);
+}
+
+void Feed::OnLull(const Lull& lull, const Bytes& message) {
+  children_.Pass(message);
+  handlers_.on_lull(lull);
 }
 
 Status Feed::Take(const Push& push) {
@@ -61,6 +66,10 @@ void Feed::OnMove(const UseRelay& move) {
 
 void Feed::OnRelayMessage(const Bytes& message) {
   const Result<ToFollower> decoded = DecodeToFollower(message);
+  if (decoded.ok() && std::holds_alternative<Lull>(*decoded)) {
+    handlers_.on_lull(std::get<Lull>(*decoded));
+    return;
+  }
   const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
   if (push != nullptr && !relayed_) {
     // The records before it are still on their way from the leader.

@@ -17,17 +17,19 @@ namespace varve {
 // it works, and comes back as soon as the relay is gone or late.
 class Feed {
  public:
-  // Neither may destroy the feed.
+  // None may destroy the feed.
   struct Handlers {
     std::function<void(const ToLeader&)> send;
     // A record has come, whether or not the tailer could use it.
     std::function<void()> on_push;
+    std::function<void(const Lull&)> on_lull;
   };
 
   Feed(NodeContext& node, Handlers handlers);
 
-  // Takes a push from the leader, which `message` encodes. Fails if the record is damaged.
+  // These take what the leader has sent, which `message` encodes. A damaged record is an error.
   Status OnPush(const Push& push, const Bytes& message);
+  void OnLull(const Lull& lull, const Bytes& message);
   void OnMove(const UseRelay& move);
   // The leader has said, `round_trip` after it was asked, that it has pushed `slot`.
   void Expect(Slot slot, Duration round_trip);

@@ -7,14 +7,13 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/complaints.h"
+#include "cluster/leader_clock.h"
 
 namespace varve {
 namespace {
 
 Counter campaigns("campaigns", "Fences that this node has tried to create");
 
-// Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
-constexpr int kDriftDivisor = 20;
 // A fence claims at least this lease, so that its writer has time to get its first record in.
 constexpr Duration kLeastFenceLease = 1s;
 constexpr Duration kStoreTimeout = 10s;

@@ -20,7 +20,8 @@ constexpr Duration kAlertLength = 2 * kComplaintInterval;
 Leader::Leader(NodeContext& node)
     : node_(node),
       epoch_(node.replica.view().leadership->epoch),
-      downstream_(node, [this](Forward forward) { OnForward(std::move(forward)); }),
+      downstream_(node, {.on_forward = [this](Forward forward) { OnForward(std::move(forward)); },
+                         .on_read_waited = [this] { lulls_.OnReadWaited(); }}),
       sequencer_(node.shared.environment.storage, node.shared.views, downstream_,
                  node.shared.tuning, {epoch_, node.replica.applied_slot() + 1},
                  {.on_confirmed = [this](const Confirmation& confirmation,
@@ -31,6 +32,7 @@ Leader::Leader(NodeContext& node)
                           node_.replica.SetLeading(false);
                         }
                       }}),
+      lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
       checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,

@@ -5,6 +5,7 @@
 
 #include "cluster/context.h"
 #include "cluster/downstream.h"
+#include "cluster/lulls.h"
 #include "leader/checkpointer.h"
 #include "leader/collector.h"
 #include "leader/sequencer.h"
@@ -38,6 +39,7 @@ class Leader : public Role {
   std::map<uint64_t, uint64_t> sequences_;
   Downstream downstream_;
   Sequencer sequencer_;
+  Lulls lulls_;
   Collector collector_;
   Checkpointer checkpointer_;
   TaskScope tasks_;

@@ -15,8 +15,13 @@ bool IsSound(const Forward& forward) {
 
 bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok(); }
 bool IsSound(const Probe& probe) { return varve::IsSound(probe.wall_time); }
+bool IsSound(LeaderTime time) {
+  return time.since_start >= 0s && time.since_start <= std::chrono::years(100);
+}
+bool IsSound(const Lull& lull) { return IsSound(lull.end); }
 bool IsSound(const ProbeReply& reply) {
-  return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min;
+  return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min &&
+         IsSound(reply.sent_at);
 }
 // The rest can hold nothing impossible, but for a push's record, which is checked as a stored one
 // is.

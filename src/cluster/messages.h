@@ -1,5 +1,5 @@
 // What a follower and the leader say over the link that the follower dials. A relay sends only
-// pushes.
+// pushes and lulls.
 #pragma once
 
 #include <string>
@@ -23,6 +23,7 @@ struct Probe {
   uint64_t id = 0;
   Holds holds;
   Timestamp wall_time;
+  bool for_read = false;
 };
 
 // Every link carries all of its origin's undecided proposals, in order of sequence. So the leader
@@ -52,13 +53,26 @@ struct Push {
   Bytes object;
 };
 
+// A reading of one leader's monotonic clock, rounded down.
+struct LeaderTime {
+  Epoch epoch;
+  Duration since_start{};
+};
+
 // Sent only under a lease that was checked after the probe arrived (F3).
 struct ProbeReply {
   uint64_t id = 0;
   Slot confirmed;
   ClusterTime clock;
-  // The least time to leave between probes, so that many followers cannot swamp the leader.
+  // The least time to leave between packets, so that many followers cannot swamp the leader.
   Duration spacing{};
+  LeaderTime sent_at;
+};
+
+// No node will learn before `end` that any later slot is confirmed (F3).
+struct Lull {
+  Slot confirmed;
+  LeaderTime end;
 };
 
 struct Roster {
@@ -70,7 +84,7 @@ struct UseRelay {
   std::string address;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

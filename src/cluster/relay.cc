@@ -24,9 +24,7 @@ void Relay::Accept(std::unique_ptr<Link> link) {
   (*child)->Start({.on_message = [drop](const Bytes& /*unused*/) { drop(); }, .on_close = drop});
 }
 
-void Relay::Pass(Slot slot, const Bytes& message) {
-  if (slot <= passed_) return;
-  passed_ = slot;
+void Relay::Pass(const Bytes& message) {
   if (children_.remove_if([&](auto& child) { return child->queued_bytes() > queue_bytes_; }) > 0) {
     PROBE("relay.slow_child_dropped");
   }

@@ -7,9 +7,9 @@
 
 namespace varve {
 
-// Passes the leader's pushes on to the followers that dial this node. It keeps no records and hears
-// nothing from them: a child that lacks anything goes back to the leader. Destroying it sends them
-// all back.
+// Passes the leader's pushes and lulls on to the followers that dial this node. It keeps no records
+// and hears nothing from them: a child that lacks anything goes back to the leader. Destroying it
+// sends them all back.
 class Relay {
  public:
   // A child with more than `queue_bytes` unsent is dropped (W7).
@@ -17,14 +17,13 @@ class Relay {
   ~Relay();
 
   // Sends the message at once, so that no child waits while this node applies the record.
-  void Pass(Slot slot, const Bytes& message);
+  void Pass(const Bytes& message);
 
  private:
   void Accept(std::unique_ptr<Link> link);
 
   Transport& transport_;
   const size_t queue_bytes_;
-  Slot passed_;
   std::list<std::unique_ptr<Link>> children_;
 };
 

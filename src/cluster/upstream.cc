@@ -5,14 +5,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
-#include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/complaints.h"
 
 namespace varve {
 namespace {
-
-Counter probes_sent("probes_sent", "Probes that this node has sent to a leader");
 
 // Keeps the lag low, and the leader told of what this node holds, when no read asks for a probe.
 constexpr Duration kIdleProbeInterval = 100ms;
@@ -20,17 +17,15 @@ constexpr Duration kIdleProbeInterval = 100ms;
 constexpr Duration kVerdictProbeInterval = 15ms;
 // Forwards of this size fill their packets, so nothing is gained by holding them.
 constexpr size_t kMostHeldBytes = 64 * kKiB;
-// A read need not wait for an earlier probe's reply, which on a slow link would double its wait.
-constexpr Duration kOverlapSpacing = 1ms;
-constexpr size_t kMaxUnanswered = 16;
-constexpr size_t kMaxUncredited = 256;
+// A probe that is due this soon goes early, if a packet is leaving anyway.
+constexpr Duration kProbeEarliness = 1ms;
 // Records and replies come several times a second, so a link this quiet is dead.
 constexpr Duration kSilenceLimit = 2s;
 
 }  // namespace
 
 Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
-    : node_(node), on_trouble_(std::move(on_trouble)), replied_at_(Now()) {
+    : node_(node), on_trouble_(std::move(on_trouble)), prober_(node), replied_at_(Now()) {
   const std::string& address = node.replica.view().leadership->peer_address;
   if (!address.empty() && address != node.shared.self.peer_address) tasks_.Spawn(DialLoop(address));
 }
@@ -47,7 +42,8 @@ Task<> Upstream::DialLoop(std::string address) {
                   .on_close = [this] { Break(); }});
     feed_ = std::make_unique<Feed>(
         node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
-                              .on_push = [this] { OnPush(); }});
+                              .on_push = [this] { OnPush(); },
+                              .on_lull = [this](const Lull& lull) { prober_.OnLull(lull); }});
     Send(Hello{node_.shared.self, node_.replica.tailer().next().slot});
     co_await SendUntilBroken();
     if (replied_at_ > dialled_at) backoff = first_pauses;
@@ -56,7 +52,6 @@ Task<> Upstream::DialLoop(std::string address) {
 
 Task<> Upstream::SendUntilBroken() {
   ProbeDemand& demand = node_.shared.probe_demand;
-  probed_at_ = kLongAgo;
   while (link_) {
     const Instant now = Now();
     if (now >= heard_at_ + kSilenceLimit) {
@@ -71,34 +66,19 @@ Task<> Upstream::SendUntilBroken() {
       // What is waiting shares one packet, and one wake-up of the leader.
       sent_at_ = now;
       SendForwards();
-      if (NextProbeTime() <= now + kOverlapSpacing) SendProbe();
+      if (NextProbeTime() <= now + kProbeEarliness) Send(prober_.Next());
     }
   }
 }
 
 Instant Upstream::NextProbeTime() const {
   const bool awaits_relay = feed_->relayed() && Now() < forwarded_at_ + kIdleProbeInterval;
-  const Instant idle = probed_at_ + (awaits_relay ? std::max(kVerdictProbeInterval, probe_spacing_)
-                                                  : kIdleProbeInterval);
-  const Instant arrived = node_.shared.probe_demand.newest();
-  if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return idle;
-  const Duration spacing =
-      unanswered_.empty() ? probe_spacing_ : std::max(probe_spacing_, kOverlapSpacing);
-  return std::min(idle, std::max(probed_at_ + spacing, std::min(arrived, Now()) + 1ns));
+  return prober_.Due(awaits_relay ? kVerdictProbeInterval : kIdleProbeInterval);
 }
 
 Instant Upstream::NextForwardTime() const {
   if (held_forwards_.empty()) return Instant::max();
-  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + probe_spacing_;
-}
-
-void Upstream::SendProbe() {
-  probed_at_ = Now();
-  node_.shared.probe_demand.OnProbeSent(probed_at_);
-  if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
-  unanswered_.push_back({++last_probe_id_, probed_at_});
-  probes_sent.Add();
-  Send(Probe{last_probe_id_, node_.holds(), Executor::Current().WallTime()});
+  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + prober_.spacing();
 }
 
 void Upstream::SendForwards() {
@@ -121,7 +101,7 @@ void Upstream::Break() {
   feed_.reset();
   held_forwards_.clear();
   held_bytes_ = 0;
-  unanswered_.clear();
+  prober_.OnLinkBroken();
   node_.forwarder.Disconnect();
   node_.shared.probe_demand.signal().Notify();
   if (std::exchange(established_, false)) on_trouble_();
@@ -139,6 +119,7 @@ void Upstream::OnMessage(const Bytes& message) {
 
 Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
+  if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
@@ -160,38 +141,16 @@ void Upstream::OnPush() {
 }
 
 void Upstream::OnReply(const ProbeReply& reply) {
-  const auto probe = std::ranges::find(unanswered_, reply.id, &SentProbe::id);
-  if (probe == unanswered_.end()) return;
+  const std::optional<Duration> round_trip = prober_.OnReply(reply);
+  if (!round_trip) return;
   replied_at_ = heard_at_;
-  probe_spacing_ = reply.spacing;
-  feed_->Expect(reply.confirmed, Elapsed(probe->at, replied_at_));
-  if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
-  uncredited_.push_back(
-      {PLANTED_BUG("lag_runs_from_reply") ? replied_at_ : probe->at, reply.confirmed});
-  unanswered_.erase(unanswered_.begin(), probe + 1);
-
-  Freshness& freshness = node_.replica.freshness();
-  freshness.clock = reply.clock;
-  freshness.clock_at = replied_at_;
-  CreditReplies();
+  feed_->Expect(reply.confirmed, *round_trip);
   // Only now is the cluster's clock known well enough to set deadlines by.
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();
     node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); });
   }
   if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
-}
-
-void Upstream::CreditReplies() {
-  Freshness& freshness = node_.replica.freshness();
-  const Instant before = freshness.vouched_at;
-  while (!uncredited_.empty() && uncredited_.front().confirmed <= node_.replica.applied_slot()) {
-    freshness.vouched_at = std::max(freshness.vouched_at, uncredited_.front().sent_at);
-    uncredited_.pop_front();
-  }
-  if (freshness.vouched_at == before) return;
-  freshness.fresh_at = std::max(freshness.fresh_at, freshness.vouched_at);
-  node_.replica.Publish();
 }
 
 }  // namespace varve

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -9,6 +8,7 @@
 #include "cluster/context.h"
 #include "cluster/feed.h"
 #include "cluster/messages.h"
+#include "cluster/prober.h"
 
 namespace varve {
 
@@ -28,24 +28,14 @@ class Upstream {
   // Whether records have been pushed, with no long gap, for as long as a complaint takes.
   bool pushed_steadily() const;
 
-  // Gives the View the freshness of each reply whose records have been applied (F3, F4).
-  void CreditReplies();
+  // Call when records have been applied from the store.
+  void CreditReplies() { prober_.CreditReplies(); }
 
  private:
-  struct SentProbe {
-    uint64_t id = 0;
-    Instant at;
-  };
-  struct Answer {
-    Instant sent_at;
-    Slot confirmed;
-  };
-
   Task<> DialLoop(std::string address);
   Task<> SendUntilBroken();
   Instant NextProbeTime() const;
   Instant NextForwardTime() const;
-  void SendProbe();
   void SendForwards();
   void Hold(Forward forward);
   void Send(const ToLeader& message);
@@ -57,6 +47,7 @@ class Upstream {
 
   NodeContext& node_;
   std::function<void()> on_trouble_;
+  Prober prober_;
   std::unique_ptr<Link> link_;
   std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
@@ -64,12 +55,6 @@ class Upstream {
   Instant replied_at_;
   Instant pushed_at_ = kLongAgo;
   Instant pushed_since_ = kLongAgo;
-
-  uint64_t last_probe_id_ = 0;
-  Instant probed_at_ = kLongAgo;
-  Duration probe_spacing_{};
-  std::deque<SentProbe> unanswered_;
-  std::deque<Answer> uncredited_;
 
   Instant sent_at_ = kLongAgo;
   Instant forwarded_at_ = kLongAgo;

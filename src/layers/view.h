@@ -17,6 +17,7 @@ struct Freshness {
   // The View has every write acknowledged before this, under a live leader. Lag runs from here.
   Instant fresh_at = kLongAgo;
   // The same, but on a leaseholder's word. A LATEST read that arrived before this may use the View.
+  // During a lull it is in the future.
   Instant vouched_at = kLongAgo;
   // This node leads, and no other node can commit before this.
   Instant lease_until = kLongAgo;

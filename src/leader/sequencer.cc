@@ -114,6 +114,16 @@ void Sequencer::HandOver(std::string successor) {
   Wake();
 }
 
+bool Sequencer::Hold() {
+  if (!successor_) writer_.Hold();
+  return !successor_;
+}
+
+void Sequencer::Release() {
+  writer_.Release();
+  Wake();
+}
+
 Result<Receipt> Sequencer::Administer(const Command& command) {
   const ClusterTime now = clock_.Next();
   Receipt receipt{now.ts};
@@ -174,6 +184,11 @@ void Sequencer::AddVerdict(Verdict verdict) {
 
 Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.has_room()) return Instant::max();
+  // The successor may confirm records as soon as it has read the handover.
+  if (successor_ && writer_.held() && !PLANTED_BUG("handover_within_lull")) {
+    PROBE("sequencer.handover_waits_for_lull");
+    return Instant::max();
+  }
   if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
   const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
   if (!open_.verdicts.empty() || open_.checkpoint) {

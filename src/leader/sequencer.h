@@ -40,6 +40,11 @@ class Sequencer {
   void Announce(CheckpointRef checkpoint);
   // Makes the next batch the last. An empty name lets any node take over.
   void HandOver(std::string successor);
+  // Until Release, nothing is confirmed and no handover is written. Refused once one is due.
+  bool Hold();
+  void Release();
+  // Whether no verdict awaits its confirmation.
+  bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
   // Call after a pickup, which may have made room in ingest.
   void Wake() { wake_.Notify(); }
 

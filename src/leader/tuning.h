@@ -13,6 +13,11 @@ struct Tuning {
   // The least time between two records, unless the first was full. Large clusters multiply it.
   Duration record_spacing = 1ms;
 
+  // How long the leader promises to confirm nothing, once this many probes for LATEST reads have
+  // come within 20 ms. A write waits half as long on average.
+  Duration lull = 4ms;
+  size_t probes_for_lulls = 20;
+
   // The leader cuts early when the open generation reaches the first size, and holds writes when
   // all of ingest reaches the second, which must be the larger.
   size_t generation_bytes = 256 * kMiB;

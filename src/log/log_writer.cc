@@ -91,6 +91,15 @@ Task<> LogWriter::Create(Attempt& attempt) {
     attempt.confirmation.lease_until = Now() + attempt.confirmation.record.lease;
   }
   attempt.durable = true;
+  if (!held_ || PLANTED_BUG("confirmed_within_lull")) ConfirmDurable();
+}
+
+void LogWriter::Release() {
+  held_ = false;
+  if (!deposed_) ConfirmDurable();
+}
+
+void LogWriter::ConfirmDurable() {
   while (!in_flight_.empty() && in_flight_.front().durable) {
     Confirmation confirmation = std::move(in_flight_.front().confirmation);
     in_flight_.pop_front();

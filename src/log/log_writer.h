@@ -49,6 +49,11 @@ class LogWriter {
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
   void HandOver(const Bytes& batch, std::string successor);
 
+  // Records that become durable between these two are confirmed by Release.
+  void Hold() { held_ = true; }
+  void Release();
+  bool held() const { return held_; }
+
  private:
   struct Attempt {
     Confirmation confirmation;
@@ -57,6 +62,7 @@ class LogWriter {
 
   void Split(const Bytes& batch, Duration lease);
   void SendWaiting();
+  void ConfirmDurable();
   Task<> Create(Attempt& attempt);
 
   Store& store_;
@@ -66,6 +72,7 @@ class LogWriter {
   Slot confirmed_;
   Instant longest_lease_ = kLongAgo;
   bool handed_over_ = false;
+  bool held_ = false;
   bool deposed_ = false;
   std::deque<Record> waiting_;
   std::deque<Attempt> in_flight_;

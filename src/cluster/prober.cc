@@ -1,0 +1,90 @@
+#include "cluster/prober.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter probes_sent("probes_sent", "Probes that this node has sent to a leader");
+
+// A read need not wait for an earlier probe's reply, which on a slow link would double its wait.
+constexpr Duration kOverlapSpacing = 1ms;
+// During lulls, probes only keep up with the leader's clock. The margin for drift grows by a
+// twentieth of the time since the last, and comes off each lull.
+constexpr Duration kSpacingInLulls = 10ms;
+constexpr size_t kMaxUnanswered = 16;
+constexpr size_t kMaxUncredited = 256;
+
+}  // namespace
+
+Instant Prober::Due(Duration interval) const {
+  const Instant idle = probed_at_ + std::max(interval, spacing_);
+  const Instant arrived = node_.shared.probe_demand.newest();
+  if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return idle;
+  const Duration spacing = unanswered_.empty() ? spacing_ : std::max(spacing_, kOverlapSpacing);
+  const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
+  return std::min(idle, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
+                                  std::min(probed_at_ + kSpacingInLulls, lull_overdue)}));
+}
+
+Probe Prober::Next() {
+  ProbeDemand& demand = node_.shared.probe_demand;
+  const bool for_read = demand.newest() != kLongAgo;
+  probed_at_ = Now();
+  demand.OnProbeSent(probed_at_);
+  if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
+  unanswered_.push_back({++last_id_, probed_at_});
+  probes_sent.Add();
+  return {last_id_, node_.holds(), Executor::Current().WallTime(), for_read};
+}
+
+void Prober::OnLinkBroken() {
+  unanswered_.clear();
+  probed_at_ = kLongAgo;
+}
+
+std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
+  const auto probe = std::ranges::find(unanswered_, reply.id, &SentProbe::id);
+  if (probe == unanswered_.end()) return std::nullopt;
+  const Instant now = Now();
+  const Instant sent_at = probe->at;
+  unanswered_.erase(unanswered_.begin(), probe + 1);
+  spacing_ = reply.spacing;
+  leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
+  if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
+  uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
+
+  Freshness& freshness = node_.replica.freshness();
+  freshness.clock = reply.clock;
+  freshness.clock_at = now;
+  CreditReplies();
+  return Elapsed(sent_at, now);
+}
+
+void Prober::OnLull(const Lull& lull) {
+  Freshness& freshness = node_.replica.freshness();
+  const Instant end = leader_clock_.NoLaterThan(lull.end);
+  if (lull.confirmed > node_.replica.applied_slot() || end <= freshness.vouched_at) return;
+  lull_heard_at_ = Now();
+  if (end > lull_heard_at_) PROBE("prober.vouched_ahead");
+  freshness.vouched_at = end;
+  node_.replica.Publish();
+}
+
+void Prober::CreditReplies() {
+  Instant sent_at = kLongAgo;
+  while (!uncredited_.empty() && uncredited_.front().confirmed <= node_.replica.applied_slot()) {
+    sent_at = uncredited_.front().sent_at;
+    uncredited_.pop_front();
+  }
+  if (sent_at == kLongAgo) return;
+  Freshness& freshness = node_.replica.freshness();
+  freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
+  freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
+  node_.replica.Publish();
+}
+
+}  // namespace varve

@@ -1,0 +1,96 @@
+// LATEST reads that followers answer on the leader's promise to confirm nothing for a while.
+#include "cluster/leader_clock.h"
+#include "tests/scenarios/test_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Epoch kEpoch{3, 7};
+constexpr Instant kAskedAt = Instant() + 1h;
+
+TEST(LeaderClock, KnowsNothingOfAnotherLeadersClock) {
+  LeaderClock clock;
+  EXPECT_EQ(clock.NoLaterThan({{}, 1s}), kLongAgo);
+  clock.Learn({kEpoch, 1s}, kAskedAt);
+  EXPECT_EQ(clock.NoLaterThan({{4, 7}, 2s}), kLongAgo);
+}
+
+TEST(LeaderClock, AllowsForALeaderWhoseClockIsFivePercentFaster) {
+  LeaderClock clock;
+  clock.Learn({kEpoch, 1s}, kAskedAt);
+  EXPECT_LT(clock.NoLaterThan({kEpoch, 1s + 105ms}), kAskedAt + 100ms);
+  EXPECT_GT(clock.NoLaterThan({kEpoch, 1s + 105ms}), kAskedAt + 99ms);
+}
+
+TEST(LeaderClock, ASlowProbeDoesNotSpoilWhatAQuickOneTaught) {
+  LeaderClock clock;
+  clock.Learn({kEpoch, 1s}, kAskedAt);
+  clock.Learn({kEpoch, 1s + 20ms}, kAskedAt + 10ms);
+  EXPECT_GT(clock.NoLaterThan({kEpoch, 1s + 24ms}), kAskedAt + 22ms);
+}
+
+// The lulls are long enough to do things in. One has just begun.
+class Lulls : public testing::Test {
+ protected:
+  static constexpr Duration kLull = 800ms;
+
+  Lulls() {
+    cluster_.Put("shipment/7", "loaded");
+    const uint64_t before = cluster_.probe("prober.vouched_ahead");
+    EXPECT_EQ(reader_.Get("shipment/7"), "loaded");
+    cluster_.WaitUntil([&] { return cluster_.probe("prober.vouched_ahead") >= before + 2; },
+                       "both followers to hear of a lull");
+  }
+
+  void CutOffReader() {
+    reader_.Isolate();
+    reader_.CutOffFromStore();
+  }
+
+  TestCluster cluster_{
+      {.settings = {.lease = 10s}, .node = {.tuning = {.lull = kLull, .probes_for_lulls = 1}}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& reader_ = cluster_.follower(0);
+  TestNode& other_ = cluster_.follower(1);
+};
+
+TEST_F(Lulls, AFollowerAnswersWithoutAskingUntilAWriteCanBeAcknowledged) {
+  CutOffReader();
+  auto write = leader_.SubmitAsync(Write(OpKind::kPut, "shipment/7", "delivered"));
+  cluster_.RunFor(kLull / 2);
+  EXPECT_EQ(reader_.Get("shipment/7"), "loaded");
+  EXPECT_FALSE(write.ready());
+
+  EXPECT_EQ(Outcome(write.get()), "OK");
+  EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
+}
+
+TEST_F(Lulls, APausedFollowerHoldsUpNoWriteAndWakesToNoPromise) {
+  reader_.Freeze();
+  auto write = leader_.SubmitAsync(Write(OpKind::kPut, "shipment/7", "delivered"));
+  cluster_.RunFor(kLull + 10ms);
+  ASSERT_TRUE(write.ready());
+  reader_.Thaw();
+  EXPECT_EQ(reader_.Get("shipment/7"), "delivered");
+}
+
+TEST_F(Lulls, ASuccessorCommitsNothingUntilTheLullIsOver) {
+  CutOffReader();
+  auto handover = leader_.SubmitAsync(HandOver{other_.name()});
+  cluster_.RunFor(50ms);
+  // So that it reads the store, where a handover would be.
+  cluster_.Block(other_, leader_);
+  cluster_.network().BreakLinks(other_.name());
+  other_.Put("shipment/7", "delivered");
+  EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
+}
+
+TEST_F(Lulls, TheyStopWhenTheReadsDo) {
+  cluster_.RunFor(2 * kLull);
+  auto write = leader_.SubmitAsync(Write(OpKind::kPut, "shipment/7", "delivered"));
+  cluster_.RunFor(50ms);
+  EXPECT_TRUE(write.ready());
+}
+
+}  // namespace
+}  // namespace varve::sim
