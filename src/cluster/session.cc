@@ -110,7 +110,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began) {
 
 template <typename T, typename Function>
 Task<Result<T>> Session::Read(When when, Function read) {
-  if (!writes_.idle()) co_await writes_.Drain();
+  if (!writes_.idle() && when.kind != When::Kind::kAt) co_await writes_.Drain();
   const Instant began = Now();
   for (;;) {
     CheckpointId tried;

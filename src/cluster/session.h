@@ -32,9 +32,10 @@ struct PinStatus {
 };
 
 // One client connection's requests, which take effect in the order of the calls. Writes may
-// overlap: Submit returns at once. Any other call waits for the writes before it, and must finish
-// before the next call. Each is answered within kRequestTimeout of its turn, except Hash,
-// Checkpoint, StepDown and the transfer of large values. Errors are those that clients see.
+// overlap: Submit returns at once. Any other call must finish before the next, and waits for the
+// writes before it unless it reads at a given timestamp. Each is answered within kRequestTimeout of
+// its turn, except Hash, Checkpoint, StepDown and the transfer of large values. Errors are those
+// that clients see.
 //
 // Use it on its gateway's thread. Cancel its tasks before destroying it. Writes already submitted
 // may still commit.

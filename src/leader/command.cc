@@ -11,8 +11,8 @@ namespace varve {
 namespace {
 
 Status Check(const Commit& commit) {
-  if (commit.ops.empty() || commit.ops.size() > kMaxCommitOps) {
-    return MakeError(ErrorCode::kInvalid, "a commit has 1 to {} ops, not {}", kMaxCommitOps,
+  if (commit.ops.size() > kMaxCommitOps) {
+    return MakeError(ErrorCode::kInvalid, "a commit has at most {} ops, not {}", kMaxCommitOps,
                      commit.ops.size());
   }
   if (commit.token.size() > kMaxTokenBytes) {

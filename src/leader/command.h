@@ -36,7 +36,7 @@ struct Op {
   std::optional<Timestamp> read_at;
 };
 
-// All its ops apply at one timestamp, or none does.
+// All its ops apply at one timestamp, or none does. With no ops, it only takes a timestamp.
 struct Commit {
   std::vector<Op> ops;
   // Conflict if any named key was written or deleted after this.

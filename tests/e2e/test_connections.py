@@ -97,6 +97,43 @@ def test_a_pipeline_larger_than_the_sockets_buffers_may_be_sent_before_reading(d
     assert db.pipeline(*[("GET", key)] * 200_000) == [b"v" * 100] * 200_000
 
 
+def test_pipelined_reads_see_the_writes_before_them_and_none_after(db, key):
+    draw, commands, expected, value = random.Random(1), [], [], None
+    for step in range(3000):
+        if draw.random() < 0.2:
+            commands.append(["SET", key, "refused", "XX" if value is None else "NX"])
+            expected.append(None)
+        else:
+            value = b"%d" % step * draw.choice([1, 1, 1, 2000])
+            commands.append(["SET", key, value])
+            expected.append("OK")
+        reads = draw.choice([0, 1, 1, 2, 20]) if step % 500 else 1000
+        commands += [["GET", key]] * reads
+        expected += [value] * reads
+    assert db.pipeline(*commands) == expected
+
+
+def test_writes_with_reads_between_them_share_records(start_node, connect):
+    node = start_node(store_delay="20ms")
+    before = node.info()["varve_log_records"]
+    replies = connect(node).pipeline(*[("PUT", "k", "v"), ("GETAT", "LATEST", "k")] * 200)
+    assert node.info()["varve_log_records"] - before < 100
+    assert [read[1] for read in replies[1::2]] == [[[b"v", ts]] for ts in replies[::2]]
+    times = [reply if isinstance(reply, int) else reply[0] for reply in replies]
+    assert times == sorted(times)
+
+
+def test_unread_replies_between_writes_do_not_pile_up(start_node, connect):
+    node = start_node()
+    db, other = connect(node), connect(node)
+    db("SET", "k", bytes(MIB))
+    db.send((frame("INCR", "n") + frame("GET", "k")) * 200)
+    wait_until(lambda: other("GET", "n") == b"200" and node.info()["varve_buffer_bytes"] > MIB)
+    assert node.info()["varve_buffer_bytes"] < 8 * MIB
+    for count in range(1, 201):
+        assert (db.read(), db.read()) == (count, bytes(MIB))
+
+
 def test_a_transaction_queues_only_so_much(db):
     replies = db.pipeline(["MULTI"], *[["PING"]] * 100_001, ["EXEC"])
     assert replies[-3] == "QUEUED"

@@ -24,26 +24,36 @@ Error StaleWrite() {
                    kLongPause / 1s, kTransferTimeout / 1s);
 }
 
+Error Unplaced(const Error& cause) {
+  return MakeError(ErrorCode::kLagging,
+                   "this node cannot read between the writes before and after this read ({}); send "
+                   "it again",
+                   ErrorWord(cause.code));
+}
+
 }  // namespace
 
 bool Interpreter::ready() const {
   if (running_ || client_.quitting) return false;
-  return writes_.empty() ||
+  return writes_.empty() || placed_reads_due_ ||
          (writes_.size() < kMaxWritesInFlight && write_bytes_ < kMaxWriteBytesInFlight &&
           !client_.service.memory.tight());
 }
 
 size_t Interpreter::bytes() const {
-  return write_bytes_ + client_.watches.bytes + (client_.multi ? client_.multi->bytes : 0);
+  return write_bytes_ + reads_.bytes() + client_.watches.bytes +
+         (client_.multi ? client_.multi->bytes : 0);
 }
 
 bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
+  if (placed_reads_due_) return false;
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
   const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
   const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
-  if (!overlaps && !writes_.empty()) return false;
   const std::optional<PointRead> read = AsPointRead(spec, request);
-  if (read ? !reads_.TryAdd(*read) : has_reads()) return false;
+  const bool taken = writes_.empty() ? (read ? reads_.TryAdd(*read) : reads_.empty())
+                                     : (read ? reads_.TryAddBehindWrites(*read) : overlaps);
+  if (!taken) return false;
 
   commands.Add();
   if (read) {
@@ -125,6 +135,7 @@ void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
 }
 
 void Interpreter::Submit(Planner plan, const Request& request) {
+  if (!reads_.empty()) PlaceReads();
   Result<Write> write = plan(request);
   const size_t bytes = request.bytes() + kWriteOverheadBytes;
   writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
@@ -134,16 +145,57 @@ void Interpreter::Submit(Planner plan, const Request& request) {
   if (!collecting_) tasks_.Spawn(CollectVerdicts());
 }
 
+void Interpreter::PlaceReads() {
+  const size_t bytes = reads_.bytes() + kWriteOverheadBytes;
+  writes_.push_back({.verdict = client_.session.Submit(Commit{}),
+                     .bytes = bytes,
+                     .placed_reads = std::make_unique<ReadQueue>(std::exchange(reads_, {}))});
+  write_bytes_ += bytes;
+}
+
+void Interpreter::PopWrite() {
+  write_bytes_ -= writes_.front().bytes;
+  writes_.pop_front();
+}
+
+// It stops at placed reads, since their replies may have to wait for the client to take others.
 Task<> Interpreter::CollectVerdicts() {
   collecting_ = true;
-  while (!writes_.empty()) {
+  Result<Receipt> verdict = Receipt{};
+  while (!writes_.empty() && !placed_reads_due_) {
     const WriteInFlight& write = writes_.front();
-    Tell(write.answer, co_await write.verdict, client_.reply);
-    write_bytes_ -= write.bytes;
-    writes_.pop_front();
-    if (writes_.empty() || !writes_.front().verdict.ready()) on_progress_();
+    // A node that is cut off refuses reads at once.
+    const bool cut_off = verdict.Is(ErrorCode::kNoLeader) || verdict.Is(ErrorCode::kUnknown);
+    if (!write.placed_reads || !cut_off) verdict = co_await write.verdict;
+    if (!write.placed_reads) {
+      Tell(write.answer, verdict, client_.reply);
+      PopWrite();
+    } else if (verdict.ok()) {
+      write.placed_reads->FixAt(verdict->ts);
+      placed_reads_due_ = true;
+    } else {
+      write.placed_reads->RefuseAll(Unplaced(verdict.error()), client_.reply);
+      PopWrite();
+    }
+    if (!placed_reads_due_ && (writes_.empty() || !writes_.front().verdict.ready())) on_progress_();
   }
   collecting_ = false;
+  if (placed_reads_due_) on_progress_();
+}
+
+Task<> Interpreter::AnswerPlacedReads() {
+  running_ = true;
+  ReadQueue& reads = *writes_.front().placed_reads;
+  Result<Entries> found = co_await reads.ReadSome(client_.session);
+  if (found.Is(ErrorCode::kTooOld)) found = Unplaced(found.error());
+  reads.Answer(found, client_);
+  running_ = false;
+  if (reads.empty()) {
+    placed_reads_due_ = false;
+    PopWrite();
+    tasks_.Spawn(CollectVerdicts());
+  }
+  on_progress_();
 }
 
 Task<> Interpreter::AnswerReads() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 
 #include <absl/functional/function_ref.h>
 
@@ -11,6 +12,9 @@ namespace varve::resp {
 
 // Runs one connection's requests, and adds their replies to client().reply in order. Writes that
 // need no read overlap, and point reads are gathered. Any other request runs alone. It does no I/O.
+//
+// Point reads between two writes do not hold up the second. An empty commit is sent in their place,
+// and they are made at its timestamp, which lies between those of the writes (W5).
 class Interpreter {
  public:
   // `on_progress` is called when work that had to wait has added replies.
@@ -22,7 +26,7 @@ class Interpreter {
 
   // Whether TryRun may be called.
   bool ready() const;
-  bool idle() const { return !running_ && writes_.empty(); }
+  bool idle() const { return !running_ && (writes_.empty() || placed_reads_due_); }
   // The memory held by writes in flight, queued commands and watches.
   size_t bytes() const;
 
@@ -32,15 +36,16 @@ class Interpreter {
   bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
 
   // Gathered reads wait until the caller has no request to add to them, and calls RunReads.
-  bool has_reads() const { return !reads_.empty(); }
+  bool has_reads() const { return placed_reads_due_ || (writes_.empty() && !reads_.empty()); }
   // Answers one or more of them. Needs ready().
-  void RunReads() { tasks_.Spawn(AnswerReads()); }
+  void RunReads() { tasks_.Spawn(placed_reads_due_ ? AnswerPlacedReads() : AnswerReads()); }
 
  private:
   struct WriteInFlight {
     Future<Result<Receipt>> verdict;
     Answer answer;
     size_t bytes;
+    std::unique_ptr<ReadQueue> placed_reads;  // Set for an empty commit.
   };
 
   Result<const CommandSpec*> Admit(const Request& request,
@@ -53,7 +58,10 @@ class Interpreter {
   void Refuse(const Request& request, const Error& error);
   void Enqueue(const CommandSpec& spec, Request& request);
   void Submit(Planner plan, const Request& request);
+  void PlaceReads();
+  void PopWrite();
   Task<> CollectVerdicts();
+  Task<> AnswerPlacedReads();
   Task<> AnswerReads();
   Task<> Run(const CommandSpec& spec, Request& request);
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
@@ -62,6 +70,7 @@ class Interpreter {
   Callback on_progress_;
   bool running_ = false;
   bool collecting_ = false;
+  bool placed_reads_due_ = false;  // Those of the first of `writes_`, which have their timestamp.
   std::list<WriteInFlight> writes_;
   size_t write_bytes_ = 0;
   ReadQueue reads_;

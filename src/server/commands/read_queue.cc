@@ -5,15 +5,30 @@
 #include "server/commands/values.h"
 
 namespace varve::resp {
+namespace {
 
-bool ReadQueue::TryAdd(const PointRead& read) {
-  if (!empty() && (keys_.size() >= width_ || read.when != when_ || read.tell != tell_)) {
-    return false;
-  }
+constexpr size_t kMaxBytesBehindWrites = 16 * kKiB;
+
+}  // namespace
+
+bool ReadQueue::TryAdd(const PointRead& read) { return keys_.size() < width_ && AddIfLike(read); }
+
+bool ReadQueue::TryAddBehindWrites(const PointRead& read) {
+  const bool present = read.when == When::Latest() || read.when == When::Recent();
+  return present && bytes() < kMaxBytesBehindWrites && AddIfLike(read);
+}
+
+bool ReadQueue::AddIfLike(const PointRead& read) {
+  if (!empty() && (read.when != when_ || read.tell != tell_)) return false;
   when_ = read.when;
   tell_ = read.tell;
   keys_.emplace_back(read.key);
+  key_bytes_ += read.key.size();
   return true;
+}
+
+void ReadQueue::RefuseAll(const Error& error, Reply& reply) const {
+  for (size_t i = 0; i < keys_.size(); ++i) reply.Fail(error);
 }
 
 Task<Result<Entries>> ReadQueue::ReadSome(Session& session) const {
@@ -31,6 +46,7 @@ void ReadQueue::Answer(const Result<Entries>& found, Client& client) {
   }
   const bool stopped_short = answered < std::min(width_, keys_.size());
   width_ = stopped_short ? answered : std::min(2 * width_, Search::kGroupSize);
+  for (size_t i = 0; i < answered; ++i) key_bytes_ -= keys_[i].size();
   keys_.erase(keys_.begin(), keys_.begin() + static_cast<ptrdiff_t>(answered));
 }
 

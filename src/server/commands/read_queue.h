@@ -13,9 +13,15 @@ namespace varve::resp {
 class ReadQueue {
  public:
   bool empty() const { return keys_.empty(); }
+  size_t bytes() const { return key_bytes_ + keys_.size() * sizeof(std::string); }
 
   // False if the read must wait until the queue is shorter, or empty.
   bool TryAdd(const PointRead& read);
+  // The same while writes are in flight. It takes more reads, but only those of the present.
+  bool TryAddBehindWrites(const PointRead& read);
+
+  void FixAt(Timestamp ts) { when_ = When::At(ts); }
+  void RefuseAll(const Error& error, Reply& reply) const;
 
   // Starts to read the first of the queue, and perhaps more. Pass the result to Answer.
   Task<Result<Entries>> ReadSome(Session& session) const;
@@ -23,9 +29,12 @@ class ReadQueue {
   void Answer(const Result<Entries>& found, Client& client);
 
  private:
+  bool AddIfLike(const PointRead& read);
+
   When when_;
   PointRead::Teller tell_ = nullptr;
   std::vector<std::string> keys_;
+  size_t key_bytes_ = 0;
   // How many to look up at once. It shrinks where rows are not in memory, since the search for
   // those behind such a row is wasted.
   size_t width_ = Search::kGroupSize;
