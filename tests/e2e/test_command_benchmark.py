@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import ROOT
 
-GROUPS = "reads scans deletes chains writes admin few_rows many_rows large_rows python_client"
+GROUPS = "reads scans deletes chains cold writes admin few_rows many_rows large_rows python_client"
 
 
 @pytest.mark.parametrize("group", GROUPS.split())
