@@ -1,6 +1,7 @@
 # make           build build/varve
 # make demo      build, and run the main job on a local cluster
 # make test      run the tests
+# make audit     check the promises in the docs from outside, under faults
 # make lint      check formatting, types and layering
 # make sanitize  run the tests under ASan+UBSan and TSan
 # make fuzz      run every fuzz target for FUZZ_SECONDS, under ASan+UBSan
@@ -18,9 +19,11 @@ PREFIX ?= /usr/local
 
 # Debian's modules belong to Debian's Python.
 PYTEST := /usr/bin/python3 -m pytest -n $(CLUSTER_JOBS)
+# With so small a fan-out, followers relay even in a small cluster.
+AUDIT := tests/audit/run --serve='--fan-out 2'
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 sanitize fuzz lint deb wheel install clean
+.PHONY: all demo test test-s3 audit sanitize fuzz lint deb wheel install clean
 .NOTPARALLEL:
 .SECONDARY:
 
@@ -29,12 +32,19 @@ all: build-release
 demo: all
 	build/varve demo
 
-test: all ctest-check
+test: all ctest-check audit
 	$(PYTEST) $(wildcard tests/e2e tests/faults)
 	$(wildcard model/check)
 
 test-s3: all packages-test
 	VARVE_TEST_STORE=s3 $(PYTEST) $(wildcard tests/e2e tests/faults)
+	$(AUDIT) --store minio
+
+# The checker's tests tamper with the record that the run leaves.
+audit: all packages-test
+	rm -rf build/audit
+	$(AUDIT) --keep build/audit
+	$(PYTEST) tests/audit
 
 sanitize: $(SANITIZERS:%=sanitize-%)
 

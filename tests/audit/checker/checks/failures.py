@@ -1,0 +1,181 @@
+"""Promises about the situations that the recorder stages."""
+
+from collections.abc import Iterator
+
+from audit.checker.evidence import Evidence
+from audit.checker.promise import Verdict, promise
+from audit.checker.writes import Outcome
+from audit.record import CLOSED, SILENCE, Event, Request
+
+LAG_LIMIT = 5
+REPLACED_WITHIN = 10
+# The docs give no figures for "at once" and "about one lease". These are the audit's readings.
+AT_ONCE = 0.5
+ABOUT_ONE_LEASE = 2
+
+
+def _situations(e: Evidence, *kinds: str) -> list[Event]:
+    """Leaves out a cut-off follower that came to lead, of which the docs say nothing."""
+    return [
+        situation
+        for situation in e.timeline.events(*kinds)
+        if not situation.kind.startswith("follower")
+        or not any(
+            request.node == situation.node and situation.start < request.received < situation.end
+            for request, info in e.timeline.infos
+            if info["role"] == "leader"
+        )
+    ]
+
+
+def _inside(situation: Event, request: Request, after: float = 0) -> bool:
+    here = situation.node in (None, request.node)
+    return here and situation.start + after < request.sent and request.written < situation.end
+
+
+def _expect_refusals(e: Evidence, v: Verdict, kind: str, after: float, *whens: str) -> None:
+    for situation in _situations(e, kind):
+        for read in e.reads:
+            request = read.request
+            if (
+                read.when not in whens
+                or read.name == "PIN"
+                or not _inside(situation, request, after)
+            ):
+                continue
+            if e.timeline.turn[request] + AT_ONCE < situation.end:
+                v.expect(e.timeline.answered_within(AT_ONCE, request), "slow", read, tested=False)
+            if request.received < situation.end and request.error not in (SILENCE, CLOSED):
+                v.expect(request.error == "LAGGING", read)
+
+
+def _answers_to_writes(e: Evidence, kind: str) -> Iterator[Request]:
+    """Of writes that were sent once, and answered, inside such a situation."""
+    copies = [copy for write in e.writes if len(write.copies) == 1 for copy in write.copies]
+    for situation in _situations(e, kind):
+        for copy in copies:
+            answered = copy.received < situation.end and copy.error not in (SILENCE, CLOSED)
+            if answered and _inside(situation, copy):
+                yield copy
+
+
+@promise(nodes=3)
+def failover(e: Evidence, v: Verdict) -> None:
+    acks = [
+        copy
+        for write in e.writes
+        if len(write.copies) == 1
+        for copy in write.told(Outcome.ACKNOWLEDGED)
+    ]
+    for lost in e.timeline.events("leader-lost"):
+        resumed = min((ack.received for ack in acks if ack.sent > lost.start), default=lost.at)
+        bound = ABOUT_ONE_LEASE * e.settings.lease
+        in_time = e.timeline.within(bound, lost.start, resumed)
+        v.expect(in_time, f"writes resumed after {resumed - lost.start:.2f} s", lost)
+
+
+@promise(nodes=3)
+def held_through_failover(e: Evidence, v: Verdict) -> None:
+    for lost in e.timeline.events("leader-lost"):
+        for request in e.requests:
+            if request.node != lost.node and lost.start < request.sent < lost.end:
+                refused = request.error in ("NOLEADER", "LAGGING")
+                excused = refused and e.timeline.excuses(2, lost.start, request.received)
+                held = request.received - request.sent > e.settings.lease / 4
+                v.expect(not refused or excused, request, lost, tested=held and not request.error)
+
+
+@promise(nodes=3)
+def unreachable_leader_replaced(e: Evidence, v: Verdict) -> None:
+    for cut in e.timeline.events("leader-unreachable"):
+        heirs = (
+            request.received
+            for request, info in e.timeline.infos
+            if info["role"] == "leader" and info["epoch"] > cut.epoch and request.node != cut.node
+        )
+        replaced = min(heirs, default=cut.at)
+        in_time = e.timeline.within(REPLACED_WITHIN, cut.start, replaced)
+        v.expect(in_time, f"replaced after {replaced - cut.start:.2f} s", cut)
+
+
+@promise(nodes=3)
+def cut_off_refuses_latest(e: Evidence, v: Verdict) -> None:
+    _expect_refusals(e, v, "follower-cut", LAG_LIMIT, "LATEST")
+
+
+@promise(nodes=3)
+def cut_off_refuses_writes(e: Evidence, v: Verdict) -> None:
+    for copy in _answers_to_writes(e, "follower-cut"):
+        v.expect(copy.error in ("NOLEADER", "UNKNOWN"), copy)
+
+
+@promise(nodes=3)
+def cut_off_serves_recent(e: Evidence, v: Verdict) -> None:
+    for cut in _situations(e, "follower-cut"):
+        for read in e.reads:
+            request = read.request
+            if read.when == "RECENT" and _inside(cut, request):
+                refused = request.error == "LAGGING"
+                excused = refused and e.timeline.excuses(
+                    3, request.sent - LAG_LIMIT, request.received
+                )
+                late = request.sent > cut.start + LAG_LIMIT
+                v.expect(not refused or excused, read, tested=late and not request.error)
+
+
+@promise(nodes=3, minio=True)
+def marooned_refuses(e: Evidence, v: Verdict) -> None:
+    _expect_refusals(e, v, "follower-marooned", LAG_LIMIT, "LATEST", "RECENT")
+
+
+@promise()
+def leaderless_refuses(e: Evidence, v: Verdict) -> None:
+    """Nobody leads once the store has been stopped for a lease."""
+    _expect_refusals(e, v, "store-stopped", e.settings.lease + LAG_LIMIT, "LATEST", "RECENT")
+
+
+@promise()
+def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
+    for copy in _answers_to_writes(e, "store-stopped"):
+        v.expect(copy.error in ("NOLEADER", "UNKNOWN"), copy)
+
+
+@promise()
+def readiness(e: Evidence, v: Verdict) -> None:
+    for situation in _situations(e, "follower-cut", "follower-marooned", "store-stopped"):
+        lagging = situation.start + LAG_LIMIT + (0 if situation.node else e.settings.lease)
+        for probe in e.timeline.events("readyz"):
+            inside = lagging < probe.sent and probe.at < situation.end
+            if inside and situation.node in (None, probe.node) and probe.status:
+                v.expect(probe.status == 503, probe)
+
+
+@promise()
+def recovers(e: Evidence, v: Verdict) -> None:
+    for recovery in e.timeline.events("recovery"):
+        v.expect(not recovery.stuck, recovery)
+
+
+@promise(nodes=3)
+def steps_down(e: Evidence, v: Verdict) -> None:
+    """On a busy machine a further election may come before the nodes are asked."""
+    for step in e.timeline.events("stepdown"):
+        epochs = [info["epoch"] for info in step.infos]
+        leads = any(info["role"] == "leader" and info["epoch"] > step.epoch for info in step.infos)
+        kept = leads or max(epochs) > step.epoch + 1 or e.timeline.excuses(0.5, step.since, step.at)
+        v.expect(kept, step.heir, step.epoch, epochs, tested=leads)
+
+
+@promise()
+def wrong_clock(e: Evidence, v: Verdict) -> None:
+    """Commits by a leader whose clock was wrong. The checks of expiry cover these times too."""
+    wrong = {(start.node, start.at) for start in e.timeline.events("start") if start.clock_error}
+    terms: dict[int, list[int]] = {}
+    for request, info in e.timeline.infos:
+        if info["role"] == "leader" and e.timeline.life(request) in wrong:
+            terms.setdefault(info["epoch"], []).append(info["applied_ts"])
+    for applied in terms.values():
+        for ts in e.ledger.timestamps:
+            if min(applied) <= ts <= max(applied):
+                write = e.ledger.commits[ts]
+                v.expect(ts > e.order.issued.before(write.sent), write)

@@ -1,0 +1,125 @@
+"""The saved record: all that passes from the recorder to the checker.
+
+It is a directory with the settings and one JSON Lines file for each recording process. An array
+is a request, and an object is an event. Times are seconds on the machine's monotonic clock.
+"""
+
+import hashlib
+import json
+import threading
+import time
+from dataclasses import dataclass, fields
+from operator import attrgetter
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+SETTINGS = "settings.json"
+
+# Error words of the recorder's own, for requests that got no reply.
+SILENCE = "SILENCE"
+CLOSED = "CLOSED"
+
+# Requests on a connection with this in its name are left out of the model of the data.
+ASIDE = "aside"
+
+Event = SimpleNamespace
+
+
+@dataclass(frozen=True)
+class Settings:
+    binary: str
+    minio: str | None
+    nodes: int
+    seconds: float
+    seed: int
+    serve_options: list[str]
+    retention: float = 3
+    checkpoint_interval: float = 0.5
+    lease: float = 1
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    connection: str  # process.client.number
+    node: str
+    sent: float  # Before its first byte left.
+    written: float  # After its last byte left.
+    received: float  # After the reply came, or the client gave up.
+    args: list[str]
+    reply: Any  # An error is {"error": text}.
+
+    @property
+    def error(self) -> str | None:
+        return error_word(self.reply)
+
+    def __str__(self) -> str:
+        return (
+            f"{self.connection} -> {self.node} at {self.sent:.3f}..{self.received:.3f}: "
+            f"{str(self.args)[:200]} = {str(self.reply)[:200]}"
+        )
+
+
+@dataclass
+class Record:
+    settings: Settings
+    requests: list[Request]  # Those of one connection are in the order sent.
+    events: list[Event]  # Each has a `kind`, and was noted `at` a time.
+
+
+def error_word(reply: Any) -> str | None:
+    return reply["error"].split(" ", 1)[0] if isinstance(reply, dict) else None
+
+
+def abridge(data: bytes) -> str:
+    """One character for each byte. A long string keeps only its start, length and hash."""
+    if len(data) <= 48:
+        return data.decode("latin-1")
+    digest = hashlib.sha1(data).hexdigest()[:10]
+    return f"{data[:16].decode('latin-1')}…{len(data)}…{digest}"
+
+
+def full_size(item: Any) -> int:
+    """The bytes that the strings in a request or reply had before they were abridged."""
+    if isinstance(item, list):
+        return sum(map(full_size, item))
+    if not isinstance(item, str):
+        return 0
+    return int(item.split("…")[1]) if "…" in item else len(item)
+
+
+class Journal:
+    """One process's file of the record. Threads may share it."""
+
+    def __init__(self, folder: Path, process: str) -> None:
+        self.process = process
+        self._file = (folder / f"{process}.jsonl").open("w", encoding="utf-8", buffering=1)
+        self._lock = threading.Lock()
+
+    def request(self, request: Request) -> None:
+        self._append([getattr(request, field.name) for field in fields(request)])
+
+    def event(self, kind: str, **details: Any) -> None:
+        self._append({"kind": kind, "at": time.monotonic(), **details})
+
+    def _append(self, entry: object) -> None:
+        line = json.dumps(entry, ensure_ascii=False, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+
+def load_settings(folder: Path) -> Settings:
+    return Settings(**json.loads((folder / SETTINGS).read_text()))
+
+
+def load(folder: Path) -> Record:
+    record = Record(load_settings(folder), [], [])
+    for path in sorted(folder.glob("*.jsonl")):
+        with path.open(encoding="utf-8") as lines:
+            for entry in map(json.loads, lines):
+                if isinstance(entry, list):
+                    record.requests.append(Request(*entry))
+                else:
+                    record.events.append(Event(**entry))
+    record.events.sort(key=attrgetter("at"))
+    return record

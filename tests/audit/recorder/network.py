@@ -1,0 +1,65 @@
+"""A network namespace for each host, routed through the recorder's own.
+
+Cuts apply to forwarded packets, so the clients, which run in the router, reach every host.
+"""
+
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+STORE = "store"
+SPARE = "spare"
+
+
+class Network:
+    def __init__(self, nodes: list[str]) -> None:
+        names = [STORE, SPARE, *nodes]
+        self.addresses = {name: f"10.77.{number}.2" for number, name in enumerate(names)}
+        self._rules: list[str] = []
+        self._lock = threading.Lock()
+        subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        for name, address in self.addresses.items():
+            _add_host(name, address)
+
+    @staticmethod
+    def enter(host: str) -> list[str]:
+        """The start of a command line that runs on that host."""
+        return ["nsenter", f"--net=/run/netns/{host}"]
+
+    @contextmanager
+    def cut(self, host: str, others: list[str], way: str) -> Iterator[None]:
+        """Loses the packets going `in`, `out` or `both` ways, or answers them with a `reset`."""
+        near = self.addresses[host]
+        far = "{" + ",".join(self.addresses[other] for other in others) + "}"
+        verdict = "meta l4proto tcp reject with tcp reset" if way == "reset" else "drop"
+        pairs = {"in": [(far, near)], "out": [(near, far)]}.get(way, [(far, near), (near, far)])
+        rules = [f"ip saddr {source} ip daddr {target} {verdict}" for source, target in pairs]
+        self._change(rules, [])
+        yield
+        self._change([], rules)
+
+    def _change(self, added: list[str], removed: list[str]) -> None:
+        with self._lock:
+            self._rules += added
+            for rule in removed:
+                self._rules.remove(rule)
+            chain = "\n".join(["type filter hook forward priority 0", *self._rules])
+            script = f"flush ruleset\ntable ip audit {{\nchain cuts {{\n{chain}\n}}\n}}\n"
+            subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def _add_host(name: str, address: str) -> None:
+    router = address.removesuffix("2") + "1"
+    outside = f"""netns add {name}
+        link add to-{name} type veth peer name eth0 netns {name}
+        address add {router}/24 dev to-{name}
+        link set to-{name} up"""
+    inside = f"""link set lo up
+        address add {address}/24 dev eth0
+        link set eth0 up
+        route add default via {router}"""
+    subprocess.run(["ip", "-batch", "-"], input=outside, text=True, check=True)
+    subprocess.run([*Network.enter(name), "ip", "-batch", "-"], input=inside, text=True, check=True)

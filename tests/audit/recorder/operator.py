@@ -1,0 +1,98 @@
+"""The client that sets scenes up, and waits for the cluster to come back from them."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from audit import keys
+from audit.record import error_word
+from audit.recorder.client import PATIENT, Client, World
+from audit.recorder.cluster import Cluster
+from audit.recorder.processes import http_status, wait_for
+from audit.recorder.wire import PORT, Argument, Connection
+
+
+class Operator(Client):
+    patiences = (PATIENT,)
+
+    def __init__(self, world: World, cluster: Cluster) -> None:
+        super().__init__(world, "operator")
+        self._nodes = cluster.nodes
+
+    def ask(self, *command: Argument) -> Any:
+        self.move()
+        return super().ask(*command)
+
+    def ask_node(self, node: str, *command: Argument) -> Any:
+        """Uses a new connection, so threads may call it at once."""
+        if not (connection := self.connect(node)):
+            return {"error": "CLOSED"}
+        reply = connection.ask(*command)
+        connection.close()
+        return reply
+
+    def greet(self, node: str) -> Connection | None:
+        """A connection that the node has accepted."""
+        if connection := self.connect(node):
+            connection.ask("PING")
+        return connection
+
+    def leave_writes(self, connection: Connection | None) -> None:
+        """Returns once they are sent. Another thread records the replies."""
+        if connection:
+            connection.send([["PUT", key, self.value()] for key in keys.HOT[:3]])
+            threading.Thread(target=connection.collect).start()
+
+    def info_of(self, node: str) -> dict[str, Any]:
+        reply = self.ask_node(node, "INFO", "varve")
+        return {} if error_word(reply) else dict(reply)
+
+    def leader(self) -> tuple[str, int]:
+        """The leader's name and epoch."""
+        claims: list[tuple[int, str]] = []
+
+        def claimed() -> bool:
+            infos = map(self.info_of, self.world.hosts)
+            claims.extend((i["epoch"], i["name"]) for i in infos if i.get("role") == "leader")
+            return bool(claims)
+
+        if not wait_for(claimed):
+            raise TimeoutError("no node leads")
+        return max(claims)[::-1]
+
+    def leads_after(self, epoch: int, nodes: list[str]) -> bool:
+        infos = map(self.info_of, nodes)
+        return any(info.get("role") == "leader" and info["epoch"] > epoch for info in infos)
+
+    def step_down(self, epoch: int, heir: str | None) -> None:
+        since = time.monotonic()
+        if self.ask("STEPDOWN", *filter(None, [heir])) == "OK":
+            infos = [self.info_of(node) for node in ([heir] if heir else self.world.hosts)]
+            self.world.journal.event("stepdown", since=since, epoch=epoch, heir=heir, infos=infos)
+
+    def await_ready(self, node: str) -> None:
+        address = self.world.hosts[node]
+        if not wait_for(lambda: http_status(address, PORT + 2000, "/readyz") == 200):
+            raise TimeoutError(f"{node} did not become ready")
+
+    def await_refusal(self, node: str) -> None:
+        """On a busy machine this keeps a fault up until its effect has been seen."""
+        wait_for(lambda: error_word(self.ask_node(node, "NOW")) == "LAGGING", 10)
+        self.ask_node(node, "GETAT", "RECENT", keys.HOT[0])
+
+    def await_recovery(self) -> None:
+        """Waits until each node has committed a write and served a LATEST read."""
+
+        def serves(node: str) -> bool:
+            self._nodes[node].revive()
+            put = self.ask_node(node, "PUT", keys.HOT[0], self.value())
+            return not error_word(put) and not error_word(self.ask_node(node, "NOW"))
+
+        since, nodes = time.monotonic(), list(self.world.hosts)
+        with ThreadPoolExecutor(len(nodes)) as pool:
+            served = list(pool.map(lambda node: wait_for(lambda: serves(node)), nodes))
+        stuck = [node for node, well in zip(nodes, served, strict=True) if not well]
+        self.world.journal.event("recovery", since=since, stuck=stuck)
+        if stuck:
+            raise TimeoutError(f"{stuck} did not recover")

@@ -1,0 +1,206 @@
+"""The order of the faults. Each scene starts from a healthy cluster, and undoes what it did."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from signal import SIGINT, SIGKILL, SIGTERM
+
+from audit.recorder.client import World
+from audit.recorder.cluster import Cluster
+from audit.recorder.faults import WAYS, Fault, Faults
+from audit.recorder.node import CACHE_FATES
+from audit.recorder.operator import Operator
+from audit.recorder.processes import wait_for
+
+Scene = Callable[[], None]
+
+
+class Director:
+    def __init__(self, world: World, cluster: Cluster, operator: Operator) -> None:
+        self._world = world
+        self._cluster = cluster
+        self._operator = operator
+        self._rng = operator.rng
+        self._faults = Faults(cluster, self._rng)
+        self._names = list(cluster.nodes)
+        self._clock_error = 0
+
+    def play(self) -> None:
+        """Plays every scene once, and then more rounds, with more storms, while time is left."""
+        deadline = time.monotonic() + self._world.settings.seconds
+        for node in self._cluster.nodes.values():
+            node.save_cache()
+        for scene in self._round(storms=1):
+            self._play(scene)
+        while time.monotonic() < deadline:
+            for scene in self._round(storms=6):
+                if time.monotonic() < deadline:
+                    self._play(scene)
+
+    def _round(self, storms: int) -> list[Scene]:
+        scenes = [self.stop_the_store, self.kill_all, self.restart_in_turn, self.spoil_caches]
+        scenes += [self.wrong_clock, *[self.storm] * storms]
+        if len(self._names) >= 3:
+            scenes += [self.kill_leader, self.pause_leader, self.take_store_from_leader]
+            scenes += [self.isolate_leader, self.strand_followers, self.step_down]
+        return self._rng.sample(scenes, len(scenes))
+
+    def _play(self, scene: Scene) -> None:
+        time.sleep(0.5)
+        print(f"{time.monotonic():.1f} {scene.__name__.replace('_', ' ')}", flush=True)
+        scene()
+        self._operator.await_recovery()
+        self._cluster.nodes[self._rng.choice(self._names)].save_cache()
+
+    def kill_leader(self) -> None:
+        number = self._rng.choice([SIGKILL, SIGKILL, SIGINT])
+        self._depose("leader-lost", lambda leader: self._faults.down([leader], number))
+
+    def pause_leader(self) -> None:
+        self._depose("leader-lost", self._faults.pause)
+
+    def take_store_from_leader(self) -> None:
+        self._depose("leader-lost", self._faults.lose_store)
+
+    def isolate_leader(self) -> None:
+        def cut_from_most(leader: str) -> Fault:
+            others = self._others(leader)
+            count = self._rng.choice([len(self._names) // 2 + 1, len(others)])
+            return self._faults.cut(leader, others[:count], self._rng.choice(WAYS))
+
+        self._depose("leader-unreachable", cut_from_most)
+
+    def _depose(self, situation: str, fault: Callable[[str], Fault]) -> None:
+        leader, epoch = self._operator.leader()
+        with self._faults.staged(situation, leader, fault(leader), epoch=epoch):
+            others = self._others(leader)
+            wait_for(lambda: self._operator.leads_after(epoch, others), 30)
+            time.sleep(0.6)
+
+    def strand_followers(self) -> None:
+        """Strands as many at once as leaves most nodes with the leader."""
+        strandings = [self._cut_follower, self._pause_follower]
+        if self._world.settings.minio:
+            strandings.append(self._maroon_follower)
+        at_once = (len(self._names) - 1) // 2
+        for first in range(0, len(strandings), at_once):
+            self._operator.await_recovery()
+            followers = self._others(self._operator.leader()[0])
+            batch = zip(strandings[first : first + at_once], followers, strict=False)
+            _together([partial(strand, follower) for strand, follower in batch])
+
+    def _cut_follower(self, node: str) -> None:
+        # One that is cut only on the way in still reaches the leader. Storms cover that.
+        fault = self._faults.isolate(node, ("both", "out", "reset"))
+        with self._faults.staged("follower-cut", node, fault):
+            self._outlast_lag_limit(node)
+
+    def _maroon_follower(self, node: str) -> None:
+        fault = self._faults.staged("follower-marooned", node, self._faults.lose_store(node))
+        with self._faults.isolate(node), fault:
+            self._outlast_lag_limit(node)
+
+    def _outlast_lag_limit(self, node: str) -> None:
+        self._operator.leave_writes(self._operator.connect(node))
+        time.sleep(6.5)
+        self._operator.await_refusal(node)
+
+    def _pause_follower(self, node: str) -> None:
+        """Leaves writes waiting on a connection that the node has accepted, and on a new one."""
+        accepted = self._operator.greet(node)
+        with self._faults.pause(node):
+            self._operator.leave_writes(accepted)
+            self._operator.leave_writes(self._operator.connect(node))
+            time.sleep(6.5)
+
+    def stop_the_store(self) -> None:
+        with self._faults.staged("store-stopped", None, self._faults.outage()):
+            time.sleep(self._world.settings.lease)
+            self._outlast_lag_limit(self._names[0])
+
+    def kill_all(self) -> None:
+        with self._faults.down(self._names, SIGKILL, *self._rng.sample(CACHE_FATES, 4)):
+            time.sleep(self._rng.choice([0, 1]))
+
+    def restart_in_turn(self) -> None:
+        for name in self._names:
+            self._operator.leave_writes(self._operator.greet(name))
+            with self._faults.down([name], SIGTERM):
+                pass
+            self._operator.await_ready(name)
+
+    def spoil_caches(self) -> None:
+        for fate in ("old", "damaged", "empty"):
+            name = self._rng.choice(self._names)
+            with self._faults.down([name], SIGKILL, fate):
+                pass
+            self._operator.await_ready(name)
+        for name in self._rng.sample(self._names, (len(self._names) + 1) // 2):
+            fate = self._rng.choice(["damaged", "damaged", "empty"])
+            self._cluster.nodes[name].change_cache(fate, self._rng)
+
+    def step_down(self) -> None:
+        for named in (False, True, True):
+            leader, epoch = self._operator.leader()
+            heirs = [name for name in self._others(leader) if name in self._cluster.electable]
+            self._operator.step_down(epoch, heirs[0] if named else None)
+            time.sleep(0.2)
+
+    def wrong_clock(self) -> None:
+        """Lets a node lead whose clock is an hour ahead of the cluster's, or far behind it."""
+        self._clock_error += 3600
+        node = self._cluster.nodes[self._rng.choice(self._cluster.electable)]
+        for error in (self._clock_error, self._rng.choice([0, -3600])):
+            node.stop(SIGTERM)
+            node.start(error)
+            self._operator.await_ready(node.name)
+            self._operator.ask("STEPDOWN", node.name)
+            time.sleep(1)
+
+    def storm(self) -> None:
+        """Overlapping faults at up to half of the nodes, with the leader often among them."""
+        victims = self._rng.sample(self._names, self._rng.randint(1, (len(self._names) + 1) // 2))
+        if self._rng.random() < 0.4:
+            victims = sorted({*victims, self._operator.leader()[0]})
+        # Drawn here, so that the seed and not the threads decides them.
+        plans = [
+            partial(_hold, self._rng.uniform(0, 2), self._random_faults(name), seconds)
+            for name, seconds in ((name, self._rng.choice([0.2, 1, 3, 6])) for name in victims)
+        ]
+        if self._rng.random() < 0.25:
+            plans.append(partial(_hold, self._rng.uniform(0, 3), [self._faults.outage], 1.5))
+        _together(plans)
+
+    def _random_faults(self, name: str) -> list[Callable[[], Fault]]:
+        faults = self._faults
+        process: list[Callable[[], Fault]] = [
+            partial(faults.pause, name),
+            partial(faults.down, [name], SIGKILL, self._rng.choice(CACHE_FATES)),
+        ]
+        links: list[Callable[[], Fault]] = [partial(faults.lose_store, name)]
+        if others := self._others(name):
+            some = others[: self._rng.randint(1, len(others))]
+            links += [partial(faults.isolate, name)]
+            links += [partial(faults.cut, name, some, self._rng.choice(WAYS))]
+        chosen = [*self._rng.sample(links, min(2, len(links))), self._rng.choice(process)]
+        return [fault for fault in chosen if self._rng.random() < 0.45] or chosen[-1:]
+
+    def _others(self, name: str) -> list[str]:
+        others = [other for other in self._names if other != name]
+        return self._rng.sample(others, len(others))
+
+
+def _hold(delay: float, faults: list[Callable[[], Fault]], seconds: float) -> None:
+    time.sleep(delay)
+    with ExitStack() as stack:
+        for fault in faults:
+            stack.enter_context(fault())
+            time.sleep(seconds / len(faults))
+
+
+def _together(tasks: list[partial[None]]) -> None:
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        for future in [pool.submit(task) for task in tasks]:
+            future.result()

@@ -1,0 +1,134 @@
+"""One whole recording. It must run in namespaces of its own, as audit.main arranges."""
+
+import multiprocessing
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from audit.record import ASIDE, Journal, load_settings
+from audit.recorder import examples, finale, stalls
+from audit.recorder.client import PATIENT, Client, World
+from audit.recorder.cluster import Cluster
+from audit.recorder.operator import Operator
+from audit.recorder.readers import Crowd, Reader, Scanner
+from audit.recorder.scenes import Director
+from audit.recorder.tools import ToolUser
+from audit.recorder.watchers import Administrator, Historian, Sentry
+from audit.recorder.writers import DocumentWriter, PlainWriter, Writer, load_rows
+
+WORKERS = 6
+
+
+def guarded(journal: Journal, task: Callable[[], object]) -> None:
+    """A failure of the recorder goes into the record, where it fails the audit."""
+    try:
+        task()
+    except Exception:
+        journal.event("failure", trace=traceback.format_exc())
+
+
+def spawn(journal: Journal, task: Callable[[], object]) -> threading.Thread:
+    thread = threading.Thread(target=guarded, args=(journal, task), daemon=True)
+    thread.start()
+    return thread
+
+
+def cast(world: World) -> list[Client]:
+    longest_scan = min(90, max(12, world.settings.seconds / 4))
+    return [
+        *(Writer(world, f"w{number}") for number in range(16)),
+        *(PlainWriter(world, f"p{number}", number) for number in range(8)),
+        *(DocumentWriter(world, f"d{number}") for number in range(2)),
+        *(Reader(world, f"r{number}") for number in range(24)),
+        *(Crowd(world, f"c{number}") for number in range(18)),
+        Scanner(world, "long-scan", longest_scan, pinned=True),
+        Scanner(world, "short-scan", 3, pinned=True),
+        Scanner(world, "unpinned-scan", 5, pinned=False),
+        Administrator(world, "administrator"),
+        *(Sentry(world, node, duty) for node in world.hosts for duty in Sentry.DUTIES),
+    ]
+
+
+def work(world: World, folder: Path, number: int, go: Callable[[], object]) -> None:
+    journal = Journal(folder, f"worker{number}")
+    spawn(journal, partial(stalls.watch_interpreter, journal))
+    go()
+    clients = cast(replace(world, journal=journal))[number::WORKERS]
+    for thread in [spawn(journal, client.run) for client in clients]:
+        thread.join()
+
+
+def watch_machine(folder: Path, data: Path) -> None:
+    journal = Journal(folder, "machine")
+    spawn(journal, partial(stalls.watch_disk, journal, data))
+    stalls.watch_run_queues(journal)
+
+
+def watch_idle_horizon(world: World, operator: Operator, started: float) -> None:
+    """Samples the horizon before any pin or fault has held it back."""
+    settings = world.settings
+    settled = started + settings.retention + 2 * settings.checkpoint_interval
+    time.sleep(max(0, settled - time.monotonic()))
+    leader = operator.leader()[0]
+    for _ in range(12):
+        world.journal.event("idle", info=operator.info_of(leader))
+        time.sleep(settings.checkpoint_interval / 10)
+
+
+def record(folder: Path, journal: Journal) -> None:
+    settings = load_settings(folder)
+    cluster = Cluster(settings, folder, journal)
+    world = World(settings, cluster.hosts, journal, multiprocessing.Event())
+
+    # Processes are forked before any thread exists.
+    go = multiprocessing.Event()
+    fork = partial(multiprocessing.Process, daemon=True)
+    workers = [fork(target=work, args=(world, folder, n, go.wait)) for n in range(WORKERS)]
+    for process in [*workers, fork(target=watch_machine, args=(folder, cluster.data))]:
+        process.start()
+    spawn(journal, partial(stalls.watch_interpreter, journal))
+
+    cluster.init()
+    for node in cluster.nodes.values():
+        node.start()
+    operator = Operator(world, cluster)
+    load_rows(operator)
+    started = time.monotonic()
+    aside = Client(world, f"examples-{ASIDE}")
+    aside.patiences = (4 * PATIENT,)
+    examples.try_limits(aside)
+    watch_idle_horizon(world, operator, started)
+    brief_pin = aside.insist("PIN", "LATEST", 1)[0]
+
+    historian, tools = Historian(world), ToolUser(world, cluster)
+    operator.await_recovery()
+    go.set()
+    threads = [spawn(journal, historian.run), spawn(journal, tools.run)]
+    try:
+        Director(world, cluster, operator).play()
+    finally:
+        world.stop.set()
+        for worker in workers:
+            worker.join()
+        for thread in threads:
+            thread.join()
+
+    examples.expect(aside, "expiry", "NOPIN", "REPIN", brief_pin, 1)
+    examples.expect(aside, "expiry", examples.ACCEPTED, "UNPIN", brief_pin)
+    for use in (tools.export, tools.load, tools.backup):
+        use()
+    final_ts = finale.read_what_survives(cluster, operator, historian)
+    finale.restore_backup(world, cluster, tools)
+    finale.read_damaged_store(world, cluster, operator, final_ts)
+    journal.event("finished")
+
+
+if __name__ == "__main__":
+    session_folder = Path(sys.argv[1])
+    session_journal = Journal(session_folder, "main")
+    guarded(session_journal, partial(record, session_folder, session_journal))

@@ -1,0 +1,126 @@
+"""The two kinds of store, and the ways in which each can fail."""
+
+import random
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+
+from audit.recorder.network import STORE, Network
+from audit.recorder.processes import http_status, launch, paused, wait_for
+
+
+def damage_file(path: Path, rng: random.Random) -> None:
+    """Changes a few bytes, in place."""
+    with path.open("r+b") as file:
+        size = file.seek(0, 2)
+        for offset in rng.sample(range(size), min(size, 1 + size // 30_000)):
+            file.seek(offset)
+            byte = file.read(1) or b"\0"
+            file.seek(offset)
+            file.write(bytes([byte[0] ^ 0x55]))
+
+
+class Directory:
+    """Each node sees the directory through its own mount, which can be made read-only."""
+
+    outages = ("refusing",)
+    losses = ("read-only",)
+
+    def __init__(self, data: Path) -> None:
+        self.environment: dict[str, str] = {}
+        self._root = data / "store"
+        self._root.mkdir()
+        self.url = str(self._root)
+
+    def url_for(self, node: str) -> str:
+        view = self._view(node)
+        Path(view).mkdir()
+        subprocess.run(["mount", "--bind", self._root, view], check=True)
+        return view
+
+    @contextmanager
+    def outage(self, _: str) -> Iterator[None]:
+        self._root.chmod(0)
+        try:
+            yield
+        finally:
+            self._root.chmod(0o700)
+
+    @contextmanager
+    def lost_by(self, node: str, _: str) -> Iterator[None]:
+        # The kernel refuses while a file is open for writing.
+        if not wait_for(lambda: self._remount(node, "ro")):
+            raise TimeoutError(f"{node}'s view of the store stayed busy")
+        yield
+        self._remount(node, "rw")
+
+    def damage(self, rng: random.Random) -> None:
+        for path in [*self._root.glob("tables/*"), *self._root.glob("blobs/*")]:
+            if path.parent.name == "blobs" and rng.random() < 0.3:
+                path.unlink()
+            else:
+                damage_file(path, rng)
+
+    def _view(self, node: str) -> str:
+        return str(self._root.with_name(f"{node}-store"))
+
+    def _remount(self, node: str, mode: str) -> bool:
+        command = ["mount", "-o", f"remount,bind,{mode}", self._view(node)]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+
+class Minio:
+    outages = ("killed", "paused")
+    losses = ("both", "in", "out", "reset")
+    url = "s3://audit/cluster"
+
+    def __init__(self, data: Path, binary: str, network: Network) -> None:
+        self._data = data
+        self._binary = binary
+        self._network = network
+        self._address = network.addresses[STORE]
+        self.environment = {
+            "AWS_ENDPOINT_URL": f"http://{self._address}:9000",
+            "AWS_ACCESS_KEY_ID": "audit",
+            "AWS_SECRET_ACCESS_KEY": "audit-secret",
+        }
+        (data / "minio/audit").mkdir(parents=True)
+        self._start()
+
+    def url_for(self, _: str) -> str:
+        return self.url
+
+    def outage(self, how: str) -> AbstractContextManager[None]:
+        return paused(self._process) if how == "paused" else self._killed()
+
+    def lost_by(self, node: str, way: str) -> AbstractContextManager[None]:
+        return self._network.cut(node, [STORE], way)
+
+    def damage(self, rng: random.Random) -> None:
+        with self._killed():
+            blobs = sorted(self._data.glob("minio/audit/cluster/blobs/*"))
+            for blob in rng.sample(blobs, len(blobs) * 3 // 4):
+                shutil.rmtree(blob)
+
+    @contextmanager
+    def _killed(self) -> Iterator[None]:
+        self._process.kill()
+        self._process.wait()
+        yield
+        self._start()
+
+    def _start(self) -> None:
+        environment = {
+            "HOME": str(self._data),
+            "MINIO_ROOT_USER": self.environment["AWS_ACCESS_KEY_ID"],
+            "MINIO_ROOT_PASSWORD": self.environment["AWS_SECRET_ACCESS_KEY"],
+            "MINIO_FS_OSYNC": "on",
+            "MINIO_BROWSER": "off",
+            "MINIO_UPDATE": "off",
+        }
+        command = [self._binary, "server", "--quiet", str(self._data / "minio")]
+        self._process = launch(STORE, command, environment, self._data.parent / "minio.log")
+        if not wait_for(lambda: http_status(self._address, 9000, "/minio/health/cluster") == 200):
+            raise TimeoutError("MinIO did not start")

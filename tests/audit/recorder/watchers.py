@@ -1,0 +1,78 @@
+"""Clients with one fixed job."""
+
+import time
+
+from audit import keys
+from audit.recorder.client import PATIENT, Client, World
+from audit.recorder.processes import http_status
+from audit.recorder.readers import some_keys
+from audit.recorder.wire import PORT
+
+
+class Sentry(Client):
+    """Stays at one node and keeps asking one kind of thing, so that no fault goes unobserved."""
+
+    pause = 0.1
+    DUTIES = ("latest", "recent", "past", "write", "health")
+
+    def __init__(self, world: World, node: str, duty: str) -> None:
+        super().__init__(world, f"{node}-{duty}", home=node)
+        self._node = node
+        self._duty = getattr(self, f"_{duty}")
+
+    def step(self) -> None:
+        self._duty()
+
+    def _latest(self) -> None:
+        self.ask("GETAT", "LATEST", *self.rng.sample(keys.HOT, 2))
+
+    def _recent(self) -> None:
+        self.ask("GETAT", "RECENT", *self.rng.sample(keys.HOT, 2))
+
+    def _past(self) -> None:
+        if applied := self.info().get("applied_ts"):
+            self.ask("GETAT", applied - self.rng.choice([0, 10**5, 10**6]), *some_keys(self))
+
+    def _write(self) -> None:
+        self.ask("PUT", self.rng.choice(keys.HOT), self.value())
+
+    def _health(self) -> None:
+        self.info()
+        sent = time.monotonic()
+        ready = http_status(self.world.hosts[self._node], PORT + 2000, "/readyz")
+        self.world.journal.event("readyz", node=self._node, sent=sent, status=ready)
+
+
+class Administrator(Client):
+    pause = 1.0
+    patiences = (PATIENT,)
+
+    def step(self) -> None:
+        self.ask(self.rng.choice(["CHECKPOINT", "PINS"]))
+
+
+class Historian(Client):
+    """Reads every version of the traced keys, under a pin that it moves up after each round.
+
+    In calm times the pin is younger than the retention, so it does not hold the horizon.
+    """
+
+    pause = 0.3
+    patiences = (2.0,)
+
+    def __init__(self, world: World) -> None:
+        super().__init__(world, "historian")
+        self._pin = self.pin_latest()
+
+    def step(self) -> None:
+        newer = self.pin_latest()
+        for key in keys.TRACED:
+            self._read_back(key)
+        self.insist("UNPIN", self._pin[0])
+        self._pin = newer
+
+    def _read_back(self, key: str) -> None:
+        for limit in (30, 120, 1000, 100_000):
+            versions = self.insist("HISTORY", key, "LIMIT", limit)
+            if len(versions) < limit or versions[-1][0] <= self._pin[1]:
+                return

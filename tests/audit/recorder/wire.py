@@ -1,0 +1,118 @@
+"""A recorded connection. It sends each request once, and never reconnects."""
+
+import contextlib
+import socket
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from audit.record import CLOSED, SILENCE, Journal, Request, abridge
+
+PORT = 7400
+PASSWORD = "audit"
+
+Argument = str | bytes | int
+Command = Sequence[Argument]
+
+
+def as_bytes(argument: Argument) -> bytes:
+    return argument if isinstance(argument, bytes) else str(argument).encode("latin-1")
+
+
+class Connection:
+    """Raises OSError if it cannot connect. Later failures come back as error replies."""
+
+    def __init__(
+        self, journal: Journal, name: str, node: str, host: str, patience: float, protocol: int
+    ) -> None:
+        self.node = node
+        self.broken = False
+        self._journal = journal
+        self._name = f"{journal.process}.{name}"
+        self._socket = socket.create_connection((host, PORT), timeout=patience)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._reader = self._socket.makefile("rb")
+        self._waiting: list[Request] = []
+        self._failure = CLOSED
+        self.send([["HELLO", protocol, "AUTH", "default", PASSWORD]])
+
+    def pipeline(self, commands: Sequence[Command]) -> list[Any]:
+        self.send(commands)
+        return self.collect()[-len(commands) :]
+
+    def ask(self, *command: Argument) -> Any:
+        return self.pipeline([command])[0]
+
+    def send(self, commands: Sequence[Command]) -> None:
+        encoded = [[as_bytes(argument) for argument in command] for command in commands]
+        frames = b"".join(
+            b"*%d\r\n" % len(command) + b"".join(b"$%d\r\n%b\r\n" % (len(a), a) for a in command)
+            for command in encoded
+        )
+        sent = time.monotonic()
+        try:
+            self._socket.sendall(frames)
+        except OSError as error:
+            self._fail(error)
+        written = time.monotonic()
+        for command in encoded:
+            args = [abridge(argument) for argument in command]
+            self._waiting.append(Request(self._name, self.node, sent, written, 0, args, None))
+
+    def collect(self) -> list[Any]:
+        """The replies to all that was sent, with long strings abridged."""
+        requests, self._waiting = self._waiting, []
+        for request in requests:
+            request.reply = self._next_reply()
+            request.received = time.monotonic()
+        for request in requests:
+            self._journal.request(request)
+        return [request.reply for request in requests]
+
+    def close(self) -> None:
+        self.broken = True
+        with contextlib.suppress(OSError):
+            self._reader.close()
+        self._socket.close()
+
+    def _fail(self, error: OSError) -> None:
+        if not self.broken:
+            self._failure = SILENCE if isinstance(error, TimeoutError) else CLOSED
+        self.close()
+
+    def _next_reply(self) -> Any:
+        try:
+            if not self.broken:
+                return self._parse()
+        except OSError as error:
+            self._fail(error)
+        return {"error": self._failure}
+
+    def _parse(self) -> Any:
+        line = self._reader.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionResetError
+        kind, rest = line[:1], line[1:-2]
+        if kind == b"_" or (kind in b"$*" and rest == b"-1"):
+            return None
+        if kind in b"$=":
+            data = self._reader.read(int(rest) + 2)
+            if len(data) < int(rest) + 2:
+                raise ConnectionResetError
+            return parse_info(data) if b"\r\nvarve_role:" in data[:999] else abridge(data[:-2])
+        if kind == b":":
+            return int(rest)
+        if kind in b"*%":
+            return [self._parse() for _ in range(int(rest) * (2 if kind == b"%" else 1))]
+        if kind == b"+":
+            return rest.decode("latin-1")
+        if kind == b"-":
+            return {"error": rest.decode("latin-1")}
+        raise ValueError(f"{self.node} sent a reply that is not RESP: {line!r}")
+
+
+def parse_info(text: bytes) -> list[tuple[str, str | int]]:
+    """INFO's varve_ fields, without that prefix. A hash of its text would be of no use."""
+    lines = [line for line in text.decode().splitlines() if line.startswith("varve_")]
+    pairs = [line.removeprefix("varve_").split(":", 1) for line in lines]
+    return [(name, int(value) if value.isdigit() else value) for name, value in pairs]

@@ -1,0 +1,8 @@
+"""Ways in which the product could break a promise, to be forged into a real record.
+
+Importing this package registers them all.
+"""
+
+from audit.tampers import failures, reads, writes
+
+__all__ = ["failures", "reads", "writes"]

@@ -1,0 +1,80 @@
+"""Shows that the checker catches each kind of broken promise, by tampering with a real record.
+
+`make audit` makes the record, in build/audit. VARVE_AUDIT_RECORD names another.
+"""
+
+import gc
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from audit import record
+from audit.checker import report
+from audit.checker.evidence import Evidence
+from audit.checker.promise import PROMISES, Verdict
+from audit.tampers.failures import delay_a_reply
+from audit.tampers.forgery import TAMPERS, Forgery, Tamper
+
+HERE = Path(__file__).resolve().parent
+Real = tuple[record.Record, Evidence]
+
+
+@pytest.fixture(scope="module")
+def real() -> Iterator[Real]:
+    folder = Path(os.environ.get("VARVE_AUDIT_RECORD", HERE.parents[1] / "build/audit"))
+    if not folder.exists() and not os.environ.get("CI"):
+        pytest.skip(f"there is no record in {folder}: run `make audit`")
+    gc.disable()
+    loaded = record.load(folder)
+    yield loaded, Evidence(loaded)
+    gc.enable()
+
+
+def judge(forgery: Forgery, check: str) -> Verdict:
+    return PROMISES[check].judge(Evidence(forgery.record()))
+
+
+@pytest.mark.parametrize(
+    ("tamper", "check"), TAMPERS, ids=[f"{tamper.__name__}-{check}" for tamper, check in TAMPERS]
+)
+def test_tampering_is_caught(real: Real, tamper: Tamper, check: str) -> None:
+    if not PROMISES[check].applies_to(real[0].settings):
+        pytest.skip("this record's run could not test that promise")
+    forgery = Forgery(*real)
+    tamper(forgery)
+    assert set(judge(forgery, check).broken) - set(PROMISES[check].judge(real[1]).broken)
+
+
+@pytest.mark.parametrize(("stalled", "excused"), [("own", True), ("another", False)])
+def test_only_a_stall_of_its_own_node_excuses_a_late_reply(
+    real: Real, stalled: str, excused: bool
+) -> None:
+    forgery = Forgery(*real)
+    late = delay_a_reply(forgery)
+    node = late.node if stalled == "own" else "another"
+    turn = real[1].timeline.turn[late]
+    forgery.add_event(kind="stall", since=turn + 1, at=turn + 2, seconds={node: 1})
+    cited = f"{late.connection} -> {late.node} at {late.sent:.3f}"
+    assert any(cited in line for line in judge(forgery, "answers-in-time").broken) != excused
+
+
+def test_a_promise_that_was_never_tested_fails_the_audit(
+    real: Real, capsys: pytest.CaptureFixture[str]
+) -> None:
+    forgery = Forgery(*real)
+    for request in real[1].answered("CHECKPOINT"):
+        forgery.drop(request)
+    assert not report.judge(forgery.record())
+    assert re.search(r"checkpoint-covers +0 +0 +NEVER TESTED", capsys.readouterr().out)
+
+
+def test_every_check_has_a_tamper() -> None:
+    assert {check for _, check in TAMPERS} == set(PROMISES)
+
+
+def test_the_list_of_promises_names_every_check() -> None:
+    listed = re.findall(r"^\| `([a-z-]+)` \|", (HERE / "promises.md").read_text(), re.MULTILINE)
+    assert sorted(listed) == sorted(PROMISES)
