@@ -44,13 +44,21 @@ Status Feed::Take(const Push& push) {
   if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
   if (node_.replica.full()) {
     PROBE("feed.push_dropped");
+    dropped_ = true;
   } else if (slot > node_.replica.applied_slot()) {
+    if (std::exchange(dropped_, false)) AskAgain();
     ASSIGN_OR_RETURN(Record record, UnsealRecord(node_.shared.environment.storage.cluster,
                                                  push.position, push.object));
     node_.replica.tailer().Offer(std::move(record));
   }
   handlers_.on_push();
   return kOk;
+}
+
+void Feed::AskAgain() {
+  PROBE("feed.asked_again");
+  handlers_.send(Subscribe{node_.replica.applied_slot() + 1});
+  if (relayed_) handlers_.send(Unsubscribe{});
 }
 
 void Feed::OnMove(const UseRelay& move) {

@@ -44,6 +44,8 @@ class Feed {
   };
 
   Status Take(const Push& push);
+  // The leader may still have the records that there was no room for, which spares the store.
+  void AskAgain();
   void OnRelayMessage(const Bytes& message);
   Task<> WatchRelay();
   void AbandonRelay();
@@ -53,6 +55,7 @@ class Feed {
   Handlers handlers_;
   Relay children_;
   Slot newest_;  // Of all pushes.
+  bool dropped_ = false;
 
   std::string relay_address_;
   std::unique_ptr<Link> relay_;

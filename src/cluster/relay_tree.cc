@@ -36,24 +36,31 @@ void RelayTree::OnLeft(const std::string& node, const std::string& relay, Instan
 }
 
 std::vector<RelayTree::Move> RelayTree::Mend(Instant now) {
-  std::vector<Move> moves;
   std::vector<Place*> fed;
   for (Place& place : places_) {
     if (place.relay.empty()) fed.push_back(&place);
   }
+  return fed.size() < fan_out_ ? Recall(fan_out_ - fed.size()) : Shed(std::move(fed), now);
+}
+
+std::vector<RelayTree::Move> RelayTree::Recall(size_t most) {
+  std::vector<Move> moves;
   for (Place& place : places_) {
-    if (fed.size() >= fan_out_ || place.relay.empty()) continue;
+    if (moves.size() == most || place.relay.empty()) continue;
     PROBE("relay_tree.child_recalled");
     Detach(place);
-    fed.push_back(&place);
     moves.push_back({place.node, ""});
   }
+  return moves;
+}
 
+std::vector<RelayTree::Move> RelayTree::Shed(std::vector<Place*> fed, Instant now) const {
   const auto suspect = [now](const Place* place) { return now < place->suspect_until; };
   // Ties go by place in `places_`, which is by age.
   std::ranges::sort(fed, {}, [&](const Place* place) {
     return std::tuple(place->children == 0, suspect(place), place);
   });
+  std::vector<Move> moves;
   for (Place* const child : fed | std::views::drop(fan_out_)) {
     Place* const relay = std::ranges::min(fed | std::views::take(fan_out_), {}, [&](Place* place) {
       return std::pair(suspect(place), place->children);

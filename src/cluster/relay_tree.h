@@ -37,6 +37,9 @@ class RelayTree {
     Instant suspect_until = kLongAgo;
   };
 
+  // These fill the places that are free with the leader, and empty those beyond the fan-out.
+  std::vector<Move> Recall(size_t most);
+  std::vector<Move> Shed(std::vector<Place*> fed, Instant now) const;
   Place* Find(const std::string& node);
   void Detach(Place& place);
 

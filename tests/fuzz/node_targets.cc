@@ -99,7 +99,9 @@ Inputs ToLeaderSeeds() {
                                         {{7, 3}, 1, kStart, CutNow{}}}};
     seeds.push_back(
         Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
-              Text(ToLeader(Probe{1, {{}, kStart}, kStart})), Text(ToLeader(forward))}));
+              Text(ToLeader(Probe{1, {{}, kStart}, kStart, true})), Text(ToLeader(forward)),
+              Text(ToLeader(Unsubscribe{})), Text(ToLeader(RelayFailed{"host:3"})),
+              Text(ToLeader(Subscribe{Slot{2}}))}));
   }
   return seeds;
 }
@@ -158,7 +160,9 @@ Inputs SampleLog() {
 
 Inputs ToFollowerSeeds() {
   Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})),
-                     Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us}))};
+                     Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us, {kPeersEpoch, 1s}})),
+                     Text(ToFollower(Lull{Slot{1}, {kPeersEpoch, 1004ms}})),
+                     Text(ToFollower(UseRelay{"host:3"}))};
   return {Join({Join(messages), Join(SampleLog())})};
 }
 

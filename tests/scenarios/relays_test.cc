@@ -121,5 +121,22 @@ TEST_F(Relays, AChildCanTakeOverAndBuildsItsOwnTree) {
   cluster_.ExpectMatchesOracle();
 }
 
+TEST_F(Relays, AChildThatHadNoRoomForRecordsGetsThemFromTheLeader) {
+  cluster_.Heal();
+  TestNode& small = cluster_.AddNode({.tuning = {.ingest_bytes = 1}});
+  AwaitChangeovers(3);
+  Pause pickup("pickup.loaded", small.name());
+  cluster_.Put("shipment/7", "loaded");
+  cluster_.Checkpoint();
+  pickup.WaitUntilReached();
+  small.CutOffFromStore();
+  cluster_.Put("shipment/7", "delivered");
+  cluster_.WaitUntil([&] { return cluster_.probe("feed.push_dropped") > 0; }, "a dropped record");
+
+  pickup.Release();
+  EXPECT_EQ(small.Get("shipment/7"), "delivered");
+  EXPECT_EQ(cluster_.probe("feed.asked_again"), 1);
+}
+
 }  // namespace
 }  // namespace varve::sim
