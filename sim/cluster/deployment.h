@@ -15,6 +15,9 @@ struct NodeOptions {
   Tuning tuning;
   StorageTuning storage;
   size_t cache_bytes = 16 * kMiB;
+  // With a disk, the node shares its cache.
+  uint64_t disk_bytes = 0;
+  uint64_t disk_unit_bytes = 16 * kKiB;
   bool may_lead = true;
   // Otherwise all of the node's executors are one and the same.
   bool separate_threads = true;

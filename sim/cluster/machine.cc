@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/world/sim_disk.h"
+
 namespace varve::sim {
 
 // What one process owns.
 struct Machine::Run {
   Executor* serving = nullptr;
   std::unique_ptr<Store> store;
-  std::unique_ptr<Cache> cache;
   std::unique_ptr<Transport> transport;
+  std::unique_ptr<Cache> cache;
   std::unique_ptr<Node> node;
   std::unique_ptr<Gateway> gateway;
   TaskScope protocol_tasks;
@@ -41,8 +43,13 @@ void Machine::Start() {
   Run& run = *run_;
   run.serving = thread();
   run.store = deployment_.store().Connect(*process_);
-  run.cache = *Cache::Open(*run.store, cluster, {.memory_bytes = options_.cache_bytes});
   run.transport = deployment_.network().Listen(*process_);
+  run.cache = Cache::Over(
+      *run.store, cluster,
+      {.memory_bytes = options_.cache_bytes,
+       .disk_unit_bytes = options_.disk_unit_bytes,
+       .peers = {run.transport.get(), &protocol, name_}},
+      options_.disk_bytes > 0 ? std::make_unique<SimDisk>(options_.disk_bytes) : nullptr);
   run.node = std::make_unique<Node>(
       NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},
                       .transport = run.transport.get(),

@@ -1,4 +1,5 @@
-// Connections between nodes. Everything here runs on the node's protocol executor.
+// Connections between nodes. Everything here runs on the node's protocol executor, except that
+// the cache's links may have an executor of their own, for their bulk.
 #pragma once
 
 #include <functional>

@@ -3,19 +3,21 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "cache/disk/disk_tier.h"
+#include "cache/disk/disk_cache.h"
 #include "cache/fetch.h"
 #include "cache/flights.h"
 #include "cache/memory_cache.h"
+#include "cache/unit_tier.h"
 
 namespace varve {
 namespace {
 
-Counter misses("cache_misses", "Pieces that had to be loaded from the disk cache or the store.");
+Counter misses("cache_misses",
+               "Pieces that had to be loaded from the disk cache, a peer or the store.");
 
 class TieredCache : public Cache {
  public:
-  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes, std::unique_ptr<DiskTier> disk)
+  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes, std::unique_ptr<UnitTier> disk)
       : store_(store), cluster_(cluster), memory_(memory_bytes), disk_(std::move(disk)) {}
 
   MemoryCache& memory() override { return memory_; }
@@ -30,8 +32,25 @@ class TieredCache : public Cache {
     return large_value ? disk_->Read(piece) : disk_->Peek(piece, lane);
   }
 
-  void Discard(const Piece& piece) override {
+  Task<Result<Bytes>> Refetch(Piece piece) override {
     if (disk_) disk_->Discard(piece);
+    return FetchPiece(store_, piece, Lane::kClient);
+  }
+
+  void Keep(ObjectId table, const Bytes& bytes) override {
+    if (disk_) disk_->Keep({ObjectKind::kTable, table, bytes.size(), 0, bytes.size()}, bytes);
+  }
+
+  Task<> Prefetch(std::vector<Piece> tables) override {
+    if (disk_) co_await disk_->Prefetch(std::move(tables));
+  }
+
+  void ExpectTables(uint64_t bytes) override {
+    if (disk_) disk_->ExpectTables(bytes);
+  }
+
+  void SetMembers(std::vector<std::string> addresses) override {
+    if (disk_) disk_->SetMembers(std::move(addresses));
   }
 
   size_t memory_bytes() const override { return memory_.bytes(); }
@@ -47,10 +66,8 @@ class TieredCache : public Cache {
       if (Result<Bytes> decoded = DecodeAndKeep(piece, decoder, cached); decoded.ok()) {
         co_return decoded;
       }
-      // It may have been damaged on its way from the store.
-      disk_->Discard(piece);
     }
-    CO_ASSIGN_OR_RETURN(const Bytes stored, co_await FetchPiece(store_, piece, Lane::kClient));
+    CO_ASSIGN_OR_RETURN(const Bytes stored, co_await Refetch(piece));
     co_return DecodeAndKeep(piece, decoder, stored);
   }
 
@@ -66,7 +83,7 @@ class TieredCache : public Cache {
   Store& store_;
   const ClusterId cluster_;
   MemoryCache memory_;
-  const std::unique_ptr<DiskTier> disk_;  // May be null.
+  const std::unique_ptr<UnitTier> disk_;  // May be null.
   Flights flights_;
 };
 
@@ -76,11 +93,18 @@ std::optional<Bytes> Cache::Find(const Piece& piece) { return memory().Find(Piec
 
 Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
                                            const CacheOptions& options) {
-  std::unique_ptr<DiskTier> tier;
-  if (options.disk_bytes > 0) {
-    Result<std::unique_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
-    if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
-    tier = std::make_unique<DiskTier>(store, *std::move(disk), options.disk_unit_bytes);
+  if (options.disk_bytes == 0) return Over(store, cluster, options, nullptr);
+  Result<std::unique_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
+  if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
+  return Over(store, cluster, options, *std::move(disk));
+}
+
+std::unique_ptr<Cache> Cache::Over(Store& store, ClusterId cluster, const CacheOptions& options,
+                                   std::unique_ptr<UnitStore> units) {
+  std::unique_ptr<UnitTier> tier;
+  if (units) {
+    tier =
+        std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, options.peers);
   }
   return std::make_unique<TieredCache>(store, cluster, options.memory_bytes, std::move(tier));
 }

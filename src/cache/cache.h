@@ -3,9 +3,11 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/task.h"
+#include "base/transport.h"
 #include "store/object_id.h"
 #include "store/store.h"
 
@@ -24,6 +26,14 @@ struct Piece {
 using PieceDecoder = Result<Bytes> (*)(ClusterId cluster, const Piece& piece, const Bytes& stored);
 
 class MemoryCache;
+class UnitStore;
+
+// How a cache reaches those of other nodes. With no executor it does not.
+struct PeerAccess {
+  Transport* transport = nullptr;
+  Executor* executor = nullptr;  // The one that the transport's cache links belong to.
+  std::string address;           // This node's, as its peers know it.
+};
 
 struct CacheOptions {
   size_t memory_bytes = 1 * kGiB;
@@ -31,17 +41,22 @@ struct CacheOptions {
   std::string directory;
   // How much of a table the disk cache fetches and keeps at a time.
   uint64_t disk_unit_bytes = 1 * kMiB;
+  PeerAccess peers;  // Used only with a disk cache.
 };
 
-// Decoded pieces in memory, over stored bytes on the local disk, over the store. Entries are keyed
-// by object, so a pickup keeps them. Any executor may call, and no call blocks. Reads fail with
-// kNotFound, kUnavailable or kCorrupt (for a short object too), and a damaged cached copy is
-// replaced from the store.
+// Decoded pieces in memory, over stored bytes on the local disk, over the disks of peers, over the
+// store. Entries are keyed by object, so a pickup keeps them. Any executor may call, and no call
+// blocks. Reads fail with kNotFound, kUnavailable or kCorrupt (for a short object too), and a
+// damaged cached copy is replaced from the store. Stop the executors that have used a disk cache
+// before destroying it.
 class Cache {
  public:
   // Without a disk cache it starts no thread, so the simulator can run it.
   static Result<std::unique_ptr<Cache>> Open(Store& store, ClusterId cluster,
                                              const CacheOptions& options);
+  // The same, with `units`, which may be null, in place of the disk.
+  static std::unique_ptr<Cache> Over(Store& store, ClusterId cluster, const CacheOptions& options,
+                                     std::unique_ptr<UnitStore> units);
 
   virtual ~Cache() = default;
 
@@ -56,8 +71,18 @@ class Cache {
   // Stored bytes, for scans, compaction and large values. They do not enter memory or evict the hot
   // set, and only a piece of a blob that a client wants enters the disk cache.
   virtual Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) = 0;
-  // For stored bytes that failed their check: the next read of them goes to the store.
-  virtual void Discard(const Piece& piece) = 0;
+  // For stored bytes that failed their check: drops the cached copies, and reads the store's.
+  virtual Task<Result<Bytes>> Refetch(Piece piece) = 0;
+
+  // The next four do nothing without a disk cache.
+  // Takes a table that this node has just written, so that it need not fetch it back.
+  virtual void Keep(ObjectId table, const Bytes& bytes) = 0;
+  // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get.
+  virtual Task<> Prefetch(std::vector<Piece> tables) = 0;
+  // The size of all live tables, which decides how large that share is.
+  virtual void ExpectTables(uint64_t bytes) = 0;
+  // The peer addresses of the live nodes.
+  virtual void SetMembers(std::vector<std::string> addresses) = 0;
 
   virtual size_t memory_bytes() const = 0;
   virtual uint64_t disk_bytes() const = 0;

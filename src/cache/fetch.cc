@@ -1,6 +1,13 @@
 #include "cache/fetch.h"
 
+#include "base/counter.h"
+
 namespace varve {
+namespace {
+
+Counter fetched_bytes("cache_store_bytes", "Bytes of tables and blobs that came from the store.");
+
+}  // namespace
 
 Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
   Result<Bytes> stored =
@@ -10,6 +17,7 @@ Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
     co_return MakeError(ErrorCode::kCorrupt, "{} is cut short: it ends before byte {}",
                         ObjectName(piece.kind, piece.object), piece.offset + piece.size);
   }
+  if (stored.ok()) fetched_bytes.Add(piece.size);
   co_return stored;
 }
 

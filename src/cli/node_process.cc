@@ -25,13 +25,14 @@ Task<Unit> RetireNode(Node& node) {
 NodeProcess::NodeProcess(ServeOptions options)
     : options_(std::move(options)), serving_(options_.threads) {
   protocol_.Start("protocol");
+  sharing_.Start("sharing");
   background_.Start("background");
   flush_.Start("flush", kFlushNiceness);
   compaction_.Start("compaction", kCompactionNiceness);
   for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
 }
 
-Task<Result<Identity>> NodeProcess::OpenStorage() {
+Task<Result<Identity>> NodeProcess::ConnectToStore() {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   const Result<Identity> identity = co_await LoadIdentity(*store_);
   if (identity.Is(ErrorCode::kNotFound)) {
@@ -41,17 +42,21 @@ Task<Result<Identity>> NodeProcess::OpenStorage() {
   }
   CO_RETURN_IF_ERROR(identity);
   CO_RETURN_IF_ERROR(co_await ProbeStore(*store_));
-  CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity->id, options_.cache));
   co_return identity;
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
-  CO_ASSIGN_OR_RETURN(const Identity identity, co_await OpenStorage());
+  CO_ASSIGN_OR_RETURN(const Identity identity, co_await ConnectToStore());
   const Tuning tuning{.fan_out = options_.fan_out,
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
-    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
-                                                PeerSecurity{identity.secret, options_.server.tls});
+    transport_ = std::make_unique<TcpTransport>(
+        std::move(ports.peer), PeerSecurity{identity.secret, options_.server.tls}, &sharing_);
+  });
+  CacheOptions cache = options_.cache;
+  cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
+  CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
+  protocol_.Call([&] {
     node_ =
         std::make_unique<Node>(NodeEnvironment{.storage = {store_.get(), cache_.get(), identity.id},
                                                .transport = transport_.get(),
@@ -89,7 +94,7 @@ Task<> NodeProcess::Stop() {
     if (transport_) transport_->OnAccept(PeerService::kLeader, nullptr);
   });
   for (EventLoop& loop : serving_) loop.Stop();
-  for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_}) loop->Stop();
+  for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_, &sharing_}) loop->Stop();
 }
 
 Task<Status> NodeProcess::CheckLive() {

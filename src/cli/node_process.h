@@ -36,17 +36,18 @@ class NodeProcess {
   std::vector<Member> Members() const;
 
  private:
-  Task<Result<Identity>> OpenStorage();
+  Task<Result<Identity>> ConnectToStore();
 
   const ServeOptions options_;
   EventLoop protocol_;
+  EventLoop sharing_;  // Runs the links of the shared cache.
   EventLoop background_;
   EventLoop flush_;
   EventLoop compaction_;
   std::deque<EventLoop> serving_;
   std::unique_ptr<Store> store_;
-  std::unique_ptr<Cache> cache_;
   std::unique_ptr<TcpTransport> transport_;
+  std::unique_ptr<Cache> cache_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool draining_ = false;

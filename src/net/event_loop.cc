@@ -38,14 +38,15 @@ void Pollable::Attach(Descriptor descriptor, uint32_t events) {
   loop_->Control(EPOLL_CTL_ADD, descriptor_, events, this);
 }
 
-void Pollable::Detach() {
-  if (!descriptor_.valid()) return;
+Descriptor Pollable::Detach() {
+  unlink();
+  if (!descriptor_.valid()) return {};
   // Closing is not enough while a forked child still holds a copy of the descriptor.
   loop_->Control(EPOLL_CTL_DEL, descriptor_, 0, nullptr);
-  descriptor_ = {};
   for (epoll_event& event : loop_->unserved_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
+  return std::exchange(descriptor_, {});
 }
 
 void Pollable::Await(uint32_t events) {

@@ -37,8 +37,8 @@ class Pollable : public boost::intrusive::list_base_hook<
 
   // Takes `descriptor` to the current loop, and waits for the epoll `events`, level-triggered.
   void Attach(Descriptor descriptor, uint32_t events);
-  // Closes the descriptor. OnReady is not called again.
-  void Detach();
+  // Leaves the loop, and gives up the descriptor. No callback comes until it is attached again.
+  Descriptor Detach();
   // Changes the events to wait for. Free if they are the same.
   void Await(uint32_t events);
   // Asks for one call of OnTurnEnd, before the current loop next waits.

@@ -110,6 +110,11 @@ void Stream::Close() {
   DeferToTurnEnd();
 }
 
+void Stream::Join(Descriptor socket) {
+  Attach(std::move(socket), awaited());
+  DeferToTurnEnd();
+}
+
 void Stream::ResumeReading() {
   paused_ = false;
   if (reading() && (state_ == State::kConnected || state_ == State::kOpen)) {

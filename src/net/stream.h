@@ -54,6 +54,11 @@ class Stream final : private Pollable {
   // Stops reading, sends what is queued, and then closes and calls OnClose.
   void Close();
 
+  // Moves an open stream to another loop: Leave gives its socket, for Join to take there. Nothing
+  // else may be called between the two.
+  Descriptor Leave() { return Detach(); }
+  void Join(Descriptor socket);
+
   // While paused there is no OnData or OnEndOfInput. Both are free unless input arrives meanwhile.
   void PauseReading() { paused_ = true; }
   void ResumeReading();

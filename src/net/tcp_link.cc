@@ -38,10 +38,11 @@ TcpLink::TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdic
 }
 
 void TcpLink::LimitHandshake() {
-  Executor::Current().PostAt(Now() + security_.patience, [this, shared = std::weak_ptr(shared_)] {
-    if (shared.expired() || !verdict_) return;
-    OnClose({ErrorCode::kUnavailable, "it did not prove itself in time"});
-  });
+  Executor::Current().PostAt(
+      Now() + security_.patience, [this, unproven = std::weak_ptr(unproven_)] {
+        if (unproven.expired()) return;
+        OnClose({ErrorCode::kUnavailable, "it did not prove itself in time"});
+      });
 }
 
 void TcpLink::Send(Bytes message) {
@@ -72,7 +73,7 @@ void TcpLink::OnOpen() {
 
 void TcpLink::OnData(std::string_view bytes) {
   const std::shared_ptr<Shared> shared = shared_;
-  while (!shared->destroyed && stream_ && !bytes.empty()) {
+  while (!shared->destroyed && stream_ && !moving_socket_.valid() && !bytes.empty()) {
     verdict_ ? ReceiveHandshake(bytes) : ReceiveMessage(bytes);
   }
 }
@@ -83,6 +84,7 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   stream_->Write(*reply);
   if (!handshake_->proven()) return;
   const Verdict verdict = std::exchange(verdict_, nullptr);
+  unproven_.reset();
   held_bytes_ = 0;
   for (Bytes& message : std::exchange(held_, {})) Send(std::move(message));
   verdict(*this, kOk);
@@ -113,6 +115,7 @@ void TcpLink::ReceiveMessage(std::string_view& bytes) {
 void TcpLink::OnClose(const Error& reason) {
   const std::shared_ptr<Shared> shared = shared_;
   stream_.reset();
+  unproven_.reset();
   held_.clear();
   if (verdict_) std::exchange(verdict_, nullptr)(*this, reason);
   if (!shared->destroyed && shared->handlers.on_close) shared->handlers.on_close();

@@ -36,6 +36,11 @@ class TcpLink final : public Link, private Stream::Handler {
   void Flush() override;
   size_t queued_bytes() const override;
 
+  // For an accepted link, inside its verdict: takes it off its loop. Once that call has returned,
+  // Join puts it on the current one.
+  void Leave() { moving_socket_ = stream_->Leave(); }
+  void Join() { stream_->Join(std::exchange(moving_socket_, {})); }
+
   const std::string& peer() const { return peer_; }
   // Once the other end has proved itself.
   PeerService service() const { return handshake_->service(); }
@@ -60,6 +65,8 @@ class TcpLink final : public Link, private Stream::Handler {
   const PeerService asked_ = {};
   const PeerSecurity security_;
   Verdict verdict_;  // Empty once it is given.
+  std::shared_ptr<Unit> unproven_ =
+      std::make_shared<Unit>();  // Its timer runs only while this lives.
   std::string peer_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<PeerHandshake> handshake_;
@@ -67,6 +74,7 @@ class TcpLink final : public Link, private Stream::Handler {
   size_t held_bytes_ = 0;
   std::string incoming_;  // Part of a size, or of the message after it.
   std::optional<size_t> incoming_size_;
+  Descriptor moving_socket_;
   std::unique_ptr<Stream> stream_;  // Null once closed.
 };
 

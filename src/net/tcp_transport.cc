@@ -15,8 +15,9 @@ Counter failed_links("peer_links_failed", "Links to or from peers that ended bef
 
 }  // namespace
 
-TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security)
-    : security_(std::move(security)), listener_(std::move(listener)) {
+TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security,
+                           EventLoop* cache_loop)
+    : security_(std::move(security)), cache_loop_(cache_loop), listener_(std::move(listener)) {
   listener_->Start([this](Descriptor socket) { Admit(std::move(socket)); });
 }
 
@@ -43,14 +44,30 @@ void TcpTransport::Judge(const TcpLink& link, const Status& proven) {
   std::unique_ptr<TcpLink> judged = std::move(*place);
   unproven_.erase(place);
   if (!proven.ok()) return Complain(*judged, proven.error());
+  const bool moves = cache_loop_ != nullptr && judged->service() == PeerService::kCache;
+  moves ? MoveToCacheLoop(std::move(judged)) : Offer(std::move(judged));
+}
+
+// The dialler sends nothing until it has our proof, which leaves from the other loop.
+void TcpTransport::MoveToCacheLoop(std::unique_ptr<TcpLink> link) {
+  link->Leave();
+  Executor::Current().Post([this, link = std::move(link)]() mutable {
+    cache_loop_->Post([this, link = std::move(link)]() mutable {
+      link->Join();
+      Offer(std::move(link));
+    });
+  });
+}
+
+void TcpTransport::Offer(std::unique_ptr<TcpLink> link) {
   // A copy, since the handler may replace itself.
-  const AcceptHandler handler = on_accept_[static_cast<size_t>(judged->service())];
-  if (handler) handler(std::move(judged));
+  const AcceptHandler handler = on_accept_[static_cast<size_t>(link->service())];
+  if (handler) handler(std::move(link));
 }
 
 void TcpTransport::Complain(const TcpLink& link, const Error& reason) {
   failed_links.Add();
-  if (Now() < last_complaint_ + kComplaintSpacing) return;
+  if (Now() < last_complaint_.load() + kComplaintSpacing) return;
   last_complaint_ = Now();
   spdlog::warn("no link with the peer at {}: {}", link.peer(), reason.message);
 }

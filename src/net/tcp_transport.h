@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <memory>
 #include <string>
@@ -12,12 +13,14 @@
 namespace varve {
 
 // Links between nodes over TCP or TLS. Create and use it on one loop. It outlives its links.
+// If it is given a `cache_loop`, the cache's links are dialled, accepted and used there instead.
 class TcpTransport final : public Transport {
  public:
   // When more than this have yet to prove themselves, the oldest is closed.
   static constexpr size_t kMaxUnproven = 256;
 
-  TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security);
+  TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security,
+               EventLoop* cache_loop = nullptr);
 
   std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override;
   void OnAccept(PeerService service, AcceptHandler handler) override {
@@ -27,12 +30,15 @@ class TcpTransport final : public Transport {
  private:
   void Admit(Descriptor socket);
   void Judge(const TcpLink& link, const Status& proven);
+  void MoveToCacheLoop(std::unique_ptr<TcpLink> link);
+  void Offer(std::unique_ptr<TcpLink> link);
   void Complain(const TcpLink& link, const Error& reason);
 
   const PeerSecurity security_;
+  EventLoop* const cache_loop_;
   std::array<AcceptHandler, kPeerServices> on_accept_;
   std::list<std::unique_ptr<TcpLink>> unproven_;
-  Instant last_complaint_ = kLongAgo;
+  std::atomic<Instant> last_complaint_ = kLongAgo;
   std::unique_ptr<Listener> listener_;
 };
 

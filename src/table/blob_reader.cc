@@ -19,18 +19,24 @@ Task<Result<Bytes>> ReadThroughMemory(const Storage& storage, Piece piece) {
   co_return co_await storage.cache->Load(piece, DecodeChunks);
 }
 
-Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
-  CO_ASSIGN_OR_RETURN(const Bytes stored, co_await storage.cache->ReadStored(piece, Lane::kClient));
+Task<Result<Bytes>> OpenInTurns(ClusterId cluster, Piece piece, Bytes stored) {
   std::string chunks;
   chunks.reserve(stored.size());
   for (size_t done = 0; done < stored.size(); done += kTurnBytes) {
     if (done > 0) co_await Yield();
-    const Status opened = OpenChunks(storage.cluster, piece.object, piece.offset + done,
-                                     stored.view().substr(done, kTurnBytes), chunks);
-    if (!opened.ok()) storage.cache->Discard(piece);
-    CO_RETURN_IF_ERROR(opened);
+    CO_RETURN_IF_ERROR(OpenChunks(cluster, piece.object, piece.offset + done,
+                                  stored.view().substr(done, kTurnBytes), chunks));
   }
   co_return Bytes(std::move(chunks));
+}
+
+Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
+  CO_ASSIGN_OR_RETURN(Bytes stored, co_await storage.cache->ReadStored(piece, Lane::kClient));
+  Result<Bytes> chunks = co_await OpenInTurns(storage.cluster, piece, std::move(stored));
+  if (chunks.ok()) co_return chunks;
+  // The damage may be only in a cached copy, here or at a peer.
+  CO_ASSIGN_OR_RETURN(stored, co_await storage.cache->Refetch(piece));
+  co_return co_await OpenInTurns(storage.cluster, piece, std::move(stored));
 }
 
 }  // namespace

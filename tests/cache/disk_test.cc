@@ -151,8 +151,8 @@ TEST_F(DiskCacheTest, DamageThatCameFromTheStoreEndsWhenTheStoreIsMended) {
   const Piece blob = WholeObject(3, 100, ObjectKind::kBlob);
   Put(blob, Bytes(RandomText(100)));
   ASSERT_TRUE(loop_.Run(cache_->ReadStored(blob, Lane::kClient)).ok());
-  cache_->Discard(blob);
   Put(blob, ContentOf(blob));
+  EXPECT_EQ(GetsFor(cache_->Refetch(blob), blob), 1);
   EXPECT_EQ(Scan(blob), 1);
 
   Put(table_, Bytes(std::string(ContentOf(BlockOf(table_, 0)).view()) + RandomText(kUnit)));

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
+#include "sim/world/sim_disk.h"
 #include "tests/layers/test_layers.h"
 
 namespace varve {
@@ -87,39 +88,25 @@ TEST(Warm, LeavesOnlyDataBlocksToFetch) {
   EXPECT_EQ(test.gets(), gets + 1);
 }
 
-// Says that it has a disk, and notes where in the store each load begins.
-class CacheWithDisk : public Cache {
- public:
-  explicit CacheWithDisk(Cache& inner) : inner_(inner) {}
+// A cache with a disk that is in use.
+std::unique_ptr<Cache> CacheWithDisk(const Storage& storage) {
+  auto cache =
+      Cache::Over(*storage.store, storage.cluster, {}, std::make_unique<sim::SimDisk>(kGiB));
+  cache->Keep({}, Bytes::Copy("a table"));
+  return cache;
+}
 
-  MemoryCache& memory() override { return inner_.memory(); }
-  Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) override {
-    mebibytes_touched.insert(piece.offset / kMiB);
-    return inner_.Load(piece, decoder);
-  }
-  Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) override {
-    return inner_.ReadStored(piece, lane);
-  }
-  void Discard(const Piece& piece) override { inner_.Discard(piece); }
-  size_t memory_bytes() const override { return inner_.memory_bytes(); }
-  uint64_t disk_bytes() const override { return 1; }
-
-  std::set<uint64_t> mebibytes_touched;
-
- private:
-  Cache& inner_;
-};
-
-TEST(Warm, TouchesEveryPartOfANewTableIfThereIsADiskCache) {
+TEST(Warm, BringsWholeTablesToADiskCache) {
   TestLayers test;
-  CacheWithDisk cache(*test.storage().cache);
-  test.storage().cache = &cache;
+  const auto cache = CacheWithDisk(test.storage());
+  test.storage().cache = cache.get();
   const ViewPtr empty = test.MakeView({});
   const ViewPtr view = test.MakeView({NumberedRows(400'000, Timestamp{1})});
 
+  const uint64_t before = cache->disk_bytes();
   test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
-  EXPECT_EQ(cache.mebibytes_touched.size(), (test.objects().TotalBytes() / kMiB) + 1);
-  EXPECT_LT(cache.memory_bytes(), test.objects().TotalBytes() / 4);
+  EXPECT_EQ(cache->disk_bytes() - before, test.objects().TotalBytes());
+  EXPECT_LT(cache->memory_bytes(), test.objects().TotalBytes() / 4);
 }
 
 TEST(Warm, LeavesAloneTheTablesThatItHadBefore) {
@@ -143,8 +130,8 @@ TEST(Warm, GivesUpOnAStalledStore) {
 
 TEST(Warm, GivesADiskCacheMostOfTheTimeThatTheOlderCheckpointIsKept) {
   TestLayers test;
-  CacheWithDisk cache(*test.storage().cache);
-  test.storage().cache = &cache;
+  const auto cache = CacheWithDisk(test.storage());
+  test.storage().cache = cache.get();
   const ViewPtr empty = test.MakeView({});
   const ViewPtr view = test.MakeView({NumberedRows(10, Timestamp{1})});
   test.objects().SetStalled(true);

@@ -94,6 +94,29 @@ TEST_F(TransportTest, ALinkGoesOnlyToTheHandlerOfItsService) {
   EXPECT_EQ(accepted_.link, nullptr);
 }
 
+TEST_F(TransportTest, ACacheLinkIsServedOnTheCacheLoopWithItsTlsSession) {
+  const PeerSecurity security{security_.secret, SelfSignedFor("127.0.0.1"), security_.patience};
+  EventLoop cache_loop;
+  cache_loop.Start("cache");
+  std::unique_ptr<Listener> listener = Listen();
+  address_ = listener->address();
+  TcpTransport acceptor(std::move(listener), security, &cache_loop);
+  std::unique_ptr<Link> echo;
+  acceptor.OnAccept(PeerService::kCache, [&](std::unique_ptr<Link> link) {
+    echo = std::move(link);
+    echo->Start({[&](Bytes message) {
+                   EXPECT_EQ(&Executor::Current(), &cache_loop);
+                   echo->Send(std::move(message));
+                 },
+                 [] {}});
+  });
+  Dial(security, PeerService::kCache);
+  const Bytes message(Pattern(3'000'000));
+  dialled_.link->Send(message);
+  EXPECT_TRUE(RunUntil([&] { return dialled_.messages == std::vector{message}; }));
+  cache_loop.Stop();
+}
+
 TEST_F(TransportTest, AFailedDialClosesLater) {
   address_ = Listen()->address();
   Dial(security_);

@@ -7,7 +7,7 @@
 namespace varve {
 namespace {
 
-constexpr uint64_t kMaxPermittedBytes = 64 * kMiB;
+constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 // Bounds the index's memory, which is about 200 bytes a unit.
 constexpr uint64_t kMaxUnits = 1 << 20;
 constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
@@ -36,8 +36,7 @@ Result<std::unique_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
 DiskCache::DiskCache(ClusterId cluster, const CacheOptions& options)
     : budget_(options.disk_bytes),
       directory_(options.directory, cluster),
-      policy_(ExpectedUnits(options)),
-      recent_misses_(ExpectedUnits(options) / 8 + 1) {}
+      policy_(ExpectedUnits(options)) {}
 
 bool DiskCache::Contains(const Piece& unit) const {
   const std::lock_guard lock(mutex_);
@@ -66,28 +65,21 @@ Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, boo
   return promise.future();
 }
 
-DiskCache::Permit DiskCache::Admit(const Piece& unit) {
-  if (resting_ || unit.size > kMaxUnitBytes || Charge(unit) > budget_) return nullptr;
-  const std::lock_guard lock(mutex_);
-  // A table's unit is far more than was asked for. If a full cache fetched one at every miss, data
-  // that does not fit would swamp the store. So it must have missed a short while ago too.
-  if (unit.kind == ObjectKind::kTable && policy_.charge() + Charge(unit) > budget_) {
-    const PieceKey key(unit);
-    uint64_t& recent = recent_misses_[key.Place(recent_misses_.size())];
-    if (std::exchange(recent, key.hash) != key.hash) return nullptr;
-  }
-  if (*permitted_bytes_ + unit.size > kMaxPermittedBytes) return nullptr;
-  *permitted_bytes_ += unit.size;
-  return {this, [permitted = permitted_bytes_, size = unit.size](void*) { *permitted -= size; }};
+bool DiskCache::Accepts(const Piece& unit) const {
+  return !resting_ && unit.size <= kMaxUnitBytes && Charge(unit) <= budget_ &&
+         unwritten_bytes_ + unit.size <= kMaxUnwrittenBytes;
 }
 
-void DiskCache::Add(const Piece& unit, Bytes bytes, Permit permit) {
+void DiskCache::Add(const Piece& unit, Bytes bytes) {
   const std::lock_guard lock(mutex_);
-  Entry* entry = Insert(unit);
+  Entry* entry = Accepts(unit) ? Insert(unit) : nullptr;
   if (entry == nullptr) return;
   entry->unwritten = bytes;
-  writer_.Post(
-      [this, unit, bytes = std::move(bytes), permit = std::move(permit)] { Write(unit, bytes); });
+  unwritten_bytes_ += unit.size;
+  writer_.Post([this, unit, bytes = std::move(bytes)] {
+    Write(unit, bytes);
+    unwritten_bytes_ -= unit.size;
+  });
 }
 
 void DiskCache::Discard(const Piece& unit) {

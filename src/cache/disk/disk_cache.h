@@ -4,7 +4,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include <absl/container/node_hash_map.h>
 
@@ -17,26 +16,17 @@ namespace varve {
 
 // Units on the local disk, within a budget. Once it is open, trouble with the disk only makes it
 // miss. Any thread may call, and only Open blocks.
-class DiskCache {
+class DiskCache : public UnitStore {
  public:
-  // Holds a share of the memory that units may take on their way to the disk.
-  using Permit = std::shared_ptr<void>;
-
-  static constexpr uint64_t kMaxUnitBytes = 4 * kMiB;
-
   static Result<std::unique_ptr<DiskCache>> Open(ClusterId cluster, const CacheOptions& options);
 
-  bool Contains(const Piece& unit) const;
-  // Nothing on a miss. With `reward`, the unit counts as used.
-  Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward);
-
-  // After a miss: a permit if the unit is worth fetching and there is room for it now, or null.
-  Permit Admit(const Piece& unit);
-  // The unit can be read at once, and is written later.
-  void Add(const Piece& unit, Bytes bytes, Permit permit);
-  void Discard(const Piece& unit);
-
-  uint64_t bytes() const;
+  bool Contains(const Piece& unit) const override;
+  Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override;
+  bool Accepts(const Piece& unit) const override;
+  void Add(const Piece& unit, Bytes bytes) override;
+  void Discard(const Piece& unit) override;
+  uint64_t bytes() const override;
+  uint64_t budget() const override { return budget_; }
 
  private:
   struct Entry : S3Fifo::Item {
@@ -57,16 +47,13 @@ class DiskCache {
 
   const uint64_t budget_;
   UnitDirectory directory_;
-  // Shared with the permits, which a dying process may destroy after the cache.
-  const std::shared_ptr<std::atomic<uint64_t>> permitted_bytes_ =
-      std::make_shared<std::atomic<uint64_t>>();
+  std::atomic<uint64_t> unwritten_bytes_ = 0;
   std::atomic<bool> resting_ = false;  // After a failed write, for a second.
   bool failing_ = false;               // The writer's own.
 
   mutable std::mutex mutex_;
   absl::node_hash_map<PieceKey, Entry, PieceKey::Hash> entries_;
   S3Fifo policy_;
-  std::vector<uint64_t> recent_misses_;
 
   // Jobs are posted under the lock and run in order, so space is freed before it is used again.
   Workers writer_{1};

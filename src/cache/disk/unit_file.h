@@ -1,4 +1,4 @@
-// A unit is the range of an object that the disk cache keeps as one file. The file is a run of 4
+// The disk cache keeps each unit as one file. The file is a run of 4
 // KiB pages, each with a checksum that covers the file's name and the page's place. Every read
 // checks the pages that it uses, so files are never synced and nothing in the directory is trusted.
 #pragma once
@@ -7,14 +7,9 @@
 #include <string>
 #include <string_view>
 
-#include "cache/cache.h"
+#include "cache/unit_store.h"
 
 namespace varve {
-
-struct Span {
-  uint64_t offset = 0;
-  uint64_t size = 0;
-};
 
 inline constexpr std::string_view kUnitSuffix = ".unit";
 

@@ -13,7 +13,10 @@ constexpr Duration kPatience = 5s;
 
 Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
   CO_RETURN_IF_ERROR(co_await WaitUntilLeft(kUploadsInFlight - 1));
-  if (kind == ObjectKind::kTable) table_bytes_ += bytes.size();
+  if (kind == ObjectKind::kTable) {
+    table_bytes_ += bytes.size();
+    storage_.cache->Keep(id, bytes);
+  }
   in_flight_.push_back(Start(scope_, CreateExactly(*storage_.store, ObjectName(kind, id),
                                                    std::move(bytes), Lane::kBulk, kPatience)));
   co_return kOk;

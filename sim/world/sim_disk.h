@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+
+#include "cache/piece_key.h"
+#include "cache/unit_store.h"
+
+namespace varve::sim {
+
+// Stands in for a node's disk cache. The oldest unit makes room for a new one.
+class SimDisk : public UnitStore {
+ public:
+  explicit SimDisk(uint64_t budget) : budget_(budget) {}
+
+  bool Contains(const Piece& unit) const override { return Find(unit) != units_.end(); }
+
+  Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool /*reward*/) override {
+    const auto found = Find(unit);
+    std::optional<Bytes> bytes;
+    if (found != units_.end()) bytes = found->second.Slice(wanted.offset, wanted.size);
+    return Future<std::optional<Bytes>>::Ready(bytes);
+  }
+
+  bool Accepts(const Piece& unit) const override { return unit.size <= budget_; }
+
+  void Add(const Piece& unit, Bytes bytes) override {
+    if (!Accepts(unit) || Contains(unit)) return;
+    bytes_ += bytes.size();
+    units_.emplace_back(PieceKey(unit), std::move(bytes));
+    while (bytes_ > budget_) Erase(units_.begin());
+  }
+
+  void Discard(const Piece& unit) override {
+    if (const auto found = Find(unit); found != units_.end()) Erase(found);
+  }
+
+  uint64_t bytes() const override { return bytes_; }
+  uint64_t budget() const override { return budget_; }
+
+  // Spoils every unit, in a way that only its readers' checks can find.
+  void Damage() {
+    for (auto& [key, bytes] : units_) bytes = Bytes(std::string(bytes.size(), '?'));
+  }
+
+ private:
+  using Units = std::list<std::pair<PieceKey, Bytes>>;
+
+  Units::const_iterator Find(const Piece& unit) const {
+    return std::ranges::find(units_, PieceKey(unit), &Units::value_type::first);
+  }
+
+  void Erase(Units::const_iterator unit) {
+    bytes_ -= unit->second.size();
+    units_.erase(unit);
+  }
+
+  const uint64_t budget_;
+  uint64_t bytes_ = 0;
+  Units units_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,38 @@
+// What nodes say on the links of the shared cache. Each request gets one reply, in any order.
+#pragma once
+
+#include <optional>
+
+#include "cache/cache.h"
+
+namespace varve {
+
+enum class Want : uint8_t {
+  kPing,     // An empty answer, at once.
+  kHeld,     // The piece, if it is on the peer's disk.
+  kPiece,    // The piece, which the peer fetches if need be. A reader is waiting.
+  kUnit,     // A whole unit to copy, which the peer fetches unless it is too busy.
+  kDiscard,  // The piece failed its check, so the peer must drop its unit.
+  kLast = kDiscard,
+};
+
+struct PieceRequest {
+  uint64_t id = 0;
+  Want want = Want::kPing;
+  Piece piece;  // Within one unit.
+};
+
+// A peer gives bytes or nothing. Only the store can say that an object is missing or short (V6).
+struct PieceReply {
+  uint64_t id = 0;
+  std::optional<Bytes> bytes;
+};
+
+// What one node may have asked of another and not yet been given.
+inline constexpr size_t kMaxAwaitedRequests = 4096;
+inline constexpr uint64_t kMaxAwaitedBytes = 16 * kMiB;
+
+// After this long the asker does without the reply, and the peer stops working on it.
+constexpr Duration PatienceFor(Want want) { return want == Want::kUnit ? 4s : 1s; }
+
+}  // namespace varve

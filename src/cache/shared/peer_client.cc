@@ -1,0 +1,109 @@
+#include "cache/shared/peer_client.h"
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter received_bytes("cache_peer_bytes", "Bytes of tables and blobs that came from peers.");
+Counter failures("cache_peer_failures", "Times a peer was passed over for not answering.");
+
+constexpr uint64_t kLargeReplyBytes = 128 * kKiB;
+// A peer that owes replies and says nothing may only be waiting for the store. A ping tells.
+constexpr Duration kPingAfter = 100ms;
+constexpr Duration kPingPatience = 200ms;
+constexpr Duration kDialPatience = 2s;
+// A peer replies within its own patience, so by now the link that the reply needs is stuck.
+constexpr Duration kOverdueAfter = 2 * PatienceFor(Want::kUnit);
+
+}  // namespace
+
+PeerClient::PeerClient(Transport& transport, Ring& ring, std::string address)
+    : transport_(transport), ring_(ring), address_(std::move(address)) {
+  tasks_.Spawn(Run());
+}
+
+void PeerClient::Ask(Want want, const Piece& piece, const Promise<PeerAnswer>& answer) {
+  if (!up_ || awaited_.size() >= kMaxAwaitedRequests ||
+      awaited_bytes_ + piece.size > kMaxAwaitedBytes) {
+    return answer.Set(std::nullopt);
+  }
+  Send(want, piece, answer);
+  stirred_.Notify();
+}
+
+void PeerClient::Send(Want want, const Piece& piece, const Promise<PeerAnswer>& answer) {
+  std::unique_ptr<Link>& link = links_[piece.size < kLargeReplyBytes ? 0 : 1];
+  if (!link) {
+    link = transport_.Dial(address_, PeerService::kCache);
+    link->Start({.on_message = [this](const Bytes& message) { OnReply(message); },
+                 .on_close = [this] { Fail(); }});
+  }
+  awaited_.emplace(++requests_, Awaited{answer, piece.size, Now()});
+  awaited_bytes_ += piece.size;
+  link->Send(Encode(PieceRequest{requests_, want, piece}));
+}
+
+void PeerClient::OnReply(const Bytes& message) {
+  const Result<PieceReply> reply = Decode<PieceReply>(message);
+  if (!reply.ok()) return Fail();
+  const auto found = awaited_.find(reply->id);
+  const PeerAnswer& bytes = reply->bytes;
+  if (found == awaited_.end() || (bytes && bytes->size() != found->second.size)) return Fail();
+  if (bytes) received_bytes.Add(bytes->size());
+  found->second.answer.Set(bytes);
+  awaited_bytes_ -= found->second.size;
+  awaited_.erase(found);
+  ++replies_;
+}
+
+void PeerClient::Fail() {
+  up_ = false;
+  ring_.SetPresent(address_, false);
+  links_ = {};
+  for (const auto& [id, awaited] : std::exchange(awaited_, {})) awaited.answer.Set(std::nullopt);
+  awaited_bytes_ = 0;
+  stirred_.Notify();
+}
+
+Task<> PeerClient::Run() {
+  for (;;) {
+    up_ = true;
+    ring_.SetPresent(address_, true);
+    co_await WatchUntilFailure();
+    failures.Add();
+    Backoff backoff(100ms, 2s);
+    do {
+      Fail();
+      co_await backoff.Wait();
+    } while (!co_await AnswersPing(kDialPatience));
+    PROBE("cache.peer_came_back");
+  }
+}
+
+Task<> PeerClient::WatchUntilFailure() {
+  while (up_) {
+    if (awaited_.empty()) {
+      co_await stirred_.Wait();
+      continue;
+    }
+    const uint64_t replies = replies_;
+    co_await Sleep(kPingAfter);
+    if (awaited_.empty()) continue;
+    if (Now() > awaited_.begin()->second.since + kOverdueAfter ||
+        (replies_ == replies && !co_await AnswersPing(kPingPatience))) {
+      PROBE("cache.peer_fell_silent");
+      co_return;
+    }
+  }
+}
+
+Task<bool> PeerClient::AnswersPing(Duration patience) {
+  const Promise<PeerAnswer> answer;
+  Send(Want::kPing, {}, answer);
+  co_return (co_await answer.future().OrAt(Now() + patience, std::nullopt)).has_value();
+}
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/async.h"
+#include "base/transport.h"
+#include "cache/shared/messages.h"
+#include "cache/shared/ring.h"
+
+namespace varve {
+
+// The bytes that were asked for, unchecked, or nothing.
+using PeerAnswer = std::optional<Bytes>;
+
+// Asks one peer for pieces, and keeps it in the ring only while it answers. A peer that has failed
+// is tried again with pings, so that no reader waits for it twice. For the cache's executor.
+class PeerClient {
+ public:
+  PeerClient(Transport& transport, Ring& ring, std::string address);
+  ~PeerClient() { Fail(); }
+
+  void Ask(Want want, const Piece& piece, const Promise<PeerAnswer>& answer);
+
+ private:
+  struct Awaited {
+    Promise<PeerAnswer> answer;
+    uint64_t size = 0;
+    Instant since;
+  };
+
+  void Send(Want want, const Piece& piece, const Promise<PeerAnswer>& answer);
+  void OnReply(const Bytes& message);
+  // Leaves the ring, closes the links, and answers all that is awaited with nothing.
+  void Fail();
+
+  Task<> Run();
+  Task<> WatchUntilFailure();
+  Task<bool> AnswersPing(Duration patience);
+
+  Transport& transport_;
+  Ring& ring_;
+  const std::string address_;
+  bool up_ = false;
+  // Each is dialled at its first use. Large replies have the second, so blocks never wait for them.
+  std::array<std::unique_ptr<Link>, 2> links_;
+  uint64_t requests_ = 0;
+  uint64_t replies_ = 0;
+  std::map<uint64_t, Awaited> awaited_;
+  uint64_t awaited_bytes_ = 0;
+  Signal stirred_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,282 @@
+#include <deque>
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "cache/shared/messages.h"
+#include "cache/shared/ring.h"
+#include "sim/world/sandbox.h"
+#include "sim/world/sim_disk.h"
+#include "sim/world/sim_network.h"
+#include "tests/cache/pieces.h"
+
+namespace varve {
+namespace {
+
+using sim::Fate;
+using sim::SimStore;
+using sim::StoreOp;
+
+constexpr uint64_t kUnit = 16 * kKiB;
+constexpr uint64_t kUnits = 64;
+
+// Caches with no memory, in one simulated network.
+class SharedCacheTest : public testing::Test {
+ protected:
+  struct Host {
+    sim::Process* process = nullptr;
+    std::unique_ptr<Store> store;
+    std::unique_ptr<Transport> transport;
+    sim::SimDisk* disk = nullptr;
+    std::unique_ptr<Cache> cache;
+  };
+
+  SharedCacheTest() {
+    box_.objects().Write(NameOf(table_), ContentOf(table_));
+    box_.objects().Write(NameOf(blob_), ContentOf(blob_));
+  }
+  ~SharedCacheTest() override {
+    for (const Host& host : hosts_) host.process->Crash();
+  }
+
+  void AddHosts(size_t count, uint64_t disk_bytes = kGiB) {
+    while (count-- > 0) {
+      const std::string& name = names_.emplace_back(fmt::format("n{}", hosts_.size()));
+      Host& host = hosts_.emplace_back(&box_.world().AddProcess(name));
+      host.store = box_.objects().Connect(*host.process);
+      host.transport = network_.Listen(*host.process);
+      auto disk = disk_bytes > 0 ? std::make_unique<sim::SimDisk>(disk_bytes) : nullptr;
+      host.disk = disk.get();
+      host.cache = Cache::Over(*host.store, kCluster,
+                               {.memory_bytes = 0,
+                                .disk_unit_bytes = kUnit,
+                                .peers = {host.transport.get(), &host.process->executor(), name}},
+                               std::move(disk));
+      host.cache->ExpectTables(table_.size);
+    }
+    for (const Host& host : hosts_) host.cache->SetMembers(names_);
+    box_.RunFor(1ms);
+  }
+
+  Future<Result<Bytes>> StartRead(size_t host, const Piece& piece) {
+    return RunOn(hosts_[host].process->executor(),
+                 [&cache = *hosts_[host].cache, piece] { return FindOrLoad(cache, piece); });
+  }
+  void Read(size_t host, const Piece& piece) {
+    const Result<Bytes> bytes = box_.Run(StartRead(host, piece));
+    EXPECT_TRUE(bytes.ok() && *bytes == ContentOf(piece));
+  }
+  // Reads a block of each unit, and gives the time that it took.
+  Duration ReadTable(size_t host) {
+    const Instant began = Now();
+    for (uint64_t unit = 0; unit < kUnits; ++unit) Read(host, Part(table_, unit * kUnit, 100));
+    return Elapsed(began, Now());
+  }
+  // The gets that the store has seen since the last call.
+  uint64_t NewGets() {
+    box_.RunFor(100ms);
+    const uint64_t gets = box_.objects().requests(StoreOp::kGet);
+    return gets - std::exchange(gets_, gets);
+  }
+
+  sim::Sandbox box_;
+  sim::SimNetwork network_{box_.world()};
+  const Piece table_ = WholeObject(1, kUnits* kUnit);
+  const Piece blob_ = WholeObject(2, kUnits* kUnit, ObjectKind::kBlob);
+  std::vector<std::string> names_;
+  std::deque<Host> hosts_;
+  uint64_t gets_ = 0;
+};
+
+TEST_F(SharedCacheTest, ColdNodesThatReadAtOnceCostOneGetForEachUnitAndValue) {
+  AddHosts(16);
+  for (uint64_t unit = 0; unit < kUnits; ++unit) {
+    std::vector<Future<Result<Bytes>>> reads;
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      reads.push_back(StartRead(host, Part(table_, unit * kUnit + host * 100, 100)));
+      reads.push_back(StartRead(host, Part(blob_, unit * 1000, 1000)));
+    }
+    for (auto& read : reads) ASSERT_TRUE(box_.Run(std::move(read)).ok());
+  }
+  EXPECT_EQ(NewGets(), 2 * kUnits);
+}
+
+TEST_F(SharedCacheTest, TablesThatFitAreCopiedToEachNodeThatReadsThem) {
+  AddHosts(4);
+  ReadTable(0);
+  EXPECT_EQ(NewGets(), kUnits);
+  EXPECT_EQ(hosts_[0].cache->disk_bytes(), table_.size);
+}
+
+TEST_F(SharedCacheTest, DisksAddUpForTablesThatFitOnNone) {
+  AddHosts(8, table_.size / 2);
+  for (size_t host = 0; host < 3 * hosts_.size(); ++host) ReadTable(host % hosts_.size());
+  EXPECT_EQ(NewGets(), kUnits);
+}
+
+TEST_F(SharedCacheTest, OnlyAHotValueIsKeptAwayFromItsHome) {
+  AddHosts(4);
+  const Piece value = Part(blob_, 0, 5000);
+  for (const uint64_t copies : {1, 4}) {
+    uint64_t held = 0;
+    for (size_t host = 0; host < hosts_.size(); ++host) Read(host, value);
+    for (const Host& host : hosts_) held += host.cache->disk_bytes();
+    EXPECT_EQ(held, copies * value.size);
+  }
+}
+
+TEST_F(SharedCacheTest, NodeThatJoinsWarmPeersNeedsNoStore) {
+  AddHosts(4);
+  ReadTable(0);
+  NewGets();
+  AddHosts(1);
+  ReadTable(4);
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(SharedCacheTest, PrefetchFillsEveryDiskFromOneCopyAndTheWriterKeepsItsOwn) {
+  AddHosts(4);
+  hosts_[0].cache->Keep(table_.object, ContentOf(table_));
+  for (const Host& host : hosts_) {
+    host.process->executor().Post(
+        [&] { Executor::Current().tasks().Spawn(host.cache->Prefetch({table_})); });
+  }
+  box_.RunFor(1s);
+  EXPECT_LT(NewGets(), kUnits);
+  for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table_.size);
+}
+
+TEST_F(SharedCacheTest, ScanUsesWhatPeersHoldAndFillsNothing) {
+  AddHosts(4);
+  const auto scan = [&] { return box_.Run(hosts_[1].cache->ReadStored(table_, Lane::kBulk)); };
+  EXPECT_EQ(*scan(), ContentOf(table_));
+  EXPECT_EQ(NewGets(), 1);
+  ReadTable(0);
+  EXPECT_EQ(NewGets(), kUnits);
+  EXPECT_EQ(*scan(), ContentOf(table_));
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(SharedCacheTest, SilentPeerCostsOneShortWaitAndIsUsedAgainWhenItAnswers) {
+  AddHosts(2);
+  hosts_[1].process->Pause();
+  EXPECT_LT(ReadTable(0), 700ms);
+  EXPECT_EQ(NewGets(), kUnits);
+  hosts_[1].process->Resume();
+  box_.RunFor(5s);
+  for (uint64_t value = 0; value < 20; ++value) Read(0, Part(blob_, value * 10, 10));
+  EXPECT_GT(hosts_[1].cache->disk_bytes(), 0);
+}
+
+TEST_F(SharedCacheTest, PeerWithNoDiskIsSkippedAlikeByAll) {
+  AddHosts(3);
+  AddHosts(1, /*disk_bytes=*/0);
+  for (size_t host = 0; host < 3; ++host) ReadTable(host);
+  EXPECT_EQ(NewGets(), kUnits);
+}
+
+TEST_F(SharedCacheTest, HomeThatCannotReachTheStoreCostsNoAnswer) {
+  AddHosts(2);
+  for (const Fate fate : {Fate::kFail, Fate::kHold}) {
+    const SimStore::Trap trap(box_.objects(), {.process = "n1"}, fate);
+    ReadTable(0);
+    EXPECT_FALSE(trap.caught().empty());
+  }
+}
+
+TEST_F(SharedCacheTest, DamageAtAPeerCostsNoAnswerAndIsMended) {
+  AddHosts(2);
+  ReadTable(1);
+  NewGets();
+  for (const Host& host : hosts_) host.disk->Damage();
+  for (int round = 0; round < 3; ++round) ReadTable(0);
+  NewGets();
+  ReadTable(0);
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(SharedCacheTest, OnlyTheStoreSaysThatAnObjectIsMissing) {
+  AddHosts(4);
+  const Piece block = BlockOf(WholeObject(9, kUnit), 0);
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    const SimStore::Trap own(box_.objects(), {.process = names_[host]}, Fate::kNormal);
+    EXPECT_TRUE(box_.Run(StartRead(host, block)).Is(ErrorCode::kNotFound));
+    EXPECT_FALSE(own.caught().empty());
+  }
+}
+
+// A peer that says what a test tells it to.
+class StrangePeerTest : public SharedCacheTest {
+ protected:
+  StrangePeerTest() { AddHosts(1); }
+
+  // Whether the host keeps the link after these requests, and gives nothing for any.
+  bool Tolerates(const std::vector<Bytes>& requests) {
+    bool open = true;
+    link_ = transport_->Dial("n0", PeerService::kCache);
+    link_->Start({[](const Bytes& reply) { EXPECT_FALSE(Decode<PieceReply>(reply)->bytes); },
+                  [&open] { open = false; }});
+    for (const Bytes& request : requests) link_->Send(request);
+    box_.RunFor(2s);
+    link_.reset();
+    return open;
+  }
+  static Bytes Request(const Piece& piece, Want want = Want::kPiece) {
+    return Encode(PieceRequest{1, want, piece});
+  }
+
+  std::unique_ptr<Transport> transport_ = network_.Listen(box_.process());
+  std::unique_ptr<Link> link_;
+};
+
+TEST_F(StrangePeerTest, ImpossiblePiecesGetNothingAndCostNoGet) {
+  EXPECT_TRUE(Tolerates({Request(Part(table_, 0, 0)), Request(Part(table_, table_.size, 1)),
+                         Request(Part(table_, UINT64_MAX, 2)), Request(Part(table_, kUnit - 1, 2)),
+                         Request(table_), Request(BlockOf(table_, 0), Want::kUnit)}));
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(StrangePeerTest, MalformedHugeOrEndlessRequestsCostTheLink) {
+  EXPECT_FALSE(Tolerates({Bytes::Copy("nonsense")}));
+  EXPECT_FALSE(Tolerates({Request(WholeObject(3, kGiB, ObjectKind::kBlob))}));
+  box_.objects().SetStalled(true);
+  EXPECT_FALSE(Tolerates(std::vector(3 * kMaxAwaitedRequests, Request(Part(blob_, 0, 1)))));
+  EXPECT_FALSE(Tolerates(std::vector(100, Request(blob_))));
+}
+
+TEST_F(StrangePeerTest, RepliesOfTheWrongSizeCostNoAnswer) {
+  int asked = 0;
+  transport_->OnAccept(PeerService::kCache, [&](std::unique_ptr<Link> link) {
+    link_ = std::move(link);
+    link_->Start({[&](const Bytes& request) {
+                    ++asked;
+                    link_->Send(Encode(PieceReply{Decode<PieceRequest>(request)->id, Bytes()}));
+                  },
+                  [] {}});
+  });
+  hosts_[0].cache->SetMembers({"n0", "test"});
+  ReadTable(0);
+  EXPECT_GT(asked, 0);
+}
+
+TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {
+  Ring ring("10.0.0.1:8400");
+  for (int peer = 2; peer <= 16; ++peer) ring.SetPresent(fmt::format("10.0.0.{}:8400", peer), true);
+  const auto home_of = [&ring](uint64_t unit) {
+    const Placement placement =
+        ring.Place(Part(WholeObject(unit / 32, 32 * kMiB), unit % 32 * kMiB, kMiB));
+    return placement.home ? "self" : *placement.peer;
+  };
+  std::vector<std::string> homes;
+  for (uint64_t unit = 0; unit < 16'000; ++unit) homes.push_back(home_of(unit));
+  for (const std::string& home : std::set(homes.begin(), homes.end())) {
+    EXPECT_NEAR(std::ranges::count(homes, home), 1000, 150);
+  }
+  ring.SetPresent("newcomer", true);
+  for (uint64_t unit = 0; unit < homes.size(); ++unit) {
+    ASSERT_THAT(home_of(unit), testing::AnyOf(homes[unit], "newcomer"));
+  }
+}
+
+}  // namespace
+}  // namespace varve
