@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kGetsInFlight = 64;
 // A millisecond or less of work. A longer read lets its thread serve others in between.
 constexpr size_t kKeysPerTurn = 512;
+// Limits on the reads of a pipeline that are fetched side by side.
+constexpr uint64_t kTogetherBytes = 1 * kMiB;
+constexpr Duration kTogetherPatience = 1s;
 // How long a read that met a missing object waits for the pickup that would explain it.
 constexpr Duration kPickupPatience = 1s;
 constexpr Duration kCheckpointPatience = 10min;
@@ -26,15 +29,6 @@ Task<Result<Entries>> GetWithOthers(Gateway& gateway, const Snapshot& snapshot,
   co_await gateway.AdvanceWithOthers(search);
   Entries result{snapshot.ts()};
   CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(std::move(search)));
-  co_return result;
-}
-
-Task<Result<Entries>> GetFirstFew(const Snapshot& snapshot, std::span<const std::string> keys) {
-  Entries result{snapshot.ts()};
-  result.entries.reserve(keys.size());
-  if (snapshot.GetFromMemory(keys, {}, result.entries) == 0) {
-    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front()));
-  }
   co_return result;
 }
 
@@ -64,6 +58,34 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::stri
                           "one read returns at most {} bytes of values; ask for fewer keys",
                           kMaxReadBytes);
     }
+  }
+  co_return result;
+}
+
+// As many of the first keys as have small enough values, which may be none.
+Task<Result<Entries>> FetchTogether(const Snapshot& snapshot, std::span<const std::string> keys) {
+  CO_ASSIGN_OR_RETURN(const Entries sized, co_await GetAll(snapshot, keys, {.size = 0}));
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < keys.size(); ++count) {
+    bytes += sized.entries[count].value_size;
+    if (bytes > kTogetherBytes) break;
+  }
+  co_return co_await GetAll(snapshot, keys.first(count), {});
+}
+
+Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
+                                  std::span<const std::string> keys) {
+  Entries result{snapshot.ts()};
+  result.entries.reserve(keys.size());
+  if (snapshot.GetFromMemory(keys, {}, result.entries) < keys.size() && keys.size() > 1) {
+    // A later key's trouble must not become the first one's.
+    const auto deadline = [limit = Now() + kTogetherPatience] { return limit; };
+    Result<Entries> together =
+        co_await gateway.watchdog().Within(deadline, FetchTogether(snapshot, keys));
+    if (together.ok() && !together->entries.empty()) co_return together;
+  }
+  if (result.entries.empty()) {
+    CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front()));
   }
   co_return result;
 }
@@ -155,7 +177,8 @@ Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, Val
 Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> keys) {
   const bool lone = std::exchange(first_since_arrival_, false) && keys.size() == 1;
   return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot) {
-    return lone ? GetWithOthers(gateway_, snapshot, keys.front()) : GetFirstFew(snapshot, keys);
+    return lone ? GetWithOthers(gateway_, snapshot, keys.front())
+                : GetFirstFew(gateway_, snapshot, keys);
   });
 }
 

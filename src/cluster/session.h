@@ -54,8 +54,8 @@ class Session {
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
   Task<Result<Entries>> Get(When when, std::vector<std::string> keys, ValueRange part = {});
-  // Whole values of the first key, and of as many of the next as can be had at once. So a failure
-  // is the first key's. The keys must outlive the task.
+  // Whole values of the first key, and of some of the next, within 1 MiB. A failure is the first
+  // key's. The keys must outlive the task.
   Task<Result<Entries>> GetSome(When when, std::span<const std::string> keys);
   Task<Result<Page>> Range(When when, RangeQuery query);
   Task<Result<std::vector<HistoryEntry>>> History(std::string key, size_t limit);

@@ -37,6 +37,10 @@ Task<Result<Entries>> ReadQueue::ReadSome(Session& session) const {
 
 void ReadQueue::Answer(const Result<Entries>& found, Client& client) {
   const Status status = found.ok() ? AdmitValues(client, *found) : found.error();
+  if (found.ok() && !status.ok() && found->entries.size() > 1) {
+    width_ = 1;  // There may be room for the first.
+    return;
+  }
   size_t answered = 1;
   if (status.ok()) {
     for (const Entry& entry : found->entries) tell_(found->ts, {&entry, 1}, client.reply);

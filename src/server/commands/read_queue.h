@@ -9,7 +9,7 @@
 namespace varve::resp {
 
 // Like point reads that a connection has sent in a row. They share one snapshot and one pass over
-// the layers, for as long as their rows are in memory.
+// the layers, and those that are not in memory are fetched side by side.
 class ReadQueue {
  public:
   bool empty() const { return keys_.empty(); }
@@ -35,8 +35,8 @@ class ReadQueue {
   PointRead::Teller tell_ = nullptr;
   std::vector<std::string> keys_;
   size_t key_bytes_ = 0;
-  // How many to look up at once. It shrinks where rows are not in memory, since the search for
-  // those behind such a row is wasted.
+  // How many to look up at once. It shrinks where they cannot all be answered at once, since the
+  // search for the rest is wasted.
   size_t width_ = Search::kGroupSize;
 };
 

@@ -33,6 +33,22 @@ Task<Status> RunStep(const CommandSpec& spec, Call call) {
   co_return kOk;
 }
 
+bool Reads(const Step& step) {
+  const auto* plan = std::get_if<Planner>(&step.spec->handler);
+  if (plan == nullptr) return step.spec->keys.first != 0;
+  const Result<Write> write = (*plan)(step.request);
+  return write.ok() && write->commit.ops.front().kind != OpKind::kPut;
+}
+
+// One key for each step that reads. A step with more fetches those side by side itself.
+std::vector<std::string> FirstKeysRead(std::span<const Step> steps) {
+  std::vector<std::string> keys;
+  for (const Step& step : steps) {
+    if (Reads(step)) keys.emplace_back(step.request[step.spec->keys.first]);
+  }
+  return keys;
+}
+
 // A watch that the horizon has passed counts as broken.
 bool IsBroken(const Result<Receipt>& verdict) {
   return verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld);
@@ -103,8 +119,15 @@ Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) 
 
 Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
   Reply reply(client_.reply.protocol());
-  size_t done = 0;
-  for (const Step& step : steps_) {
+  for (size_t done = 0; done < steps_.size(); ++done) {
+    if (done % kStepsPerTurn == 0) {
+      if (done > 0) co_await Yield();
+      const auto turn = steps_.subspan(done, std::min(kStepsPerTurn, steps_.size() - done));
+      if (std::vector<std::string> keys = FirstKeysRead(turn); keys.size() > 1) {
+        CO_RETURN_IF_ERROR(co_await transaction.Prefetch(std::move(keys)));
+      }
+    }
+    const Step& step = steps_[done];
     const Status status =
         co_await RunStep(*step.spec, {client_, step.request, reply, {}, &transaction});
     if (status.Is(ErrorCode::kInvalid)) {
@@ -113,7 +136,6 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
       CO_RETURN_IF_ERROR(status);
     }
     CO_RETURN_IF_ERROR(client_.service.memory.Admit(reply.size()));
-    if (++done % kStepsPerTurn == 0) co_await Yield();
   }
   co_return reply;
 }

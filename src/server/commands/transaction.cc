@@ -37,6 +37,13 @@ Task<Result<Entries>> Transaction::Get(std::vector<std::string> keys, ValueRange
   co_return found;
 }
 
+Task<Status> Transaction::Prefetch(std::vector<std::string> keys) {
+  CO_ASSIGN_OR_RETURN(const Entries stored,
+                      co_await session_.Get(when_, std::move(keys), {.size = 0}));
+  when_ = When::At(stored.ts);
+  co_return kOk;
+}
+
 void Transaction::Set(std::string_view key, std::optional<Bytes> value) {
   Touch& touch = touched_[std::string(key)];
   touch = {.read_version = touch.read_version, .written = true, .value = std::move(value)};

@@ -22,6 +22,8 @@ class Transaction {
   Transaction(Session& session, When when) : session_(session), when_(when) {}
 
   Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part);
+  // Brings the keys' rows into memory side by side, for calls that will read them one by one.
+  Task<Status> Prefetch(std::vector<std::string> keys);
   // Without a value, deletes the key.
   void Set(std::string_view key, std::optional<Bytes> value);
   // Judges a plain command's ops as the leader would, and keeps their effect.
