@@ -107,7 +107,7 @@ Task<Status> NodeProcess::CheckLive() {
 Status NodeProcess::CheckReady() const {
   if (draining_) return Error{ErrorCode::kUnavailable, "draining"};
   if (!server_) return Error{ErrorCode::kUnavailable, "starting"};
-  if (node_->view()->Lag(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
+  if (node_->view()->Unvouched(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
   return kOk;
 }
 

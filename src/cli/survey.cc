@@ -59,7 +59,7 @@ Json ToJson(const NodeReport& node) {
 
 }  // namespace
 
-bool NodeReport::lagging() const { return Lag(*info) > kMaxLag; }
+bool NodeReport::lagging() const { return info->Integer("varve_leader_lag_ms") > kMaxLag / 1ms; }
 
 std::optional<double> NodeReport::cache_hit_rate() const {
   const double hits = info->Real("varve_cache_hits");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -52,6 +53,10 @@ struct View {
   Timestamp applied_ts() const { return applied.ts; }
   size_t ingest_bytes() const;
   Duration Lag(Instant now) const { return Elapsed(freshness.fresh_at, now); }
+  // How long ago a leaseholder last vouched for it. Never less than the lag.
+  Duration Unvouched(Instant now) const {
+    return std::max(Lag(now), Elapsed(freshness.vouched_at, now));
+  }
   // The cluster's clock, as well as this node knows it.
   ClusterTime EstimateTime(Instant now) const;
 

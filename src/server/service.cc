@@ -90,8 +90,9 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   const ViewPtr view = node.view();
   // A node that has never been fresh has lagged for as long as it has run, and past the limit.
   const auto uptime = std::chrono::steady_clock::now() - service.started;
-  const int64_t lag_ms =
-      std::clamp<int64_t>(view->Lag(Now()) / 1ms, 0, (uptime + 2 * kMaxLag) / 1ms);
+  const auto lag_ms = [&](Duration lag) {
+    return std::clamp<int64_t>(lag / 1ms, 0, (uptime + 2 * kMaxLag) / 1ms);
+  };
 
   Section varve(fields, "Varve");
   varve.Add("varve_version", VARVE_VERSION, "Varve's release");
@@ -100,7 +101,10 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
   varve.Add("varve_applied_ts", view->applied_ts().value, "The newest timestamp applied here");
-  varve.Add("varve_lag_ms", lag_ms, "Milliseconds since this node last knew that it was current");
+  varve.Add("varve_lag_ms", lag_ms(view->Lag(Now())),
+            "Milliseconds since this node last knew that it was current");
+  varve.Add("varve_leader_lag_ms", lag_ms(view->Unvouched(Now())),
+            "Milliseconds since a leader last told this node that it was current");
   varve.Add("varve_horizon_ts", view->horizon().value, "The oldest readable timestamp");
   varve.Add("varve_checkpoint_id", view->checkpoint->id().value, "The adopted checkpoint");
   varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
