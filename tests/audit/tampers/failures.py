@@ -129,7 +129,8 @@ def cut_off_follower_judges_a_write(f: Forgery) -> None:
 @breaks("cut-off-serves-recent")
 def cut_off_follower_refuses_recent(f: Forgery) -> None:
     f.drop_events("stall")
-    f.fail(f.during("follower-cut", 5, "GETAT", "RECENT")[-1], "LAGGING")
+    for request in f.during("follower-cut", 5, "GETAT", "RECENT"):
+        f.fail(request, "LAGGING")
 
 
 @breaks("marooned-refuses")

@@ -111,10 +111,13 @@ def cut_off_refuses_writes(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def cut_off_serves_recent(e: Evidence, v: Verdict) -> None:
+    """The docs let a read that is pipelined among writes fail with them."""
+    with_writes = {(copy.connection, copy.sent) for write in e.writes for copy in write.copies}
     for cut in _situations(e, "follower-cut"):
         for read in e.reads:
             request = read.request
-            if read.when == "RECENT" and _inside(cut, request):
+            alone = (request.connection, request.sent) not in with_writes
+            if read.when == "RECENT" and alone and _inside(cut, request):
                 refused = request.error == "LAGGING"
                 excused = refused and e.timeline.excuses(
                     3, request.sent - LAG_LIMIT, request.received
