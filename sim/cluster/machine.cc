@@ -56,7 +56,8 @@ void Machine::Start() {
                       .protocol = &protocol,
                       .background = thread(),
                       .flush = thread(),
-                      .compaction = thread()},
+                      .compaction = thread(),
+                      .compressors = {thread(), thread()}},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);
   protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
 }

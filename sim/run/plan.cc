@@ -20,6 +20,7 @@ Tuning DrawTuning(Random& random) {
   tuning.probes_for_lulls = random.OneOf({1, 1, 2, 20});
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
   tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
+  Shake(random, tuning.hurry_bytes_per_second, 1, 1 * kMiB);
   tuning.compress_records = random.Chance(0.5);
   Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
   Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);

@@ -11,6 +11,8 @@ namespace {
 // Checkpoints and compactions take the CPU time that clients leave.
 constexpr int kFlushNiceness = 5;
 constexpr int kCompactionNiceness = 10;
+// Compression is three quarters of their work.
+constexpr size_t kCompressors = 4;
 
 constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
@@ -20,15 +22,24 @@ Task<Unit> RetireNode(Node& node) {
   co_return kOk;
 }
 
+template <typename T>
+std::vector<T*> AddressesOf(std::deque<EventLoop>& loops) {
+  std::vector<T*> addresses;
+  addresses.reserve(loops.size());
+  for (EventLoop& loop : loops) addresses.push_back(&loop);
+  return addresses;
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(ServeOptions options)
-    : options_(std::move(options)), serving_(options_.threads) {
+    : options_(std::move(options)), compressors_(kCompressors), serving_(options_.threads) {
   protocol_.Start("protocol");
   sharing_.Start("sharing");
   background_.Start("background");
   flush_.Start("flush", kFlushNiceness);
   compaction_.Start("compaction", kCompactionNiceness);
+  for (EventLoop& loop : compressors_) loop.Start("compressor", kFlushNiceness);
   for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
 }
 
@@ -63,16 +74,14 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                                                .protocol = &protocol_,
                                                .background = &background_,
                                                .flush = &flush_,
-                                               .compaction = &compaction_},
+                                               .compaction = &compaction_,
+                                               .compressors = AddressesOf<Executor>(compressors_)},
                                ports.self, tuning);
   });
   CO_RETURN_IF_ERROR(co_await RunOn(protocol_, [this] { return node_->Start(); }));
 
-  std::vector<EventLoop*> loops;
-  loops.reserve(serving_.size());
-  for (EventLoop& loop : serving_) loops.push_back(&loop);
-  server_ =
-      std::make_unique<Server>(*node_, *cache_, loops, std::move(ports.client), options_.server);
+  server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),
+                                     std::move(ports.client), options_.server);
   spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,
                identity.id.value, ports.self.client_address, ports.self.peer_address);
   co_return kOk;
@@ -95,6 +104,7 @@ Task<> NodeProcess::Stop() {
   });
   for (EventLoop& loop : serving_) loop.Stop();
   for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_, &sharing_}) loop->Stop();
+  for (EventLoop& loop : compressors_) loop.Stop();
 }
 
 Task<Status> NodeProcess::CheckLive() {

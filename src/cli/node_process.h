@@ -44,6 +44,7 @@ class NodeProcess {
   EventLoop background_;
   EventLoop flush_;
   EventLoop compaction_;
+  std::deque<EventLoop> compressors_;
   std::deque<EventLoop> serving_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransport> transport_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/executor.h"
 #include "base/transport.h"
 #include "table/storage.h"
@@ -17,6 +19,8 @@ struct NodeEnvironment {
   // Run the leader's flushes and sweeps, and its compactions.
   Executor* flush = nullptr;
   Executor* compaction = nullptr;
+  // Help with both when writes are heavy. There may be none.
+  std::vector<Executor*> compressors;
 };
 
 }  // namespace varve

@@ -22,8 +22,9 @@ Leader::Leader(NodeContext& node)
       epoch_(node.replica.view().leadership->epoch),
       downstream_(node, {.on_forward = [this](Forward forward) { OnForward(std::move(forward)); },
                          .on_read_waited = [this] { lulls_.OnReadWaited(); }}),
-      sequencer_(node.shared.environment.storage, node.shared.views, downstream_,
-                 node.shared.tuning, {epoch_, node.replica.applied_slot() + 1},
+      sequencer_(node.shared.environment.storage, *node.shared.environment.background,
+                 node.shared.views, downstream_, node.shared.tuning,
+                 {epoch_, node.replica.applied_slot() + 1},
                  {.on_confirmed = [this](const Confirmation& confirmation,
                                          ClusterTime closed) { OnConfirmed(confirmation, closed); },
                   .on_handover =
@@ -35,18 +36,20 @@ Leader::Leader(NodeContext& node)
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
-      checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
-                                        .compaction = node.shared.environment.compaction,
-                                        .announce =
-                                            [this](const CheckpointPtr& checkpoint) {
-                                              node_.replica.Prepare(checkpoint);
-                                              sequencer_.Announce(checkpoint->manifest().ref);
-                                            },
-                                        .on_committed =
-                                            [this](CheckpointPtr checkpoint) {
-                                              collector_.Add(std::move(checkpoint),
-                                                             node_.replica.applied_slot());
-                                            }}) {
+      checkpointer_(node.shared.views,
+                    {.flush = node.shared.environment.flush,
+                     .compaction = node.shared.environment.compaction,
+                     .compressors = node.shared.environment.compressors,
+                     .hurry_bytes_per_second = node.shared.tuning.hurry_bytes_per_second,
+                     .announce =
+                         [this](const CheckpointPtr& checkpoint) {
+                           node_.replica.Prepare(checkpoint);
+                           sequencer_.Announce(checkpoint->manifest().ref);
+                         },
+                     .on_committed =
+                         [this](CheckpointPtr checkpoint) {
+                           collector_.Add(std::move(checkpoint), node_.replica.applied_slot());
+                         }}) {
   node_.replica.SetLeading(true);
   tasks_.Spawn(WatchReach());
 }
@@ -58,7 +61,7 @@ Leader::~Leader() {
 
 void Leader::OnLayersChanged() {
   checkpointer_.Wake();
-  sequencer_.Wake();
+  sequencer_.OnLayersChanged();
 }
 
 void Leader::OnRetire() {

@@ -16,6 +16,13 @@ Counter failures("checkpoint_failures",
 
 Backoff RetryPauses() { return {50ms, 5s}; }
 
+// How fast the newest sealed generation filled.
+double FillBytesPerSecond(const View& view) {
+  const Generation& sealed = *view.generations.end()[-2];
+  return static_cast<double>(sealed.bytes()) /
+         ((view.last_cut->time.ts - sealed.after_ts()) / 1.0s);
+}
+
 void Report(std::string_view what, const Error& error) {
   PROBE("checkpoint.job_failed");
   failures.Add();
@@ -53,6 +60,7 @@ Task<> Checkpointer::FlushLoop() {
     }
     ViewPtr view = views_.Load();
     const std::shared_ptr<const Cut> cut = view->last_cut;
+    hurried_ = FillBytesPerSecond(*view) > static_cast<double>(options_.hurry_bytes_per_second);
     Work flush = [cut,
                   sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
                      Job job) { return Flush(std::move(job), sealed, *cut); };
@@ -84,9 +92,13 @@ Task<> Checkpointer::CompactLoop() {
 
 Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
   const auto ticket = open_tickets_.insert(views_.Load()->applied_ts());
+  Job job{base_, *ticket, cancelled_};
+  if (hurried_) {
+    PROBE("checkpoint.job_hurried");
+    job.compressors = options_.compressors;
+  }
   const Result<TreeEdit> edit = co_await RunOn(
-      executor,
-      [work = std::move(work), job = Job{base_, *ticket, cancelled_}] { return work(job); });
+      executor, [work = std::move(work), job = std::move(job)] { return work(job); });
   if (edit.ok()) {
     PAUSE_POINT("checkpoint.flushed");
     while (publishing_) co_await changed_.Wait();

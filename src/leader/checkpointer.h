@@ -19,6 +19,9 @@ class Checkpointer {
   struct Options {
     Executor* flush = nullptr;
     Executor* compaction = nullptr;
+    // Jobs use these too while generations fill faster than `hurry_bytes_per_second`.
+    std::vector<Executor*> compressors;
+    size_t hurry_bytes_per_second = 0;
     // Has the log commit a checkpoint whose manifest is durable.
     std::function<void(CheckpointPtr)> announce;
     // Told of the checkpoint that the epoch began with, and of each later one once it is committed.
@@ -46,6 +49,7 @@ class Checkpointer {
   Options options_;
   CheckpointPtr base_;
   std::multiset<Timestamp> open_tickets_;
+  bool hurried_ = false;
   bool publishing_ = false;
   bool compaction_failing_ = false;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/executor.h"
 #include "base/task.h"
 #include "layers/checkpoint.h"
 #include "layers/generation.h"
@@ -21,6 +22,8 @@ struct Job {
   Timestamp ticket;
   // Set when nobody wants the result any more.
   std::shared_ptr<const std::atomic<bool>> cancelled;
+  // Other executors, to share the compression of its tables.
+  std::vector<Executor*> compressors;
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.

@@ -29,8 +29,9 @@ constexpr size_t kRecordBytesPerBucket = 48;
 
 }  // namespace
 
-Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census& census,
-                     const Tuning& tuning, LogPosition first, Handlers handlers)
+Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
+                     const Census& census, const Tuning& tuning, LogPosition first,
+                     Handlers handlers)
     : views_(views),
       census_(census),
       tuning_(tuning),
@@ -39,6 +40,7 @@ Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census
       clock_(*views.Load()),
       state_(*views.Load()->state),
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket)),
+      throttle_(tuning),
       followed_at_(Now()),
       admission_(
           views, tuning.queue_bytes,
@@ -50,6 +52,7 @@ Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
            .compress = tuning.compress_records,
+           .background = &background,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .on_deposed =
                [this](const Error& error) {
@@ -68,7 +71,7 @@ Sequencer::Sequencer(const Storage& storage, const ViewCell& views, const Census
 
 Task<std::string> Sequencer::Run() {
   while (!ending_) {
-    Admit();
+    const Instant admit_time = Admit();
     const Instant seal_time = SealTime();
     const Duration patience = state_.settings.lease + kStallPatience;
     const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
@@ -79,7 +82,7 @@ Task<std::string> Sequencer::Run() {
     if (Now() >= seal_time) {
       Seal();
     } else {
-      co_await wake_.WaitUntil(std::min(seal_time, give_up_time));
+      co_await wake_.WaitUntil(std::min({admit_time, seal_time, give_up_time}));
     }
   }
   co_return *ending_;
@@ -124,6 +127,11 @@ void Sequencer::Release() {
   Wake();
 }
 
+void Sequencer::OnLayersChanged() {
+  throttle_.Reset();
+  Wake();
+}
+
 Result<Receipt> Sequencer::Administer(const Command& command) {
   const ClusterTime now = clock_.Next();
   Receipt receipt{now.ts};
@@ -153,24 +161,24 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   return receipt;
 }
 
-void Sequencer::Admit() {
-  if (successor_ || admission_.empty()) return;
+Instant Sequencer::Admit() {
+  if (successor_ || admission_.empty()) return Instant::max();
   const ViewPtr view = views_.Load();
   const Timestamp now = clock_.Read().ts;
   admission_.Expire(now);
-  if (IngestIsFull(*view)) {
+  if (throttle_.IsFull(*view)) {
     PROBE("sequencer.ingest_full");
-    return;
+    return Instant::max();
   }
+  if (Now() < throttle_.open_at()) return throttle_.open_at();
+  const size_t bytes_before = open_bytes_;
   while (open_bytes_ < tuning_.record_bytes) {
     std::optional<Proposal> proposal = admission_.Next(*view, now);
     if (!proposal) break;
     AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
   }
-}
-
-bool Sequencer::IngestIsFull(const View& view) const {
-  return view.generations.size() > 1 && view.ingest_bytes() >= tuning_.ingest_bytes;
+  throttle_.Charge(open_bytes_ - bytes_before, *view, now);
+  return Instant::max();
 }
 
 void Sequencer::AddVerdict(Verdict verdict) {

@@ -11,6 +11,7 @@
 #include "leader/census.h"
 #include "leader/cluster_clock.h"
 #include "leader/judge.h"
+#include "leader/throttle.h"
 #include "leader/tuning.h"
 #include "log/log_writer.h"
 
@@ -28,8 +29,8 @@ class Sequencer {
   };
 
   // The newest View must have applied the fence just before `first`.
-  Sequencer(const Storage& storage, const ViewCell& views, const Census& census,
-            const Tuning& tuning, LogPosition first, Handlers handlers);
+  Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
+            const Census& census, const Tuning& tuning, LogPosition first, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();
@@ -46,12 +47,13 @@ class Sequencer {
   // Whether no verdict awaits its confirmation.
   bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
   // Call after a pickup, which may have made room in ingest.
-  void Wake() { wake_.Notify(); }
+  void OnLayersChanged();
 
  private:
+  void Wake() { wake_.Notify(); }
   Result<Receipt> Administer(const Command& command);
-  void Admit();
-  bool IngestIsFull(const View& view) const;
+  // Judges the commits that may go now, and says when the throttle will let more go.
+  Instant Admit();
   void AddVerdict(Verdict verdict);
   Instant SealTime() const;
   void Seal();
@@ -69,6 +71,7 @@ class Sequencer {
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
   Judge judge_;
+  Throttle throttle_;
 
   Batch open_;
   size_t open_bytes_ = 0;

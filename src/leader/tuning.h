@@ -18,10 +18,12 @@ struct Tuning {
   Duration lull = 4ms;
   size_t probes_for_lulls = 20;
 
-  // The leader cuts early when the open generation reaches the first size, and holds writes when
-  // all of ingest reaches the second, which must be the larger.
+  // The leader cuts early when the open generation reaches the first size. It slows writes as all
+  // of ingest nears the second, which must be the larger, and holds them there.
   size_t generation_bytes = 256 * kMiB;
   size_t ingest_bytes = 640 * kMiB;
+  // While ingest grows faster than this, flushes and compactions use several threads.
+  size_t hurry_bytes_per_second = 64 * kMiB;
 
   // Bounds each queue of writes and of records. One message may always pass.
   size_t queue_bytes = 64 * kMiB;

@@ -16,6 +16,10 @@ Counter bytes_written("log_written_bytes", "Bytes of the log records that this n
 // Longer than the leader waits for a stalled log, so that only a rival's bytes end an attempt.
 constexpr Duration kCreatePatience = 1h;
 
+Task<Bytes> SealCompressed(ClusterId cluster, Record record) {
+  co_return SealRecord(cluster, Compressed(std::move(record)));
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options)
@@ -67,13 +71,25 @@ void LogWriter::SendWaiting() {
     record.confirmed = confirmed_;
     next_ = record.next();
 
-    Bytes object = SealRecord(cluster_, options_.compress ? Compressed(record) : record);
-    in_flight_.push_back({{std::move(record), std::move(object), now, lease_until}});
+    in_flight_.push_back({{.record = std::move(record), .began = now, .lease_until = lease_until}});
     tasks_.Spawn(Create(in_flight_.back()));
   }
 }
 
+// Large records mean heavy writes. The protocol thread is then the bottleneck, and most of its work
+// is copying their bytes.
+Task<Bytes> LogWriter::Seal(const Record& record) const {
+  if (options_.background == nullptr || record.bytes() < options_.record_bytes / 2) {
+    co_return SealRecord(cluster_, options_.compress ? Compressed(record) : record);
+  }
+  PROBE("log.sealed_in_background");
+  co_return co_await RunOn(*options_.background, [cluster = cluster_, record] {
+    return SealCompressed(cluster, record);
+  });
+}
+
 Task<> LogWriter::Create(Attempt& attempt) {
+  attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
   auto creation =
       Start(tasks_, CreateExactly(store_, RecordName(attempt.confirmation.record.position),
                                   attempt.confirmation.object, Lane::kLog, kCreatePatience));

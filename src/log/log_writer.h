@@ -28,6 +28,8 @@ class LogWriter {
     size_t record_bytes = 0;
     size_t records_in_flight = 0;
     bool compress = false;
+    // If set, large records are sealed there, and compressed whatever `compress` says.
+    Executor* background = nullptr;
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // The epoch is over: nothing more will be confirmed.
@@ -63,6 +65,7 @@ class LogWriter {
   void Split(const Bytes& batch, Duration lease);
   void SendWaiting();
   void ConfirmDurable();
+  Task<Bytes> Seal(const Record& record) const;
   Task<> Create(Attempt& attempt);
 
   Store& store_;

@@ -19,6 +19,8 @@ class BlockBuilder {
   void Add(std::string_view key, Timestamp ts, RowKind kind, uint64_t end);
 
   size_t count() const { return timestamps_.size(); }
+  std::string_view Key(size_t entry) const;
+  Timestamp last_ts() const { return {static_cast<int64_t>(timestamps_.back())}; }
   // About the size of the block without its tail.
   size_t head_bytes() const;
 
@@ -26,8 +28,6 @@ class BlockBuilder {
   std::string Finish(std::string_view tail) const;
 
  private:
-  std::string_view Key(size_t entry) const;
-
   std::string keys_;
   std::vector<uint64_t> key_bounds_ = {0};
   std::vector<uint64_t> timestamps_;

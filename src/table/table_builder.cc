@@ -24,6 +24,7 @@ constexpr RowKind kNoKind{};
 TableBuilder::TableBuilder(const Storage& storage, ObjectId id)
     : cluster_(storage.cluster),
       block_bytes_(storage.tuning.block_bytes),
+      table_bytes_(storage.tuning.table_bytes),
       info_{.id = id, .oldest_ts = Timestamp::Max()} {}
 
 void TableBuilder::Add(const RowView& row) {
@@ -42,18 +43,27 @@ void TableBuilder::Add(const RowView& row) {
   ++info_.rows;
   if (row.kind == RowKind::kDelete) ++info_.deletes;
 
-  if (order != 0 || key_hashes_.empty()) key_hashes_.push_back(KeyHash(row.key));
   payloads_.append(row.payload);
   data_.Add(row.key, row.ts, row.kind, payloads_.size());
 }
 
 uint64_t TableBuilder::estimated_size() const {
-  return out_.size() + data_.head_bytes() + payloads_.size() + index_.head_bytes() + indexes_bytes_;
+  const double shrinkage = placed_raw_bytes_ == 0 ? 1
+                                                  : static_cast<double>(out_.size()) /
+                                                        static_cast<double>(placed_raw_bytes_);
+  const auto drafts = static_cast<uint64_t>(shrinkage * static_cast<double>(unplaced_raw_bytes_));
+  return out_.size() + drafts + data_.head_bytes() + payloads_.size() + index_.head_bytes() +
+         indexes_bytes_;
 }
 
 BuiltTable TableBuilder::Finish() && {
   INVARIANT(!empty(), "a table has rows");
   if (data_.count() > 0) EndDataBlock();
+  for (DraftBlock& draft : drafts_) {
+    draft.Compress();
+    Place(draft);
+  }
+  INVARIANT_EQ(unplaced_raw_bytes_, 0U, "every draft has been given back");
   if (index_.count() > 0) EndIndexBlock();
 
   BlockBuilder root;
@@ -70,15 +80,31 @@ BuiltTable TableBuilder::Finish() && {
 }
 
 void TableBuilder::EndDataBlock() {
-  Append(data_.Finish(payloads_));
+  drafts_.push_back({data_, payloads_, data_.head_bytes() + payloads_.size()});
+  unplaced_raw_bytes_ += drafts_.back().raw_size;
   data_.Reset();
   payloads_.clear();
-  index_.Add(info_.last_key, last_ts_, kNoKind, out_.size());
+}
+
+void TableBuilder::Place(const DraftBlock& compressed) {
+  // A table that has come this far will probably fill, and growing by doubling would copy it.
+  if (out_.size() > table_bytes_ / 32) out_.reserve(table_bytes_ + (table_bytes_ / 8));
+  Append(compressed.bytes);
+  unplaced_raw_bytes_ -= compressed.raw_size;
+  placed_raw_bytes_ += compressed.raw_size;
+
+  const BlockBuilder& entries = compressed.entries;
+  for (size_t entry = 0; entry < entries.count(); ++entry) {
+    const uint64_t hash = KeyHash(entries.Key(entry));
+    if (key_hashes_.empty() || key_hashes_.back() != hash) key_hashes_.push_back(hash);
+  }
+  index_.Add(entries.Key(entries.count() - 1), entries.last_ts(), kNoKind, out_.size());
   if (index_.count() > std::max<size_t>(1, block_bytes_ / kIndexEntryBytes)) EndIndexBlock();
 }
 
 void TableBuilder::EndIndexBlock() {
-  indexes_.push_back({info_.last_key, last_ts_, index_.Finish(BuildFilter(key_hashes_))});
+  indexes_.push_back({std::string(index_.Key(index_.count() - 1)), index_.last_ts(),
+                      index_.Finish(BuildFilter(key_hashes_))});
   indexes_bytes_ += indexes_.back().block.size();
   index_.Reset(out_.size());
   key_hashes_.clear();

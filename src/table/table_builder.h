@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "table/block_builder.h"
@@ -14,6 +15,16 @@ struct BuiltTable {
   TableInfo info;
   // To be stored as ObjectName(ObjectKind::kTable, info.id).
   Bytes bytes;
+};
+
+// A data block before it has a place in its table. Compressing it is most of a table's cost, and
+// any thread may do that.
+struct DraftBlock {
+  void Compress() { bytes = entries.Finish(bytes); }
+
+  BlockBuilder entries;
+  std::string bytes;  // The payloads, and after Compress the whole block.
+  size_t raw_size = 0;
 };
 
 // Builds one table in memory. It does no I/O.
@@ -30,7 +41,12 @@ class TableBuilder {
   // About the size that the table would have if it ended here.
   uint64_t estimated_size() const;
 
-  // Needs at least one row.
+  // The blocks that have filled since the last call. Compress each, and give them all back in
+  // order.
+  std::vector<DraftBlock> TakeDrafts() { return std::exchange(drafts_, {}); }
+  void Place(const DraftBlock& compressed);
+
+  // Needs at least one row, and every draft that was taken. It compresses the rest itself.
   BuiltTable Finish() &&;
 
  private:
@@ -47,12 +63,16 @@ class TableBuilder {
 
   ClusterId cluster_;
   size_t block_bytes_;
+  size_t table_bytes_;
   TableInfo info_;
   Timestamp last_ts_;
   std::string out_;
 
   BlockBuilder data_;
   std::string payloads_;
+  std::vector<DraftBlock> drafts_;
+  uint64_t unplaced_raw_bytes_ = 0;
+  uint64_t placed_raw_bytes_ = 0;
   BlockBuilder index_;
   std::vector<uint64_t> key_hashes_;  // Of the keys under `index_`.
   std::vector<PendingIndex> indexes_;

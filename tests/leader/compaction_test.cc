@@ -32,6 +32,17 @@ TEST_F(CompactionTest, LoadInKeyOrderIsWrittenAboutOnce) {
   tree_.ExpectReadsMatch();
 }
 
+// As when several connections each send the next rows.
+TEST_F(CompactionTest, LoadNearlyInKeyOrderIsWrittenAboutOnce) {
+  for (uint64_t i = 0; i < 100'000; ++i) {
+    tree_.Put(Key(i ^ 15), tree_.Noise(200));
+    if (i % 1001 == 1000) tree_.CycleWithoutHistory();
+    ASSERT_LE(tree_.tree().row_runs.size(), kSmall.runs);
+  }
+  EXPECT_LT(tree_.table_bytes_written(), stored() * 11 / 10);
+  tree_.ExpectReadsMatch();
+}
+
 TEST_F(CompactionTest, LoadInRandomOrderIsWrittenAFewTimes) {
   for (uint64_t i = 0; i < 100'000; ++i) {
     tree_.Put(Key(i * 61'803 % 100'000), tree_.Noise(200));

@@ -201,5 +201,21 @@ TEST(Filter, HoldsItsKeysAndRefusesNearlyAllOthers) {
   EXPECT_LT(passed, 500);
 }
 
+TEST(Table, IsTheSameWhoeverCompressesItsBlocks) {
+  TestStorage test({.block_bytes = 256});
+  const ObjectId id{Timestamp{1}, 2};
+  TableBuilder alone(test.storage(), id);
+  TableBuilder helped(test.storage(), id);
+  for (const TestRow& row : NumberedRows(1000, Timestamp{1})) {
+    alone.Add(row.view());
+    helped.Add(row.view());
+    for (DraftBlock& draft : helped.TakeDrafts()) {
+      draft.Compress();
+      helped.Place(draft);
+    }
+  }
+  EXPECT_EQ(std::move(helped).Finish().bytes, std::move(alone).Finish().bytes);
+}
+
 }  // namespace
 }  // namespace varve

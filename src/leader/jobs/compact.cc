@@ -134,6 +134,7 @@ Task<Result<TreeEdit>> Compact(Job job) {
   Rewriter rewriter(job, tree.blobs);
   for (const Space space : kSpaces) {
     std::vector<Run>& runs = tree.runs(space);
+    SinkTables(runs, tuning);
     if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
       MergeStep step(*job.base, rewriter, space, runs, *merge);
       CO_RETURN_IF_ERROR(co_await step.Take());

@@ -12,7 +12,7 @@ constexpr size_t kRowCostBytes = 128;
 }  // namespace
 
 Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
-  RunWriter writer(uploader_, rewrite.space);
+  RunWriter writer(uploader_, rewrite.space, job_.compressors);
   size_t turn_bytes = 0;
   for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
     if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
@@ -47,7 +47,7 @@ Task<Status> Rewriter::EndTurn(RunWriter& writer) {
     co_return Error{ErrorCode::kUnavailable, "the job was cancelled"};
   }
   if (mover_.full()) CO_RETURN_IF_ERROR(co_await mover_.Release(writer));
-  co_return co_await writer.UploadFinishedTables();
+  co_return co_await writer.Advance();
 }
 
 Task<Result<std::vector<BlobEdit>>> Rewriter::Finish(Counter& written_bytes) {

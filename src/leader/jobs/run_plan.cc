@@ -1,6 +1,7 @@
 #include "leader/jobs/run_plan.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/hooks.h"
 #include "leader/jobs/blob_plan.h"
@@ -39,6 +40,23 @@ std::optional<Merge> BestMerge(const std::vector<Run>& runs, size_t count, doubl
     }
   }
   return best;
+}
+
+// Where the table would go in the run, unless it overlaps one there.
+std::optional<ptrdiff_t> PlaceIn(const Run& run, const TableInfo& table) {
+  const auto next = std::ranges::lower_bound(run.tables, table.first_key, {}, &TableInfo::last_key);
+  if (next != run.tables.end() && next->first_key <= table.last_key) return std::nullopt;
+  return next - run.tables.begin();
+}
+
+// False if the table overlaps the first of the runs.
+bool Sink(const TableInfo& table, std::span<Run> beneath) {
+  const auto blocked =
+      std::ranges::find_if(beneath, [&](const Run& run) { return !PlaceIn(run, table); });
+  if (blocked == beneath.begin()) return false;
+  Run& run = blocked[-1];
+  run.tables.insert(run.tables.begin() + PlaceIn(run, table).value(), table);
+  return true;
 }
 
 }  // namespace
@@ -84,6 +102,21 @@ void StartPurge(std::vector<Run>& runs, Timestamp horizon) {
     run.merging = &run != &runs.back();
     for (TableInfo& table : run.tables) table.due |= DeadBytes(table, horizon) > 0;
   }
+}
+
+void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
+  if (std::ranges::any_of(runs, &Run::merging)) return;
+  std::vector<Run> sunk = runs;
+  for (size_t i = sunk.size(); i-- > 0;) {
+    // Tiny runs are better merged, or their tables would pile up.
+    if (sunk[i].bytes() < tuning.table_bytes / 4) continue;
+    const std::span<Run> beneath = std::span(sunk).subspan(i + 1);
+    std::erase_if(sunk[i].tables, [&](const TableInfo& table) { return Sink(table, beneath); });
+    if (sunk[i].tables.empty()) sunk.erase(sunk.begin() + static_cast<ptrdiff_t>(i));
+  }
+  if (sunk.size() == runs.size()) return;
+  PROBE("compaction.tables_sunk");
+  runs = std::move(sunk);
 }
 
 void RemoveEmptyRuns(std::vector<Run>& runs) {

@@ -26,6 +26,11 @@ bool AnyTableIsDue(const std::vector<Run>& runs);
 bool IsWorthPurging(const Tree& tree, Timestamp horizon);
 void StartPurge(std::vector<Run>& runs, Timestamp horizon);
 
+// Moves tables down, unwritten, to the lowest run that they can reach without meeting their keys.
+// The runs of a load that is nearly in key order overlap only at their ends, and become two. It
+// changes nothing unless that leaves fewer runs.
+void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning);
+
 // A merge whose target is empty goes on into the run above.
 void RemoveEmptyRuns(std::vector<Run>& runs);
 

@@ -2,58 +2,84 @@
 
 #include <algorithm>
 
+#include "base/async.h"
 #include "leader/jobs/blob_plan.h"
 #include "table/blob_format.h"
 
 namespace varve {
+namespace {
+
+Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
+  for (DraftBlock& draft : drafts) draft.Compress();
+  co_return drafts;
+}
+
+}  // namespace
+
+RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors)
+    : uploader_(uploader), space_(space), compressors_(std::move(compressors)) {
+  if (compressors_.empty()) compressors_.push_back(&Executor::Current());
+}
 
 void RunWriter::Add(const RowView& row) {
   const Storage& storage = uploader_.storage();
-  const bool shadowed = builder_ && row.key == builder_->last_key();
-  if (builder_ && !shadowed && builder_->estimated_size() >= storage.tuning.table_bytes) EndTable();
-  if (!builder_) builder_.emplace(storage, uploader_.NewId());
-  builder_->Add(row);
+  const TableBuilder* open = building_.empty() ? nullptr : &building_.back().builder;
+  const bool shadowed = open != nullptr && row.key == open->last_key();
+  if (open == nullptr || (!shadowed && open->estimated_size() >= storage.tuning.table_bytes)) {
+    building_.push_back({TableBuilder(storage, uploader_.NewId())});
+  }
+  building_.back().builder.Add(row);
   if (space_ == Space::kRows) Note(row, shadowed);
 }
 
 void RunWriter::Note(const RowView& row, bool shadowed) {
+  Table& table = building_.back();
   uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
   if (row.kind == RowKind::kPointer) {
     const BlobPointer pointer = *DecodeBlobPointer(row.payload);
     weight += pointer.value_size;
-    notes_.blob_bytes += StoredValueSize(pointer.value_size);
+    table.notes.blob_bytes += StoredValueSize(pointer.value_size);
     if (IsSmallBlob(pointer.blob_size, uploader_.storage().tuning)) {
-      notes_.newest_small_blob = std::max(notes_.newest_small_blob, pointer.blob.ticket);
+      table.notes.newest_small_blob = std::max(table.notes.newest_small_blob, pointer.blob.ticket);
     }
   }
   const Timestamp shadowed_ts = shadowed ? last_ts_ : Timestamp{};
-  sampler_.Add(row, weight, row.kind == RowKind::kDelete ? row.ts : shadowed_ts);
+  table.sampler.Add(row, weight, row.kind == RowKind::kDelete ? row.ts : shadowed_ts);
   last_ts_ = row.ts;
 }
 
-void RunWriter::EndTable() {
-  if (!builder_) return;
-  TableInfo& info = finished_.emplace_back(std::move(*builder_).Finish()).info;
-  info.blob_bytes = notes_.blob_bytes;
-  info.newest_small_blob = notes_.newest_small_blob;
-  info.due = notes_.due;
-  info.samples = sampler_.Take(info);
-  builder_.reset();
-  notes_ = {};
-}
-
-Task<Status> RunWriter::UploadFinishedTables() {
-  for (; !finished_.empty(); finished_.pop_front()) {
-    auto& [info, bytes] = finished_.front();
-    CO_RETURN_IF_ERROR(co_await uploader_.Begin(ObjectKind::kTable, info.id, std::move(bytes)));
-    tables_.push_back(std::move(info));
+Task<Status> RunWriter::Advance(size_t open_tables) {
+  for (; building_.size() > open_tables; building_.pop_front()) {
+    co_await Compress(building_.front(), 0);
+    CO_RETURN_IF_ERROR(co_await Upload(building_.front()));
   }
+  // Enough that no compressor runs dry.
+  if (!building_.empty()) co_await Compress(building_.front(), (2 * compressors_.size()) - 1);
   co_return kOk;
 }
 
+Task<> RunWriter::Compress(Table& table, size_t most_unplaced) {
+  table.compressing.push_back(RunOn(
+      *compressors_[turn_++ % compressors_.size()],
+      [drafts = table.builder.TakeDrafts()]() mutable { return CompressAll(std::move(drafts)); }));
+  for (; table.compressing.size() > most_unplaced; table.compressing.pop_front()) {
+    const std::vector<DraftBlock> drafts = co_await table.compressing.front();
+    for (const DraftBlock& draft : drafts) table.builder.Place(draft);
+  }
+}
+
+Task<Status> RunWriter::Upload(Table& table) {
+  auto [info, bytes] = std::move(table.builder).Finish();
+  info.blob_bytes = table.notes.blob_bytes;
+  info.newest_small_blob = table.notes.newest_small_blob;
+  info.due = table.notes.due;
+  info.samples = table.sampler.Take(info);
+  return uploader_.Begin(ObjectKind::kTable, tables_.emplace_back(std::move(info)).id,
+                         std::move(bytes));
+}
+
 Task<Result<std::vector<TableInfo>>> RunWriter::Finish() {
-  EndTable();
-  CO_RETURN_IF_ERROR(co_await UploadFinishedTables());
+  CO_RETURN_IF_ERROR(co_await Advance(/*open_tables=*/0));
   co_return std::move(tables_);
 }
 

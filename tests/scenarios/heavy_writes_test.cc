@@ -1,0 +1,34 @@
+// Writers that offer more than the store can take.
+#include <gtest/gtest.h>
+
+#include "tests/scenarios/test_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+TEST(HeavyWriter, IsSlowedAndNeverRefusedWhileAFlushOutlastsItsDeadline) {
+  constexpr Tuning kTight{.generation_bytes = 1 * kMiB, .ingest_bytes = 4 * kMiB};
+  TestCluster cluster({.node = {.tuning = kTight}});
+  SimStore::Trap slow_tables(cluster.store(), {StoreOp::kCreate, "tables/"}, Fate::kHold);
+  TestClient client = cluster.follower().Connect();
+  int written = 0;
+  const auto write = [&] {
+    return Outcome(
+        client.Submit(Write(OpKind::kPut, fmt::format("k{}", written++), std::string(3000, 'v'))));
+  };
+
+  const Timestamp began = cluster.leader().Now();
+  while (cluster.leader().Now() < began + 3 * kRequestTimeout) ASSERT_EQ(write(), "OK");
+  EXPECT_GT(cluster.probe("sequencer.throttled"), 0);
+  EXPECT_EQ(cluster.probe("sequencer.ingest_full"), 0);
+
+  slow_tables.Release();
+  cluster.Cycle();
+  const auto throttled = cluster.probe("sequencer.throttled");
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(write(), "OK");
+  EXPECT_EQ(cluster.probe("sequencer.throttled"), throttled);
+  cluster.ExpectMatchesOracle();
+}
+
+}  // namespace
+}  // namespace varve::sim
