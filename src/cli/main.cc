@@ -11,9 +11,10 @@
 
 // jemalloc's settings. Huge pages spare reads most misses of the TLB, and few arenas keep down what
 // they waste. Pruned ingest stays long enough to hold the next generation, and a thread of
-// jemalloc's own returns the rest to the system.
+// jemalloc's own returns the rest to the system. Tables and blobs reuse memory as smaller things
+// do.
 extern "C" const char* const malloc_conf =  // NOLINT(readability-identifier-naming)
-    "thp:always,narenas:4,dirty_decay_ms:30000,background_thread:true";
+    "thp:always,narenas:4,dirty_decay_ms:30000,background_thread:true,oversize_threshold:0";
 
 namespace varve {
 namespace {

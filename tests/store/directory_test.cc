@@ -62,6 +62,17 @@ TEST_F(DirectoryStore, AbandonedTemporaryFilesAreNeverListedAndAreRemoved) {
   EXPECT_TRUE(fs::exists(in_use));
 }
 
+TEST_F(DirectoryStore, CreatesGoOnAfterTheirIdleTemporaryFolderIsRemoved) {
+  ASSERT_TRUE(store_.Create("first", "bytes").ok());
+  const fs::path folder = *fs::directory_iterator(directory_ / ".tmp");
+  std::ofstream(folder / "000000000000000a") << "half";
+  for (const fs::path& path : {folder / "000000000000000a", folder}) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - 1h);
+  }
+  EXPECT_TRUE(Eventually([&] { return !fs::exists(folder); }));
+  EXPECT_TRUE(store_.Create("second", "bytes").ok());
+}
+
 TEST_F(DirectoryStore, FailedWriteNamesItsCauseLeavesNothingAndPasses) {
   {
     const Limit small_disk(RLIMIT_FSIZE, kMiB);
@@ -70,7 +81,9 @@ TEST_F(DirectoryStore, FailedWriteNamesItsCauseLeavesNothingAndPasses) {
     EXPECT_THAT(Message(created), HasSubstr("File too large"));
   }
   EXPECT_THAT(store_.Names(""), IsEmpty());
-  EXPECT_TRUE(fs::is_empty(directory_ / ".tmp"));
+  for (const auto& folder : fs::directory_iterator(directory_ / ".tmp")) {
+    EXPECT_TRUE(fs::is_empty(folder));
+  }
   EXPECT_TRUE(store_.Create("tables/a", RandomText(2 * kMiB)).ok());
 }
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <ctime>
-#include <random>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -16,20 +14,11 @@
 namespace varve {
 namespace {
 
-// Listings skip it, as they do every name that starts with a dot.
-constexpr const char* kTemporaryDirectory = ".tmp/";
-// Removing a temporary file that is still in use only fails that create, so clocks may be wrong.
-constexpr time_t kAbandonedAfterSeconds = 60;
 constexpr size_t kMaxEstablished = 1024;
 
 // "a/b/" for both "a/b/c" and "a/b/c/".
 std::string ParentOf(const std::string& name) {
   return name.substr(0, name.rfind('/', name.size() - 2) + 1);
-}
-
-uint64_t RandomStart() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
 }
 
 // A sync of the log waits for whatever the disk has queued, so a large object is handed to the disk
@@ -56,17 +45,15 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
 
 }  // namespace
 
-Directory::Directory(File root) : root_(std::move(root)), next_temporary_(RandomStart()) {}
+Directory::Directory(File root) : root_(std::move(root)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
-  RETURN_IF_ERROR(Establish(kTemporaryDirectory));
   RETURN_IF_ERROR(Establish(ParentOf(name)));
 
-  const std::string temporary = fmt::format("{}{:016x}", kTemporaryDirectory, next_temporary_++);
-  ASSIGN_OR_RETURN(const File file, root_.Open(temporary, O_WRONLY | O_CREAT | O_EXCL));
-  absl::Cleanup discard = [&] { unlinkat(root_.fd(), temporary.c_str(), 0); };
-  RETURN_IF_ERROR(WriteDurably(file, bytes, lane));
-  RETURN_IF_ERROR(Publish(temporary, name));
+  ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
+  absl::Cleanup discard = [&] { unlinkat(root_.fd(), temporary.name.c_str(), 0); };
+  RETURN_IF_ERROR(WriteDurably(temporary.file, bytes, lane));
+  RETURN_IF_ERROR(Publish(temporary.name, name));
   std::move(discard).Cancel();
 
   if (PLANTED_BUG("skip_directory_sync")) return kOk;
@@ -176,20 +163,7 @@ Status Directory::Delete(const std::vector<std::string>& names) {
 
 void Directory::Tidy() {
   open_files_.CloseDeleted();
-
-  const Result<File> directory = root_.Open(kTemporaryDirectory, O_RDONLY | O_DIRECTORY);
-  if (!directory.ok()) return;
-  const Result<std::vector<File::Entry>> entries = directory->Entries();
-  if (!entries.ok()) return;
-  for (const File::Entry& entry : *entries) {
-    struct stat status{};
-    // The store may be someone's own directory, given by mistake: take only names like ours.
-    if (entry.name.size() == 16 && HexField(entry.name, 0) &&
-        fstatat(directory->fd(), entry.name.c_str(), &status, 0) == 0 &&
-        std::time(nullptr) - status.st_mtime > kAbandonedAfterSeconds) {
-      unlinkat(directory->fd(), entry.name.c_str(), 0);
-    }
-  }
+  staging_.Tidy();
 }
 
 }  // namespace varve

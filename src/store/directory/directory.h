@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -8,6 +7,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "store/directory/staging.h"
 #include "store/file.h"
 #include "store/open_files.h"
 #include "store/store.h"
@@ -40,7 +40,7 @@ class Directory {
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;
-  std::atomic<uint64_t> next_temporary_;
+  Staging staging_{root_};
   OpenFiles open_files_;
   std::mutex mutex_;
   absl::flat_hash_set<std::string> established_;
