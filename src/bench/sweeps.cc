@@ -117,7 +117,9 @@ Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger) {
   const auto sweep = std::make_shared<Sweep>("Loading ", ledger, ledger.own_keys());
   std::vector<Crew::Job> jobs;
   // More at once, from all drivers together, would only wait at the leader until they timed out.
-  const size_t at_once = std::max<size_t>(kBatchesInFlight / ledger.share().count, 1);
+  // Documents wait for the store twice, and their bytes do not go to the leader.
+  const size_t in_flight = ledger.dataset().documents() ? 2 * kBatchesInFlight : kBatchesInFlight;
+  const size_t at_once = std::max<size_t>(in_flight / ledger.share().count, 1);
   for (size_t job = 0; job < at_once; ++job) {
     const size_t turn = (ledger.share().index * at_once) + job;
     jobs.emplace_back([&, turn, sweep] { return LoadBatches(target, turn, ledger, *sweep); });

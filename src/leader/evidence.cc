@@ -62,7 +62,7 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
                            : evidence.as_of;
   CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), at));
 
-  if (commit.ops.size() > 1) {
+  if (commit.ops.size() != 1) {
     CO_RETURN_IF_ERROR(co_await LookUpMany(snapshot, commit, evidence));
   } else if (const Op& op = commit.ops.front(); HasCondition(commit, op)) {
     CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kRows, op.key));
