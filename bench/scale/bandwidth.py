@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 from .cluster import new_cluster
 from .figures import Figure, Figures
@@ -15,6 +16,15 @@ OFFERED_SHARES = (0.72, 0.6, 0.45, 0.3, 0.15)
 # Deletes and conflicts commit no value.
 BYTES_IN_A_WRITE = 0.8 * MEAN_DOCUMENT_BYTES
 KEPT_UP_MS = 1000
+
+
+@dataclass(frozen=True)
+class Outcome:
+    # Uploads include the values of writes that were then refused.
+    uploaded_bytes_per_s: float
+    rewritten_bytes_per_s: float
+    through_leader: float
+    report: Report
 
 
 def _raw_bytes_per_s(plan: Plan) -> float:
@@ -38,20 +48,27 @@ def _raw_bytes_per_s(plan: Plan) -> float:
     return files * len(noise) / took
 
 
-def _offer(plan: Plan, bytes_per_s: float) -> tuple[Report, float]:
-    """Gives the job's report, and what the leader received as a share of all uploads."""
+def _offer(plan: Plan, bytes_per_s: float) -> Outcome:
+    seconds = plan.seconds(20)
     options = {
         "profile": "whole-records",
         "documents": plan.keys(100_000),
         "reads": plan.per_second(1000),
         "writes": plan.per_second(bytes_per_s / BYTES_IN_A_WRITE),
-        "length": f"{plan.seconds(20)}s",
+        "length": f"{seconds}s",
     }
     settings = {"retention": "10s", "checkpoint-interval": "5s"}
     with new_cluster(plan, 4, settings, {}) as cluster, start_job(cluster, options) as job:
-        report = job.finish()
-        received = cluster.leader.info()["varve_link_received_bytes"]
-        return report, received / cluster.totals()["blob_written_bytes"]
+        loaded = cluster.totals()["blob_written_bytes"]
+        job.sleep_until(seconds)
+        totals = cluster.totals()
+        return Outcome(
+            uploaded_bytes_per_s=(totals["blob_written_bytes"] - loaded) / seconds,
+            rewritten_bytes_per_s=totals["blob_rewritten_bytes"] / seconds,
+            through_leader=cluster.leader.info()["varve_link_received_bytes"]
+            / totals["blob_written_bytes"],
+            report=job.finish(),
+        )
 
 
 def bandwidth(plan: Plan) -> Figures:
@@ -60,14 +77,18 @@ def bandwidth(plan: Plan) -> Figures:
     yield Figure("raw", raw / MIB, "MiB/s")
     carried = 0.0
     for share in OFFERED_SHARES:
-        report, through_leader = _offer(plan, share * raw)
+        outcome = _offer(plan, share * raw)
+        report = outcome.report
         loaded = report["scenario"]["documents"] * MEAN_DOCUMENT_BYTES / report["load_s"]
         p99_ms = wait_ms(report, "document_writes", "p99")
         yield Figure("offered", 100 * share, "% of raw")
         yield wrong_answers(report)
         yield Figure("  the load before it", 100 * loaded / raw, "% of raw")
+        yield Figure("  committed", 100 * report["document_bytes_written_per_s"] / raw, "% of raw")
+        yield Figure("  uploaded", 100 * outcome.uploaded_bytes_per_s / raw, "% of raw")
+        yield Figure("  rewritten", 100 * outcome.rewritten_bytes_per_s / raw, "% of raw")
         yield Figure("  writes' p99", p99_ms, "ms")
-        yield Figure("  sent to the leader", 100 * through_leader, "% of bytes", at_most=1)
+        yield Figure("  sent to the leader", 100 * outcome.through_leader, "% of bytes", at_most=1)
         if p99_ms <= KEPT_UP_MS:
             carried = report["document_bytes_written_per_s"]
             break
