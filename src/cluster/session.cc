@@ -7,14 +7,13 @@
 
 #include "base/codec.h"
 #include "base/hooks.h"
+#include "base/turn_meter.h"
 #include "cluster/context.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGetsInFlight = 64;
-// A millisecond or less of work. A longer read lets its thread serve others in between.
-constexpr size_t kKeysPerTurn = 512;
 // Limits on the reads of a pipeline that are fetched side by side.
 constexpr uint64_t kTogetherBytes = 1 * kMiB;
 constexpr Duration kTogetherPatience = 1s;
@@ -38,6 +37,7 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::stri
   result.entries.reserve(keys.size());
   TaskScope scope;
   std::list<Future<Result<Entry>>> gets;
+  TurnMeter turn;
   for (size_t bytes = 0, taken = 0; !keys.empty() || !gets.empty();) {
     if (gets.empty() && snapshot.GetFromMemory(keys, part, result.entries) > 0) {
       keys = keys.subspan(result.entries.size() - taken);
@@ -50,8 +50,9 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::stri
       gets.pop_front();
     }
     while (taken < result.entries.size()) {
-      bytes += result.entries[taken++].value.size();
-      if (taken % kKeysPerTurn == 0) co_await Yield();
+      const size_t size = result.entries[taken++].value.size();
+      bytes += size;
+      if (turn.Spend(size) && !keys.empty()) co_await Yield();
     }
     if (bytes > kMaxReadBytes) {
       co_return MakeError(ErrorCode::kInvalid,

@@ -3,6 +3,7 @@
 
 #include "base/async.h"
 #include "base/hooks.h"
+#include "base/turn_meter.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
 #include "table/merging_cursor.h"
@@ -14,9 +15,6 @@ namespace {
 constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
 // On a slow store, a page that went on until it was full could time out on every try.
 constexpr Duration kLongestPage = 1s;
-// A millisecond or so of work. A longer page lets its thread serve others in between.
-constexpr size_t kStepsPerTurn = 2'000;
-
 constexpr size_t kMostExpectedRows = 16'384;
 
 // A query's range, as the scan meets it.
@@ -113,8 +111,8 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
+  TurnMeter turn;
   for (size_t steps = 0;; ++steps) {
-    if (steps % kStepsPerTurn == kStepsPerTurn - 1) co_await Yield();
     if (cursor->waiting()) {
       CO_RETURN_IF_ERROR(co_await cursor->Load());
       slow = Now() - began > kLongestPage;
@@ -131,6 +129,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       break;
     }
     last_key = row.key;
+    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) co_await Yield();
 
     if (row.ts > ts_) {
       cursor->SkipTo(ts_);
@@ -153,8 +152,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
 
   std::vector<HistoryEntry> history;
   RowCollector rows(/*keys_only=*/false, /*expected_rows=*/1);
-  for (; history.size() < limit; cursor->Next()) {
-    if (history.size() % kStepsPerTurn == kStepsPerTurn - 1) co_await Yield();
+  for (TurnMeter turn; history.size() < limit; cursor->Next()) {
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
     if (cursor->done() || cursor->row().key != key) break;
     const RowView& row = cursor->row();
@@ -171,6 +169,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
           kMaxHistoryBytes / kMiB, history.size() - 1);
     }
     if (is_last) break;
+    if (turn.Spend(row.payload.size())) co_await Yield();
   }
 
   transfer_bytes_ += rows.bytes();

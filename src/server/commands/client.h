@@ -35,8 +35,11 @@ struct Watches {
 
 // The state of one connection that its commands can see.
 struct Client {
-  Client(Service& node_service, Gateway& gateway)
-      : service(node_service), session(gateway), id(++service.last_client_id) {}
+  Client(Service& node_service, Gateway& gateway, Callback progress_handler)
+      : service(node_service),
+        session(gateway),
+        on_progress(std::move(progress_handler)),
+        id(++service.last_client_id) {}
 
   // Where plain Redis commands read.
   When plain_when() const { return read_only ? When::Recent() : When::Latest(); }
@@ -45,6 +48,8 @@ struct Client {
   Service& service;
   Session session;
   Reply reply;
+  // Called when work that had to wait has added to `reply`.
+  Callback on_progress;
   int64_t id;
   std::string name;
   bool logged_in = false;

@@ -177,10 +177,11 @@ Task<> Interpreter::CollectVerdicts() {
       write.placed_reads->RefuseAll(Unplaced(verdict.error()), client_.reply);
       PopWrite();
     }
-    if (!placed_reads_due_ && (writes_.empty() || !writes_.front().verdict.ready())) on_progress_();
+    if (!placed_reads_due_ && (writes_.empty() || !writes_.front().verdict.ready()))
+      client_.on_progress();
   }
   collecting_ = false;
-  if (placed_reads_due_) on_progress_();
+  if (placed_reads_due_) client_.on_progress();
 }
 
 Task<> Interpreter::AnswerPlacedReads() {
@@ -195,14 +196,14 @@ Task<> Interpreter::AnswerPlacedReads() {
     PopWrite();
     tasks_.Spawn(CollectVerdicts());
   }
-  on_progress_();
+  client_.on_progress();
 }
 
 Task<> Interpreter::AnswerReads() {
   running_ = true;
   reads_.Answer(co_await reads_.ReadSome(client_.session), client_);
   running_ = false;
-  on_progress_();
+  client_.on_progress();
 }
 
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
@@ -213,7 +214,7 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   if (!status.ok()) client_.reply.Fail(status.error());
   request.Clear();
   running_ = false;
-  on_progress_();
+  client_.on_progress();
 }
 
 Task<Status> Interpreter::RunInTransaction(const CommandSpec& spec, const Request& request) {

@@ -17,9 +17,8 @@ namespace varve::resp {
 // and they are made at its timestamp, which lies between those of the writes (W5).
 class Interpreter {
  public:
-  // `on_progress` is called when work that had to wait has added replies.
   Interpreter(Service& service, Gateway& gateway, Callback on_progress)
-      : client_(service, gateway), on_progress_(std::move(on_progress)) {}
+      : client_(service, gateway, std::move(on_progress)) {}
 
   Client& client() { return client_; }
   const Client& client() const { return client_; }
@@ -67,7 +66,6 @@ class Interpreter {
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
 
   Client client_;
-  Callback on_progress_;
   bool running_ = false;
   bool collecting_ = false;
   bool placed_reads_due_ = false;  // Those of the first of `writes_`, which have their timestamp.

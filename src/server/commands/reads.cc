@@ -1,6 +1,7 @@
 // Varve's own reads.
 #include <array>
 
+#include "base/turn_meter.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
 #include "server/commands/values.h"
@@ -54,11 +55,15 @@ Task<Status> RunRange(Call call) {
   reply.Integer(page.ts);
   reply.BulkOrNil(page.next);
   reply.Array(page.rows.size());
-  for (const PageRow& row : page.rows) {
+  for (TurnMeter turn; const PageRow& row : page.rows) {
     reply.Array(3);
     reply.Bulk(row.key.view());
     keys_only ? reply.Nil() : reply.Bulk(row.value);
     reply.Integer(row.version);
+    if (!turn.Spend(row.value.size())) continue;
+    // The client takes in this part while the next is encoded.
+    call.client.on_progress();
+    co_await Yield();
   }
   co_return kOk;
 }
