@@ -16,6 +16,8 @@ constexpr size_t kTypicalPieceBytes = 4 * kKiB;
 constexpr size_t kChainsPerPiece = 2;
 // An entry and its buffer's reference count.
 constexpr size_t kEntryBytes = 192;
+// A buffer from make_shared ends with its reference count.
+constexpr size_t kCountBytes = 24;
 // The part of the budget that is set aside for evicted pieces that are not yet freed.
 constexpr size_t kEvictedShare = 64;
 
@@ -54,6 +56,7 @@ void MemoryCache::Reader::Prefetch(const PieceKey& key, int hop) const {
 void MemoryCache::Reader::PrefetchBytes(const PieceKey& key, size_t most) const {
   if (const Entry* entry = cache_.EntryOf(key)) {
     varve::Prefetch(entry->bytes.data(), std::min(entry->bytes.size(), most));
+    varve::Prefetch(entry->bytes.view().end(), kCountBytes);
   }
 }
 

@@ -31,7 +31,7 @@ class MemoryCache {
     const Bytes* Find(const PieceKey& key);
     // A hint that the piece will be wanted. Give it for each hop in turn, with other work between.
     void Prefetch(const PieceKey& key, int hop) const;
-    // The hint that follows the last hop. It fetches the start of the piece.
+    // The hint that follows the last hop. It fetches the start of the piece, and its count.
     void PrefetchBytes(const PieceKey& key, size_t most) const;
 
    private:

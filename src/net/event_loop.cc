@@ -11,6 +11,7 @@
 #include <absl/time/time.h>
 
 #include "base/invariant.h"
+#include "base/prefetch.h"
 
 namespace varve {
 namespace {
@@ -70,6 +71,11 @@ EventLoop::EventLoop()
   Control(EPOLL_CTL_ADD, alarm_, EPOLLIN | EPOLLET, nullptr);
 }
 
+EventLoop::~EventLoop() {
+  Stop();
+  const std::scoped_lock no_wakers(waking_);
+}
+
 EventLoop& EventLoop::Current() { return dynamic_cast<EventLoop&>(Executor::Current()); }
 
 void EventLoop::Start(std::string name, int niceness) {
@@ -104,13 +110,20 @@ void EventLoop::Discard() {
   std::exchange(timers_, {});
 }
 
+// The loop is woken outside `mutex_`, which it takes first thing, often on this very core.
 void EventLoop::Post(Callback callback) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (stopped_) return;
   posted_.push_back(std::move(callback));
-  // Under the lock, since the callback may be what lets this loop be destroyed.
-  if (std::exchange(sleeping_, false)) eventfd_write(waker_.number(), 1);
-  pause_ended_.notify_one();
+  const Rest rest = std::exchange(rest_, Rest::kNone);
+  if (rest == Rest::kNone) return;
+  const std::shared_lock waking(waking_);
+  lock.unlock();
+  if (rest == Rest::kSleep) {
+    eventfd_write(waker_.number(), 1);
+  } else {
+    pause_ended_.notify_one();
+  }
 }
 
 void EventLoop::PostAt(Instant when, Callback callback) {
@@ -145,7 +158,10 @@ bool EventLoop::PauseUntilPoll() {
   if (!deferred_.empty()) return false;
   if (!timers_.empty()) end = std::min(end, timers_.front().when);
   std::unique_lock lock(mutex_);
-  return !pause_ended_.wait_for(lock, end - now, [this] { return !posted_.empty(); });
+  rest_ = Rest::kPause;
+  const bool posted = pause_ended_.wait_for(lock, end - now, [this] { return !posted_.empty(); });
+  rest_ = Rest::kNone;
+  return !posted;
 }
 
 void EventLoop::Poll() {
@@ -154,10 +170,11 @@ void EventLoop::Poll() {
                                sleep ? -1 : 0);
   if (sleep) {
     const std::scoped_lock lock(mutex_);
-    sleeping_ = false;
+    rest_ = Rest::kNone;
   }
   unserved_ = std::span(events_).first(std::max(count, 0));
   if (unserved_.size() < events_.size()) pacer_.OnPoll(Now());
+  for (const epoll_event& event : unserved_) Prefetch(event.data.ptr, sizeof(Pollable));
   while (!unserved_.empty()) {
     const epoll_event event = unserved_.front();
     unserved_ = unserved_.subspan(1);
@@ -182,8 +199,8 @@ bool EventLoop::PrepareToSleep() {
     }
   }
   const std::scoped_lock lock(mutex_);
-  sleeping_ = posted_.empty();
-  return sleeping_;
+  if (posted_.empty()) rest_ = Rest::kSleep;
+  return posted_.empty();
 }
 
 void EventLoop::RunTimers() {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <shared_mutex>
 #include <span>
 #include <string>
 #include <thread>
@@ -67,7 +68,7 @@ class EventLoop final : public Executor {
   EventLoop();
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
-  ~EventLoop() override { Stop(); }
+  ~EventLoop() override;
 
   // The loop that is running the caller.
   static EventLoop& Current();
@@ -109,6 +110,8 @@ class EventLoop final : public Executor {
   friend class Pollable;
   using PollableList =
       boost::intrusive::list<Pollable, boost::intrusive::constant_time_size<false>>;
+
+  enum class Rest : uint8_t { kNone, kPause, kSleep };
 
   struct Timer {
     Instant when;
@@ -157,10 +160,12 @@ class EventLoop final : public Executor {
   Instant alarm_time_ = kLongAgo;
   std::vector<Callback> running_;
 
+  // Held by posts that are waking the loop, since their callback may be what lets it be destroyed.
+  std::shared_mutex waking_;
   std::mutex mutex_;  // Guards the members below.
   std::vector<Callback> posted_;
   std::condition_variable pause_ended_;
-  bool sleeping_ = false;
+  Rest rest_ = Rest::kNone;
   bool stopped_ = false;
 };
 

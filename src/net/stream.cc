@@ -175,6 +175,7 @@ void Stream::OnReady(uint32_t events) {
 
 void Stream::Receive() {
   thread_local std::string buffer(kReceiveBytes, '\0');
+  handler_.OnReadable();
   const ssize_t count = recv(descriptor().number(), buffer.data(), buffer.size(), 0);
   if (count < 0) {
     if (errno != EAGAIN) Fail(Broken(SystemMessage()));

@@ -26,6 +26,8 @@ class Stream final : private Pollable {
    public:
     virtual ~Handler() = default;
 
+    // Input is about to be read. The system call gives time to prefetch what OnData will touch.
+    virtual void OnReadable() const {}
     // `bytes` is valid only during the call.
     virtual void OnData(std::string_view bytes) = 0;
     // The stream is closed and nothing more is called. `reason` is for people.

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "net/stream.h"
 #include "server/commands/interpreter.h"
 #include "server/resp/request_parser.h"
@@ -29,6 +30,7 @@ class Connection final : private Stream::Handler {
  private:
   static constexpr uint64_t kOpenEnded = UINT64_MAX;
 
+  void OnReadable() const override { Prefetch(this, sizeof(*this)); }
   void OnData(std::string_view bytes) override;
   void OnDrained() override;
   bool OnEndOfInput() override;

@@ -2,7 +2,8 @@
 
 #include <span>
 #include <string>
-#include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "server/commands/command.h"
 
@@ -33,7 +34,7 @@ class ReadQueue {
 
   When when_;
   PointRead::Teller tell_ = nullptr;
-  std::vector<std::string> keys_;
+  absl::InlinedVector<std::string, 1> keys_;
   size_t key_bytes_ = 0;
   // How many to look up at once. It shrinks where they cannot all be answered at once, since the
   // search for the rest is wasted.

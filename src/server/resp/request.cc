@@ -28,7 +28,11 @@ void Request::Begin(size_t size) {
 }
 
 void Request::Append(std::string_view part) {
-  (spans_.back().own ? *own_.back() : shared_).append(part);
+  if (spans_.back().own) {
+    own_.back()->append(part);
+  } else {
+    shared_.insert(shared_.end(), part.begin(), part.end());
+  }
 }
 
 void Request::Clear() {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
 
 #include "base/bytes.h"
@@ -39,8 +40,9 @@ class Request {
     bool own = false;
   };
 
-  std::vector<Span> spans_;
-  std::string shared_;
+  // A point read fits in the request itself.
+  absl::InlinedVector<Span, 4> spans_;
+  absl::InlinedVector<char, 64> shared_;
   std::vector<std::shared_ptr<std::string>> own_;
   size_t bytes_ = 0;
 };
