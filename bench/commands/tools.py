@@ -38,8 +38,8 @@ def few_rows(rig: Rig) -> Cases:
 
 
 def many_rows(rig: Rig) -> Cases:
-    """Import, export, backup, restore, verify and start-up on 2 million rows."""
-    rows = rig.data.rows("order", rig.size(2_000_000))
+    """Import, export, backup, restore, verify and start-up on a million rows."""
+    rows = rig.data.rows("order", rig.size(1_000_000))
     text = b"".join(b"%b\t%b\n" % row for row in rows.items())
     path = rig.directory / "rows.tsv"
     disk = copy_in = copy_out = _write_and_sync(rig, path, text)
