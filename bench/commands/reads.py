@@ -11,7 +11,8 @@ LARGE_REPEATS = 5
 def reads(rig: Rig) -> Cases:
     """Point reads and multi-key reads, of present and absent keys and of large values."""
     rows = rig.data.rows("order", rig.size(500_000))
-    large = {key: rig.data.randbytes(rig.size(32 << 20)) for key in rig.data.keys("film", 3)}
+    size = rig.size(32 << 20)
+    large = {key: rig.data.randbytes(size) for key in rig.data.keys("film", 3)}
     versions = rig.load(rows)
     rig.load(large, per_commit=1)
     rig.load_redis(rows | large)
@@ -20,7 +21,7 @@ def reads(rig: Rig) -> Cases:
         yield from _many_keys(rig, layer, rows, versions)
         for name, *more in (["STRLEN"], ["GETRANGE", "1000", "2000"], ["GET"]):
             commands = each([name, key, *more] for key in large)
-            yield rig.beside_redis(f"{name}, 32 MiB value, {layer}", commands)
+            yield rig.beside_redis(f"{name}, {size >> 10} KiB value, {layer}", commands)
 
 
 def _single_keys(rig: Rig, layer: str, rows: Rows, versions: dict[bytes, int]) -> Cases:

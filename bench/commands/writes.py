@@ -22,9 +22,9 @@ def writes(rig: Rig) -> Cases:
     for layer in rig.layers():
         yield from _single_keys(rig, layer, unused, lambda key: rows[key])
         yield from _many_keys(rig, layer, unused)
-    for size in (1 << 16, 1 << 20, 32 << 20):
+    for size in map(rig.size, (1 << 16, 1 << 20, 32 << 20)):
         keys = rig.data.keys("film", LARGE_REPEATS)
-        commands = each(["SET", key, rig.data.randbytes(rig.size(size))] for key in keys)
+        commands = each(["SET", key, rig.data.randbytes(size)] for key in keys)
         yield rig.beside_redis(f"SET, {size >> 10} KiB value", commands)
 
     keys = rig.redis("KEYS", "*")

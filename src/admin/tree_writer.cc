@@ -14,7 +14,7 @@ Job JobOn(const std::shared_ptr<const Checkpoint>& base) {
 
 }  // namespace
 
-std::string_view RowBatch::Copy(std::string_view bytes) {
+std::string_view RowBatch::Copy(std::string_view bytes) const {
   auto* copy = reinterpret_cast<char*>(copies->Allocate(bytes.size()));
   return {copy, bytes.copy(copy, bytes.size())};
 }

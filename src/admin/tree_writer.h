@@ -17,7 +17,7 @@ namespace varve {
 // Rows, with the memory that they point to. Values of any size are inline.
 struct RowBatch {
   // Both give bytes that last as long as the batch.
-  std::string_view Copy(std::string_view bytes);
+  std::string_view Copy(std::string_view bytes) const;
   std::string_view Keep(Bytes bytes) { return kept.emplace_back(std::move(bytes)).view(); }
 
   std::vector<RowView> rows;

@@ -3,9 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
-#include <functional>
 #include <iterator>
-#include <numeric>
 
 #include <fmt/format.h>
 #include <rapidjson/encodings.h>
@@ -71,8 +69,9 @@ bool MoveSimpleBytes(std::string& out, std::string_view& bytes, const Escapes& e
 
 size_t Utf8Prefix(std::string_view bytes) {
   constexpr uint64_t kHighBits = 0x8080'8080'8080'8080;
-  const char all_bits = std::accumulate(bytes.begin(), bytes.end(), '\0', std::bit_or<char>());
-  if (static_cast<uint8_t>(all_bits) < 0x80) return bytes.size();
+  uint8_t all_bits = 0;
+  for (const char byte : bytes) all_bits |= static_cast<uint8_t>(byte);
+  if (all_bits < 0x80) return bytes.size();
   std::string_view rest = bytes;
   while (!rest.empty()) {
     uint64_t word = kHighBits;

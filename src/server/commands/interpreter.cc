@@ -51,9 +51,11 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
   const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
   const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
   const std::optional<PointRead> read = AsPointRead(spec, request);
-  const bool taken = writes_.empty() ? (read ? reads_.TryAdd(*read) : reads_.empty())
-                                     : (read ? reads_.TryAddBehindWrites(*read) : overlaps);
-  if (!taken) return false;
+  if (read) {
+    if (!(writes_.empty() ? reads_.TryAdd(*read) : reads_.TryAddBehindWrites(*read))) return false;
+  } else if (writes_.empty() ? !reads_.empty() : !overlaps) {
+    return false;
+  }
 
   commands.Add();
   if (read) {
