@@ -149,6 +149,19 @@ def write_acknowledged_with_no_store(f: Forgery) -> None:
         f.change(request, reply=1)
 
 
+@breaks("cut-off-refuses-writes", "stopped-store-refuses-writes")
+def plain_put_gets_lagging(f: Forgery) -> None:
+    for request in f.during("follower-cut", 0, "PUT") + f.during("store-stopped", 0, "PUT"):
+        f.fail(request, "LAGGING")
+
+
+@breaks("stopped-store-refuses-writes")
+def small_blind_put_gets_unavailable(f: Forgery) -> None:
+    for request in f.during("store-stopped", 0, "PUT"):
+        if len(request.args) == 3:
+            f.fail(request, "UNAVAILABLE")
+
+
 def _changed_events(name: str, check: str, kind: str, /, **fields: Any) -> None:
     def tamper(f: Forgery) -> None:
         f.drop_events("stall")

@@ -4,12 +4,13 @@ from collections.abc import Iterator
 
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
-from audit.checker.writes import Outcome
-from audit.record import CLOSED, SILENCE, Event, Request
+from audit.checker.writes import Outcome, Write
+from audit.record import CLOSED, SILENCE, Event, Request, full_size
 
 LAG_LIMIT = 5
 REPLACED_WITHIN = 10
-# The docs give no figures for "at once" and "about one lease". These are the audit's readings.
+UPLOADED_SIZE = 4096
+# The docs give no figures for "at once" and "a little over one lease". These are the audit's.
 AT_ONCE = 0.5
 ABOUT_ONE_LEASE = 2
 
@@ -49,14 +50,31 @@ def _expect_refusals(e: Evidence, v: Verdict, kind: str, after: float, *whens: s
                 v.expect(request.error == "LAGGING", read)
 
 
-def _answers_to_writes(e: Evidence, kind: str) -> Iterator[Request]:
+def _answers_to_writes(e: Evidence, kind: str) -> Iterator[tuple[Write, Request]]:
     """Of writes that were sent once, and answered, inside such a situation."""
-    copies = [copy for write in e.writes if len(write.copies) == 1 for copy in write.copies]
+    copies = [(w, copy) for w in e.writes if len(w.copies) == 1 for copy in w.copies]
     for situation in _situations(e, kind):
-        for copy in copies:
+        for write, copy in copies:
             answered = copy.received < situation.end and copy.error not in (SILENCE, CLOSED)
             if answered and _inside(situation, copy):
-                yield copy
+                yield write, copy
+
+
+def _fairly_refused(copy: Request) -> bool:
+    """Only the commands that read at LATEST before they write may get LAGGING."""
+    name, options = copy.args[0], copy.args[3:4]
+    reads_first = name in ("GETDEL", "DELIFEQ", "EXEC") or (
+        name == "SET" and options in (["GET"], ["IFEQ"])
+    )
+    return copy.error in ("NOLEADER", "UNKNOWN") or (reads_first and copy.error == "LAGGING")
+
+
+def _needs_the_store(write: Write) -> bool:
+    """To upload a value, or to look up a key: for a condition, a delete or an increment."""
+    return bool(write.conditions) or any(
+        not isinstance(value, str) or full_size(value) >= UPLOADED_SIZE
+        for value in write.effects.values()
+    )
 
 
 @promise(nodes=3)
@@ -105,8 +123,8 @@ def cut_off_refuses_latest(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def cut_off_refuses_writes(e: Evidence, v: Verdict) -> None:
-    for copy in _answers_to_writes(e, "follower-cut"):
-        v.expect(copy.error in ("NOLEADER", "UNKNOWN"), copy)
+    for _, copy in _answers_to_writes(e, "follower-cut"):
+        v.expect(_fairly_refused(copy), copy)
 
 
 @promise(nodes=3)
@@ -139,8 +157,9 @@ def leaderless_refuses(e: Evidence, v: Verdict) -> None:
 
 @promise()
 def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
-    for copy in _answers_to_writes(e, "store-stopped"):
-        v.expect(copy.error in ("NOLEADER", "UNKNOWN"), copy)
+    for write, copy in _answers_to_writes(e, "store-stopped"):
+        unavailable = copy.error == "UNAVAILABLE" and _needs_the_store(write)
+        v.expect(_fairly_refused(copy) or unavailable, copy)
 
 
 @promise()

@@ -41,7 +41,7 @@ def no_crash(e: Evidence, v: Verdict) -> None:
 
 
 def _could_not_start(e: Evidence, ended: Event) -> bool:
-    """A node must probe the store as it starts, and exits with 1 or 2 if that fails."""
+    """A node must probe the store as it starts, and exits with 1 if that fails."""
     starts = e.timeline.events("start")
     started = max((s.at for s in starts if s.node == ended.node and s.at < ended.at), default=0)
     served = any(
@@ -49,7 +49,9 @@ def _could_not_start(e: Evidence, ended: Event) -> bool:
         for request, _ in e.timeline.infos
     )
     storeless = e.timeline.faults(STORE_FAULTS, ended.node, started, ended.at)
-    return ended.code in (1, 2) and bool(storeless) and not served
+    # A directory that it may not open counts as a wrong store, for which the code is 2.
+    codes = (1,) if e.settings.minio else (1, 2)
+    return ended.code in codes and bool(storeless) and not served
 
 
 @promise()
