@@ -7,6 +7,8 @@
 #include "cache/fetch.h"
 #include "cache/flights.h"
 #include "cache/memory_cache.h"
+#include "cache/shared/piece_server.h"
+#include "cache/shared/record_cache.h"
 #include "cache/unit_tier.h"
 
 namespace varve {
@@ -17,8 +19,18 @@ Counter misses("cache_misses",
 
 class TieredCache : public Cache {
  public:
-  TieredCache(Store& store, ClusterId cluster, size_t memory_bytes, std::unique_ptr<UnitTier> disk)
-      : store_(store), cluster_(cluster), memory_(memory_bytes), disk_(std::move(disk)) {}
+  TieredCache(Store& store, ClusterId cluster, const CacheOptions& options,
+              std::unique_ptr<UnitStore> units)
+      : store_(store),
+        cluster_(cluster),
+        memory_(options.memory_bytes),
+        peers_(units ? options.peers : PeerAccess()) {
+    if (!units) return;
+    disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
+    if (options.peers.executor == nullptr) return;
+    server_.emplace(options.peers,
+                    [this](Question question) { return Answer(std::move(question)); });
+  }
 
   MemoryCache& memory() override { return memory_; }
 
@@ -50,13 +62,25 @@ class TieredCache : public Cache {
   }
 
   void SetMembers(std::vector<std::string> addresses) override {
-    if (disk_) disk_->SetMembers(std::move(addresses));
+    peers_.SetMembers(std::move(addresses));
+  }
+
+  void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }
+
+  Task<std::optional<Bytes>> FindRecord(std::string name) override {
+    return records_.Find(std::move(name));
   }
 
   size_t memory_bytes() const override { return memory_.bytes(); }
   uint64_t disk_bytes() const override { return disk_ ? disk_->bytes() : 0; }
 
  private:
+  Task<Result<Bytes>> Answer(Question question) {
+    if (question.want == Want::kMeet) co_return peers_.Welcome(question.name);
+    if (question.want == Want::kRecord) co_return co_await records_.Fetch(question.name);
+    co_return co_await disk_->Serve(question.want, question.piece);
+  }
+
   Task<Result<Bytes>> LoadAlone(Piece piece, PieceDecoder decoder) {
     // Another load may have landed since the caller looked.
     if (std::optional<Bytes> decoded = Find(piece)) co_return *std::move(decoded);
@@ -83,8 +107,11 @@ class TieredCache : public Cache {
   Store& store_;
   const ClusterId cluster_;
   MemoryCache memory_;
-  const std::unique_ptr<UnitTier> disk_;  // May be null.
   Flights flights_;
+  Peers peers_;
+  RecordCache records_{store_, memory_, peers_};
+  std::unique_ptr<UnitTier> disk_;  // May be null.
+  std::optional<PieceServer> server_;
 };
 
 }  // namespace
@@ -101,12 +128,7 @@ Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
 
 std::unique_ptr<Cache> Cache::Over(Store& store, ClusterId cluster, const CacheOptions& options,
                                    std::unique_ptr<UnitStore> units) {
-  std::unique_ptr<UnitTier> tier;
-  if (units) {
-    tier =
-        std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, options.peers);
-  }
-  return std::make_unique<TieredCache>(store, cluster, options.memory_bytes, std::move(tier));
+  return std::make_unique<TieredCache>(store, cluster, options, std::move(units));
 }
 
 }  // namespace varve

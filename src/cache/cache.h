@@ -74,7 +74,7 @@ class Cache {
   // For stored bytes that failed their check: drops the cached copies, and reads the store's.
   virtual Task<Result<Bytes>> Refetch(Piece piece) = 0;
 
-  // The next four do nothing without a disk cache.
+  // The next six do nothing without a disk cache.
   // Takes a table that this node has just written, so that it need not fetch it back.
   virtual void Keep(ObjectId table, const Bytes& bytes) = 0;
   // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get.
@@ -83,6 +83,11 @@ class Cache {
   virtual void ExpectTables(uint64_t bytes) = 0;
   // The peer addresses of the live nodes.
   virtual void SetMembers(std::vector<std::string> addresses) = 0;
+  // Until the first SetMembers, it learns of peers from the node at this address.
+  virtual void MeetAt(std::string address) = 0;
+  // A durable record of the log, unchecked, shared with those peers. It gives nothing after
+  // SetMembers, and that never means that the record is missing.
+  virtual Task<std::optional<Bytes>> FindRecord(std::string name) = 0;
 
   virtual size_t memory_bytes() const = 0;
   virtual uint64_t disk_bytes() const = 0;

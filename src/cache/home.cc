@@ -48,7 +48,7 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit, bool on_probation) {
 }
 
 Task<Result<Bytes>> Home::Bring(UnitPart part) {
-  PeerAnswer bytes = co_await peers_.Ask(peers_.Place(part.unit), Want::kHeld, part.piece());
+  PeerAnswer bytes = co_await peers_.Ask(peers_.Place(part.unit), {Want::kHeld, part.piece()});
   if (bytes) {
     PROBE("cache.former_home_had_it");
   } else {

@@ -30,16 +30,13 @@ Bytes Joined(const std::vector<Bytes>& parts, uint64_t size) {
 }  // namespace
 
 UnitTier::UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes,
-                   const PeerAccess& access)
+                   Peers& peers)
     : store_(store),
       units_(std::move(units)),
       table_unit_bytes_(table_unit_bytes),
       misses_(units_->budget() / table_unit_bytes),
-      peers_(access),
-      home_(store, *units_, peers_, misses_) {
-  if (access.executor == nullptr) return;
-  server_.emplace(access, [this](Want want, Piece piece) { return Serve(want, piece); });
-}
+      peers_(peers),
+      home_(store, *units_, peers_, misses_) {}
 
 Task<Result<Bytes>> UnitTier::Read(Piece piece) {
   std::vector<Bytes> found;
@@ -63,7 +60,7 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   Placement placement = peers_.Place(part.unit);
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
-    const Future<PeerAnswer> answer = peers_.Ask(placement, Want::kPiece, part.piece());
+    const Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kPiece, part.piece()});
     if (table && copying_ < kMaxCopies && Belongs(placement)) {
       Executor::Current().tasks().Spawn(Copy(part.unit));
     }
@@ -109,13 +106,13 @@ Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part) {
     disk_hits.Add();
     co_return bytes;
   }
-  co_return co_await peers_.Ask(peers_.Place(part.unit), Want::kHeld, part.piece());
+  co_return co_await peers_.Ask(peers_.Place(part.unit), {Want::kHeld, part.piece()});
 }
 
 void UnitTier::Discard(const Piece& piece) {
   for (const UnitPart& part : PartsOf(piece, table_unit_bytes_)) {
     units_->Discard(part.unit);
-    std::ignore = peers_.Ask(peers_.Place(part.unit), Want::kDiscard, part.piece());
+    std::ignore = peers_.Ask(peers_.Place(part.unit), {Want::kDiscard, part.piece()});
   }
 }
 
@@ -157,7 +154,7 @@ Task<Result<Bytes>> UnitTier::CopyAlone(Piece unit) {
   if (units_->Contains(unit) || !units_->Accepts(unit)) co_return Bytes();
   ++copying_;
   const absl::Cleanup leave = [this] { --copying_; };
-  if (const PeerAnswer bytes = co_await peers_.Ask(peers_.Place(unit), Want::kUnit, unit)) {
+  if (const PeerAnswer bytes = co_await peers_.Ask(peers_.Place(unit), {Want::kUnit, unit})) {
     units_->Add(unit, *bytes);
   }
   co_return Bytes();

@@ -2,11 +2,9 @@
 
 #include <atomic>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "cache/home.h"
-#include "cache/shared/piece_server.h"
 
 namespace varve {
 
@@ -15,8 +13,7 @@ namespace varve {
 // its disk has room for them. Any executor may call. Cache has the methods' contracts.
 class UnitTier {
  public:
-  UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes,
-           const PeerAccess& access);
+  UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes, Peers& peers);
 
   // Fills the disks, and counts as a use of them.
   Task<Result<Bytes>> Read(Piece piece);
@@ -24,18 +21,18 @@ class UnitTier {
   Task<Result<Bytes>> Peek(Piece piece, Lane lane);
   // Drops the piece's units here, and at the peer that they may have come from.
   void Discard(const Piece& piece);
+  // Answers a peer, whose piece may make no sense.
+  Task<Result<Bytes>> Serve(Want want, Piece piece);
 
   void Keep(const Piece& table, const Bytes& bytes);
   Task<> Prefetch(std::vector<Piece> tables);
   void ExpectTables(uint64_t bytes) { table_bytes_ = bytes; }
-  void SetMembers(std::vector<std::string> addresses) { peers_.SetMembers(std::move(addresses)); }
 
   uint64_t bytes() const { return units_->bytes(); }
 
  private:
   Task<Result<Bytes>> Fetch(UnitPart part);
   Task<PeerAnswer> FindAnywhere(UnitPart part);
-  Task<Result<Bytes>> Serve(Want want, Piece piece);
 
   // Whether a table's unit with this placement belongs on this node's disk.
   bool Belongs(const Placement& placement) const;
@@ -48,11 +45,10 @@ class UnitTier {
   const uint64_t table_unit_bytes_;
   std::atomic<uint64_t> table_bytes_ = 0;
   RecentMisses misses_;
-  Peers peers_;
+  Peers& peers_;
   Home home_;
   Flights copies_;
   std::atomic<int> copying_ = 0;
-  std::optional<PieceServer> server_;
 };
 
 }  // namespace varve

@@ -39,6 +39,10 @@ Task<Status> Node::Start() {
     if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
   }
   shared_->started_at = Now();
+  // If all nodes are starting, none leads, and this is the one address that they all know.
+  if (const std::string address = view()->leadership->peer_address; !address.empty()) {
+    shared_->environment.storage.cache->MeetAt(address);
+  }
   tasks_.Spawn(Run());
   co_return kOk;
 }

@@ -47,8 +47,10 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
       views_(views),
       roots_(roots),
       handlers_(std::move(handlers)),
-      tailer_(*environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
-              [this](const Record& record, Instant read_at) { return Apply(record, read_at); }) {
+      tailer_(
+          *environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
+          [this](const Record& record, Instant read_at) { return Apply(record, read_at); },
+          environment.storage.cache) {
   tasks_.Spawn(PickupLoop());
 }
 

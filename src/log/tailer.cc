@@ -4,6 +4,7 @@
 #include <ranges>
 #include <vector>
 
+#include "base/async.h"
 #include "base/hooks.h"
 
 namespace varve {
@@ -16,12 +17,13 @@ constexpr size_t kWitnesses = 4;
 }  // namespace
 
 Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes,
-               Deliverer deliver)
+               Deliverer deliver, Cache* cache)
     : store_(store),
       cluster_(cluster),
       roots_(roots),
       buffer_bytes_(buffer_bytes),
-      deliver_(std::move(deliver)) {}
+      deliver_(std::move(deliver)),
+      cache_(cache) {}
 
 void Tailer::Restart(const Root& root, Epoch epoch) {
   next_ = {epoch, root.cut_slot + 1};
@@ -56,17 +58,17 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const LogPosition first = next_;
   const Slot confirmed_then = confirmed_;
   const Instant asked_at = Now();
-  std::vector<Future<Result<Bytes>>> objects;
+  TaskScope scope;
+  std::vector<Future<Result<Record>>> reads;
   for (Slot slot = first.slot; slot < first.slot + read_ahead_ && !ahead_.contains(slot);
        slot = slot + 1) {
-    objects.push_back(store_.Get(RecordName({first.epoch, slot}),
-                                 {.lane = Lane::kLog, .durable = slot > confirmed_}));
+    reads.push_back(Start(scope, Read({first.epoch, slot}, read_ahead_ == kMaxReadAhead)));
   }
   read_ahead_ = std::min(2 * read_ahead_, kMaxReadAhead);
 
   LogPosition position = first;
-  for (const auto& object : objects) {
-    Result<Found> found = co_await Accept(position, co_await object, asked_at, confirmed_then);
+  for (const auto& read : reads) {
+    Result<Found> found = co_await Accept(position, co_await read, asked_at, confirmed_then);
     if (!found.ok() || *found != Found::kMore) {
       read_ahead_ = 1;
       co_return found;
@@ -76,14 +78,29 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   co_return Found::kMore;
 }
 
-Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Bytes> object,
+// Only the store can say that a record is missing or damaged.
+Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
+  const std::string name = RecordName(position);
+  if (far_behind && cache_ != nullptr) {
+    if (const std::optional<Bytes> shared = co_await cache_->FindRecord(name)) {
+      Result<Record> record = UnsealRecord(cluster_, position, *shared);
+      PROBE("tailer.record_was_shared");
+      if (record.ok()) co_return record;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Bytes object,
+      co_await store_.Get(name, {.lane = Lane::kLog, .durable = position.slot > confirmed_}));
+  co_return UnsealRecord(cluster_, position, object);
+}
+
+Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> read,
                                            Instant asked_at, Slot confirmed_then) {
   // A push may have overtaken this read, or a fence ended its directory.
   if (position != next_) co_return Found::kMore;
   std::optional<Record> record;
-  if (!object.Is(ErrorCode::kNotFound)) {
-    CO_RETURN_IF_ERROR(object);
-    CO_ASSIGN_OR_RETURN(record, UnsealRecord(cluster_, position, *object));
+  if (!read.Is(ErrorCode::kNotFound)) {
+    CO_ASSIGN_OR_RETURN(record, std::move(read));
   }
 
   if ((!record || record->fence() != nullptr) && !PLANTED_BUG("floor_check_skipped")) {

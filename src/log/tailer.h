@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/task.h"
+#include "cache/cache.h"
 #include "log/record.h"
 #include "log/roots.h"
 #include "store/store.h"
@@ -39,8 +40,9 @@ class Tailer {
   using Deliverer = std::function<Status(const Record&, Instant read_at)>;
 
   // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
-  // are kept, up to `buffer_bytes`.
-  Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes, Deliverer deliver);
+  // are kept, up to `buffer_bytes`. Far from the tail, it asks `cache` before the store.
+  Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes, Deliverer deliver,
+         Cache* cache = nullptr);
 
   // Goes on from just after a root's checkpoint, whose cut is in `epoch`.
   void Restart(const Root& root, Epoch epoch);
@@ -76,7 +78,8 @@ class Tailer {
     Instant at;
   };
 
-  Task<Result<Found>> Accept(LogPosition position, Result<Bytes> object, Instant asked_at,
+  Task<Result<Record>> Read(LogPosition position, bool far_behind);
+  Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
                              Slot confirmed_then);
   void Append(Record record);
   void Deliver();
@@ -86,6 +89,7 @@ class Tailer {
   Roots& roots_;
   size_t buffer_bytes_;
   Deliverer deliver_;
+  Cache* cache_;
 
   LogPosition next_;
   Slot confirmed_;

@@ -222,7 +222,7 @@ class StrangePeerTest : public SharedCacheTest {
     return open;
   }
   static Bytes Request(const Piece& piece, Want want = Want::kPiece) {
-    return Encode(PieceRequest{1, want, piece});
+    return Encode(PieceRequest{1, {want, piece}});
   }
 
   std::unique_ptr<Transport> transport_ = network_.Listen(box_.process());
@@ -233,6 +233,13 @@ TEST_F(StrangePeerTest, ImpossiblePiecesGetNothingAndCostNoGet) {
   EXPECT_TRUE(Tolerates({Request(Part(table_, 0, 0)), Request(Part(table_, table_.size, 1)),
                          Request(Part(table_, UINT64_MAX, 2)), Request(Part(table_, kUnit - 1, 2)),
                          Request(table_), Request(BlockOf(table_, 0), Want::kUnit)}));
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(StrangePeerTest, NothingButTheLogIsServedByName) {
+  for (const char* name : {"cluster", "log/../cluster", ""}) {
+    EXPECT_TRUE(Tolerates({Encode(PieceRequest{1, {Want::kRecord, {}, name}})}));
+  }
   EXPECT_EQ(NewGets(), 0);
 }
 

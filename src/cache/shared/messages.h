@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "cache/cache.h"
 
@@ -13,13 +14,26 @@ enum class Want : uint8_t {
   kPiece,    // The piece, which the peer fetches if need be. A reader is waiting.
   kUnit,     // A whole unit to copy, which the peer fetches unless it is too busy.
   kDiscard,  // The piece failed its check, so the peer must drop its unit.
-  kLast = kDiscard,
+  kRecord,   // The record of the log with that name, which the peer fetches if need be.
+  kMeet,     // The addresses that the peer knows. It adds the asker's, which is the name.
+  kLast = kMeet,
+};
+
+struct Question {
+  // Whether the answer has the piece's size, and not just any up to most_bytes().
+  bool exact() const { return want != Want::kRecord && want != Want::kMeet; }
+  uint64_t most_bytes() const {
+    return exact() ? piece.size : (want == Want::kRecord ? 1 * kMiB : 64 * kKiB);
+  }
+
+  Want want = Want::kPing;
+  Piece piece;  // Within one unit.
+  std::string name;
 };
 
 struct PieceRequest {
   uint64_t id = 0;
-  Want want = Want::kPing;
-  Piece piece;  // Within one unit.
+  Question question;
 };
 
 // A peer gives bytes or nothing. Only the store can say that an object is missing or short (V6).

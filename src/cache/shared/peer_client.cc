@@ -7,7 +7,8 @@
 namespace varve {
 namespace {
 
-Counter received_bytes("cache_peer_bytes", "Bytes of tables and blobs that came from peers.");
+Counter received_bytes("cache_peer_bytes",
+                       "Bytes of tables, blobs and records that came from peers.");
 Counter failures("cache_peer_failures", "Times a peer was passed over for not answering.");
 
 constexpr uint64_t kLargeReplyBytes = 128 * kKiB;
@@ -25,36 +26,38 @@ PeerClient::PeerClient(Transport& transport, Ring& ring, std::string address)
   tasks_.Spawn(Run());
 }
 
-void PeerClient::Ask(Want want, const Piece& piece, const Promise<PeerAnswer>& answer) {
+void PeerClient::Ask(const Question& question, const Promise<PeerAnswer>& answer) {
   if (!up_ || awaited_.size() >= kMaxAwaitedRequests ||
-      awaited_bytes_ + piece.size > kMaxAwaitedBytes) {
+      awaited_bytes_ + question.most_bytes() > kMaxAwaitedBytes) {
     return answer.Set(std::nullopt);
   }
-  Send(want, piece, answer);
+  Send(question, answer);
   stirred_.Notify();
 }
 
-void PeerClient::Send(Want want, const Piece& piece, const Promise<PeerAnswer>& answer) {
-  std::unique_ptr<Link>& link = links_[piece.size < kLargeReplyBytes ? 0 : 1];
+void PeerClient::Send(const Question& question, const Promise<PeerAnswer>& answer) {
+  std::unique_ptr<Link>& link = links_[question.most_bytes() < kLargeReplyBytes ? 0 : 1];
   if (!link) {
     link = transport_.Dial(address_, PeerService::kCache);
     link->Start({.on_message = [this](const Bytes& message) { OnReply(message); },
                  .on_close = [this] { Fail(); }});
   }
-  awaited_.emplace(++requests_, Awaited{answer, piece.size, Now()});
-  awaited_bytes_ += piece.size;
-  link->Send(Encode(PieceRequest{requests_, want, piece}));
+  awaited_.emplace(++requests_, Awaited{answer, question, Now()});
+  awaited_bytes_ += question.most_bytes();
+  link->Send(Encode(PieceRequest{requests_, question}));
 }
 
 void PeerClient::OnReply(const Bytes& message) {
   const Result<PieceReply> reply = Decode<PieceReply>(message);
   if (!reply.ok()) return Fail();
   const auto found = awaited_.find(reply->id);
+  if (found == awaited_.end()) return Fail();
+  const Question& question = found->second.question;
   const PeerAnswer& bytes = reply->bytes;
-  if (found == awaited_.end() || (bytes && bytes->size() != found->second.size)) return Fail();
+  if (bytes && question.exact() && bytes->size() != question.piece.size) return Fail();
   if (bytes) received_bytes.Add(bytes->size());
   found->second.answer.Set(bytes);
-  awaited_bytes_ -= found->second.size;
+  awaited_bytes_ -= question.most_bytes();
   awaited_.erase(found);
   ++replies_;
 }
@@ -102,7 +105,7 @@ Task<> PeerClient::WatchUntilFailure() {
 
 Task<bool> PeerClient::AnswersPing(Duration patience) {
   const Promise<PeerAnswer> answer;
-  Send(Want::kPing, {}, answer);
+  Send({Want::kPing}, answer);
   co_return (co_await answer.future().OrAt(Now() + patience, std::nullopt)).has_value();
 }
 

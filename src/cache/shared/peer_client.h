@@ -22,16 +22,16 @@ class PeerClient {
   PeerClient(Transport& transport, Ring& ring, std::string address);
   ~PeerClient() { Fail(); }
 
-  void Ask(Want want, const Piece& piece, const Promise<PeerAnswer>& answer);
+  void Ask(const Question& question, const Promise<PeerAnswer>& answer);
 
  private:
   struct Awaited {
     Promise<PeerAnswer> answer;
-    uint64_t size = 0;
+    Question question;
     Instant since;
   };
 
-  void Send(Want want, const Piece& piece, const Promise<PeerAnswer>& answer);
+  void Send(const Question& question, const Promise<PeerAnswer>& answer);
   void OnReply(const Bytes& message);
   // Leaves the ring, closes the links, and answers all that is awaited with nothing.
   void Fail();

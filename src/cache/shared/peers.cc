@@ -1,38 +1,74 @@
 #include "cache/shared/peers.h"
 
+#include "base/codec.h"
+
 namespace varve {
 namespace {
 
 // A new leader's first rosters lack most nodes, and units should not change homes for that.
 constexpr Duration kLinger = 5s;
+constexpr Duration kLongestMeeting = 30s;
+constexpr size_t kMostMet = 1024;
 
 }  // namespace
 
 void Peers::SetMembers(std::vector<std::string> addresses) {
   if (access_.executor == nullptr) return;
-  access_.executor->Post([this, addresses = std::move(addresses)] { Admit(addresses); });
+  meeting_ = false;
+  access_.executor->Post([this, addresses = std::move(addresses)] {
+    for (auto& [address, known] : known_)
+      known.forget_at = known.forget_at.value_or(Now() + kLinger);
+    Admit(addresses, /*members=*/true);
+  });
 }
 
-Future<PeerAnswer> Peers::Ask(const Placement& placement, Want want, const Piece& piece) {
+void Peers::MeetAt(std::string address) {
+  if (access_.executor == nullptr) return;
+  meeting_ = true;
+  access_.executor->Post(
+      [this, address = std::move(address)] { access_.executor->tasks().Spawn(Meet(address)); });
+}
+
+Task<> Peers::Meet(std::string address) {
+  const Instant end = Now() + kLongestMeeting;
+  for (Backoff backoff(20ms, 500ms); meeting_ && Now() < end; co_await backoff.Wait()) {
+    Admit({address}, /*members=*/false);
+    const PeerAnswer answer = co_await Ask({.peer = address}, {Want::kMeet, {}, access_.address});
+    const auto met = Decode<std::vector<std::string>>(answer.value_or(Bytes()));
+    if (met.ok()) Admit(*met, /*members=*/false);
+  }
+  meeting_ = false;
+}
+
+Bytes Peers::Welcome(const std::string& address) {
+  Admit({address}, /*members=*/false);
+  std::vector<std::string> addresses;
+  addresses.reserve(known_.size());
+  for (const auto& entry : known_) addresses.push_back(entry.first);
+  return Encode(addresses);
+}
+
+Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
   if (!placement.peer) return Future<PeerAnswer>::Ready(std::nullopt);
+  const Instant deadline = Now() + PatienceFor(question.want);
   const Promise<PeerAnswer> answer;
-  access_.executor->Post([this, address = *placement.peer, want, piece, answer] {
+  access_.executor->Post([this, address = *placement.peer, question = std::move(question), answer] {
     const auto found = known_.find(address);
     if (found == known_.end()) return answer.Set(std::nullopt);
-    found->second.client->Ask(want, piece, answer);
+    found->second.client->Ask(question, answer);
   });
-  return answer.future().OrAt(Now() + PatienceFor(want), std::nullopt);
+  return answer.future().OrAt(deadline, std::nullopt);
 }
 
-void Peers::Admit(const std::vector<std::string>& addresses) {
+void Peers::Admit(const std::vector<std::string>& addresses, bool members) {
   const Instant forget_at = Now() + kLinger;
-  for (auto& [address, known] : known_) known.forget_at = known.forget_at.value_or(forget_at);
   for (const std::string& address : addresses) {
-    if (address == access_.address) continue;
-    Known& known = known_[address];
-    known.forget_at.reset();
-    if (!known.client)
+    if (address == access_.address || (!members && known_.size() >= kMostMet)) continue;
+    Known& known = known_.try_emplace(address, nullptr, forget_at).first->second;
+    if (!known.client) {
       known.client = std::make_unique<PeerClient>(*access_.transport, ring_, address);
+    }
+    if (known.forget_at) known.forget_at = members ? std::nullopt : std::optional(forget_at);
   }
   access_.executor->PostAt(forget_at, [this] { ForgetDeparted(); });
 }

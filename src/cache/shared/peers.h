@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,10 +17,15 @@ class Peers {
   explicit Peers(PeerAccess access) : access_(std::move(access)), ring_(access_.address) {}
 
   void SetMembers(std::vector<std::string> addresses);
+  // Learns of peers from the node at `address`, until SetMembers is called or it has been a while.
+  void MeetAt(std::string address);
+  bool meeting() const { return meeting_; }
+  // The answer to Want::kMeet. On the cache's executor.
+  Bytes Welcome(const std::string& address);
 
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
-  // Asks the placement's peer, if it has one. The answer comes within PatienceFor(want).
-  Future<PeerAnswer> Ask(const Placement& placement, Want want, const Piece& piece);
+  // Asks the placement's peer, if it has one. The answer comes within its patience.
+  Future<PeerAnswer> Ask(const Placement& placement, Question question);
 
  private:
   struct Known {
@@ -28,10 +34,13 @@ class Peers {
   };
 
   // These run on the cache's executor.
-  void Admit(const std::vector<std::string>& addresses);
+  Task<> Meet(std::string address);
+  // Those who are not `members` are forgotten after a while, unless they are admitted again.
+  void Admit(const std::vector<std::string>& addresses, bool members);
   void ForgetDeparted();
 
   const PeerAccess access_;
+  std::atomic<bool> meeting_ = false;
   Ring ring_;
   std::map<std::string, Known> known_;
 };

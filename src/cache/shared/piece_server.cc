@@ -8,7 +8,10 @@
 namespace varve {
 namespace {
 
-Counter served_bytes("cache_served_bytes", "Bytes of tables and blobs that were sent to peers.");
+Counter served_bytes("cache_served_bytes",
+                     "Bytes of tables, blobs and records that were sent to peers.");
+
+constexpr size_t kLongestName = 300;
 
 }  // namespace
 
@@ -30,11 +33,12 @@ void PieceServer::Accept(std::unique_ptr<Link> link) {
 void PieceServer::OnRequest(Handle asker, const Bytes& message) {
   const Result<PieceRequest> request = Decode<PieceRequest>(message);
   // Twice what it may await leaves room for its pings, and for the replies' own few bytes.
-  if (!request.ok() || request->piece.size > kMaxUnitBytes ||
+  if (!request.ok() || request->question.most_bytes() > kMaxUnitBytes ||
+      request->question.name.size() > kLongestName ||
       asker->open_requests >= 2 * kMaxAwaitedRequests ||
       asker->open_bytes + asker->link->queued_bytes() > 2 * kMaxAwaitedBytes) {
     askers_.erase(asker);
-  } else if (request->want == Want::kPing) {
+  } else if (request->question.want == Want::kPing) {
     asker->link->Send(Encode(PieceReply{request->id, Bytes()}));
   } else {
     asker->tasks.Spawn(Answer(*asker, *request));
@@ -42,15 +46,20 @@ void PieceServer::OnRequest(Handle asker, const Bytes& message) {
 }
 
 Task<> PieceServer::Answer(Asker& asker, PieceRequest request) {
+  const Question& question = request.question;
+  const uint64_t size = question.most_bytes();
   ++asker.open_requests;
-  asker.open_bytes += request.piece.size;
+  asker.open_bytes += size;
   const Result<Bytes> bytes =
-      co_await Within(Now() + PatienceFor(request.want), source_(request.want, request.piece));
+      co_await Within(Now() + PatienceFor(question.want), source_(question));
   --asker.open_requests;
-  asker.open_bytes -= request.piece.size;
-  if (bytes.ok()) served_bytes.Add(bytes->size());
-  asker.link->Send(
-      Encode(PieceReply{request.id, bytes.ok() ? std::optional(*bytes) : std::nullopt}));
+  asker.open_bytes -= size;
+  PieceReply reply{request.id};
+  if (bytes.ok() && bytes->size() <= size) {
+    served_bytes.Add(bytes->size());
+    reply.bytes = *bytes;
+  }
+  asker.link->Send(Encode(reply));
 }
 
 }  // namespace varve

@@ -13,7 +13,7 @@ namespace varve {
 // request, or asks for more than it may, loses its link.
 class PieceServer {
  public:
-  using Source = std::function<Task<Result<Bytes>>(Want want, Piece piece)>;
+  using Source = std::function<Task<Result<Bytes>>(Question question)>;
 
   PieceServer(const PeerAccess& access, Source source);
 
