@@ -1,6 +1,7 @@
 #include "cache/cache.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/counter.h"
 #include "cache/disk/disk_cache.h"
@@ -28,6 +29,7 @@ class TieredCache : public Cache {
     if (!units) return;
     disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
     if (options.peers.executor == nullptr) return;
+    stocker_ = options.peers.executor;
     server_.emplace(options.peers,
                     [this](Question question) { return Answer(std::move(question)); });
   }
@@ -57,12 +59,15 @@ class TieredCache : public Cache {
     if (disk_) co_await disk_->Prefetch(std::move(tables));
   }
 
-  void ExpectTables(uint64_t bytes) override {
-    if (disk_) disk_->ExpectTables(bytes);
+  void ExpectTables(std::vector<Piece> tables) override {
+    if (disk_) disk_->ExpectTables(std::move(tables));
   }
 
   void SetMembers(std::vector<std::string> addresses) override {
     peers_.SetMembers(std::move(addresses));
+    if (Executor* executor = stocker_.exchange(nullptr)) {
+      executor->Post([this, executor] { executor->tasks().Spawn(disk_->Stock()); });
+    }
   }
 
   void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }
@@ -112,6 +117,7 @@ class TieredCache : public Cache {
   RecordCache records_{store_, memory_, peers_};
   std::unique_ptr<UnitTier> disk_;  // May be null.
   std::optional<PieceServer> server_;
+  std::atomic<Executor*> stocker_ = nullptr;  // Until the disk is stocked.
 };
 
 }  // namespace

@@ -79,9 +79,9 @@ class Cache {
   virtual void Keep(ObjectId table, const Bytes& bytes) = 0;
   // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get.
   virtual Task<> Prefetch(std::vector<Piece> tables) = 0;
-  // The size of all live tables, which decides how large that share is.
-  virtual void ExpectTables(uint64_t bytes) = 0;
-  // The peer addresses of the live nodes.
+  // All the live tables. Their size decides how large that share is.
+  virtual void ExpectTables(std::vector<Piece> tables) = 0;
+  // The peer addresses of the live nodes. After the first call it prefetches all the live tables.
   virtual void SetMembers(std::vector<std::string> addresses) = 0;
   // Until the first SetMembers, it learns of peers from the node at this address.
   virtual void MeetAt(std::string address) = 0;

@@ -8,42 +8,54 @@
 namespace varve {
 namespace {
 
-// Readers wait for fills, so their queue must be short even when every node's is full. Beyond it, a
-// reader gets just its block.
-constexpr int kMaxFills = 8;
+// A block costs a store an eighth of a unit, and holds 1/256 of it. So a home whose units can all
+// be here soon queues for them, and lets only a trickle of readers get their own blocks meanwhile.
+// With more to fetch than this, the wait would be too long, and any reader may.
+constexpr uint64_t kSoonFetchedBytes = 2 * kGiB;
+constexpr size_t kLongestQueue = 4096;
+constexpr int kMostPassing = 2;
 
 }  // namespace
 
 Task<Result<Bytes>> Home::Fetch(UnitPart part) {
-  if (part.unit.kind == ObjectKind::kTable) {
-    // A table's unit is far more than was asked for. If a full disk fetched one at every miss, data
-    // that does not fit would swamp the store. So it must have missed a short while ago too.
-    const bool full = units_.bytes() + 2 * part.unit.size > units_.budget();
-    const Result<Bytes> whole = co_await StartFill(part.unit, /*on_probation=*/full);
-    // A slice would keep the whole unit in memory.
-    if (whole.ok())
-      co_return Bytes::Copy(whole->view().substr(part.wanted.offset, part.wanted.size));
-    // An object that is cut short may still hold the piece.
-    if (!whole.Is(ErrorCode::kOverloaded) && !whole.Is(ErrorCode::kCorrupt)) co_return whole;
+  const Piece& unit = part.unit;
+  const auto get_alone = [&] { return gets_.Join(PieceKey(part.piece()), Bring(part)); };
+  if (unit.kind == ObjectKind::kBlob) co_return co_await get_alone();
+
+  // A table's unit is far more than was asked for. If a full disk fetched one at every miss, data
+  // that does not fit would swamp the store. So it must have missed a short while ago too.
+  const bool full = units_.bytes() + 2 * unit.size > units_.budget();
+  const bool worth_it = !full || share_.HomeFits() || misses_.Repeats(unit);
+  const auto fill = fills_.Join(unit, worth_it ? QueueLimit(unit) : 0);
+  if (!fill) co_return co_await get_alone();
+  if (backlogged() && passing_ < kMostPassing) {
+    ++passing_;
+    const absl::Cleanup passed = [this] { --passing_; };
+    co_return co_await get_alone();
   }
-  co_return co_await gets_.Join(PieceKey(part.piece()), Bring(part));
+  const Result<Bytes> whole = co_await *fill;
+  // An object that is cut short may still hold the piece.
+  if (whole.Is(ErrorCode::kCorrupt)) co_return co_await get_alone();
+  CO_RETURN_IF_ERROR(whole);
+  // A slice would keep the whole unit in memory.
+  co_return Bytes::Copy(whole->view().substr(part.wanted.offset, part.wanted.size));
 }
 
-// The fill goes on if its reader gives up. Otherwise a store too busy to answer in time would be
-// asked for the same units for ever, and stay too busy.
-Future<Result<Bytes>> Home::StartFill(const Piece& unit, bool on_probation) {
-  return Start(Executor::Current().tasks(),
-               fills_.Join(PieceKey(unit), FillAlone(unit, on_probation)));
+Task<Result<Bytes>> Home::Fill(Piece unit) {
+  const auto fill = fills_.Join(unit, QueueLimit(unit));
+  if (!fill) co_return Error{ErrorCode::kOverloaded, "too many units are on their way"};
+  co_return co_await *fill;
 }
 
-Task<Result<Bytes>> Home::FillAlone(Piece unit, bool on_probation) {
+size_t Home::QueueLimit(const Piece& unit) const {
+  if (!units_.Accepts(unit)) return 0;
+  return share_.HomeFits(kSoonFetchedBytes) ? kLongestQueue : FillQueue::kAtOnce;
+}
+
+Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   const Span whole{0, unit.size};
-  // Another fill may have landed since the caller looked.
+  // It may have landed since the caller looked.
   if (std::optional<Bytes> held = co_await units_.Read(unit, whole, false)) co_return *held;
-  const absl::Cleanup leave = [this] { --filling_; };
-  if (++filling_ > kMaxFills || !units_.Accepts(unit) || (on_probation && !misses_.Repeats(unit))) {
-    co_return Error{ErrorCode::kOverloaded, {}};
-  }
   co_return co_await Bring({unit, whole});
 }
 
@@ -53,6 +65,7 @@ Task<Result<Bytes>> Home::Bring(UnitPart part) {
     PROBE("cache.former_home_had_it");
   } else {
     CO_ASSIGN_OR_RETURN(bytes, co_await FetchPiece(store_, part.piece(), Lane::kClient));
+    fetched_at_ = Now();
   }
   if (part.wanted.size == part.unit.size) units_.Add(part.unit, *bytes);
   co_return *std::move(bytes);

@@ -2,9 +2,10 @@
 
 #include <atomic>
 
+#include "cache/fill_queue.h"
 #include "cache/flights.h"
 #include "cache/recent_misses.h"
-#include "cache/shared/peers.h"
+#include "cache/share.h"
 #include "cache/unit_part.h"
 
 namespace varve {
@@ -14,28 +15,35 @@ namespace varve {
 // for what they hold, so no request goes round in a circle. Any executor may call.
 class Home {
  public:
-  Home(Store& store, UnitStore& units, Peers& peers, RecentMisses& misses)
-      : store_(store), units_(units), peers_(peers), misses_(misses) {}
+  Home(Store& store, UnitStore& units, Peers& peers, const Share& share, RecentMisses& misses)
+      : store_(store), units_(units), peers_(peers), share_(share), misses_(misses) {}
 
   // For a reader who missed the disk. It keeps the whole unit if that is worth it now.
   Task<Result<Bytes>> Fetch(UnitPart part);
+  // Brings a table's unit to the disk. Fails with kOverloaded if it cannot take it on now.
+  Task<Result<Bytes>> Fill(Piece unit);
 
-  // Brings a table's unit to the disk. Fails with kOverloaded if too many are on their way.
-  Future<Result<Bytes>> Fill(const Piece& unit) { return StartFill(unit, /*on_probation=*/false); }
+  // Whether units are waiting for their turn.
+  bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
+  // When the store last gave it anything.
+  Instant fetched_at() const { return fetched_at_; }
 
  private:
-  Future<Result<Bytes>> StartFill(const Piece& unit, bool on_probation);
-  Task<Result<Bytes>> FillAlone(Piece unit, bool on_probation);
+  // How many units may be on their way, for this one to join them.
+  size_t QueueLimit(const Piece& unit) const;
+  Task<Result<Bytes>> FillAlone(Piece unit);
   // From the unit's former home, or else the store. It keeps what is a whole unit.
   Task<Result<Bytes>> Bring(UnitPart part);
 
   Store& store_;
   UnitStore& units_;
   Peers& peers_;
+  const Share& share_;
   RecentMisses& misses_;
-  Flights fills_;
+  FillQueue fills_{[this](Piece unit) { return FillAlone(unit); }};
   Flights gets_;
-  std::atomic<int> filling_ = 0;
+  std::atomic<int> passing_ = 0;  // Readers who get their own block, past a backlog.
+  std::atomic<Instant> fetched_at_ = kLongAgo;
 };
 
 }  // namespace varve

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
+#include <mutex>
 #include <vector>
 
-#include "cache/home.h"
+#include "cache/copier.h"
 
 namespace varve {
 
@@ -26,29 +26,29 @@ class UnitTier {
 
   void Keep(const Piece& table, const Bytes& bytes);
   Task<> Prefetch(std::vector<Piece> tables);
-  void ExpectTables(uint64_t bytes) { table_bytes_ = bytes; }
+  void ExpectTables(std::vector<Piece> tables);
+  // Once, when the node knows its peers: brings its share of the tables, with no time limit.
+  Task<> Stock();
 
   uint64_t bytes() const { return units_->bytes(); }
 
  private:
   Task<Result<Bytes>> Fetch(UnitPart part);
   Task<PeerAnswer> FindAnywhere(UnitPart part);
-
-  // Whether a table's unit with this placement belongs on this node's disk.
-  bool Belongs(const Placement& placement) const;
-  Task<> Copy(Piece unit);
-  Task<Result<Bytes>> CopyAlone(Piece unit);
-  Task<Unit> PrefetchFrom(std::vector<Piece>& units);
+  Task<Result<Bytes>> ServePart(Want want, UnitPart part);
+  // Those that belong on this node's disk.
+  std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
 
   Store& store_;
   const std::unique_ptr<UnitStore> units_;
   const uint64_t table_unit_bytes_;
-  std::atomic<uint64_t> table_bytes_ = 0;
-  RecentMisses misses_;
   Peers& peers_;
-  Home home_;
-  Flights copies_;
-  std::atomic<int> copying_ = 0;
+  RecentMisses misses_{units_->budget() / table_unit_bytes_};
+  Share share_{peers_, units_->budget()};
+  Home home_{store_, *units_, peers_, share_, misses_};
+  Copier copier_{*units_, peers_, home_};
+  std::mutex mutex_;
+  std::vector<Piece> live_tables_;
 };
 
 }  // namespace varve

@@ -33,7 +33,7 @@ Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, Checkpo
     CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
-  storage.cache->ExpectTables(checkpoint->manifest().tree.table_bytes());
+  storage.cache->ExpectTables(checkpoint->WholeTables());
   if (previous) co_await checkpoint->Warm(*previous);
   co_return checkpoint;
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/task.h"
 #include "layers/manifest.h"
@@ -22,6 +23,7 @@ class Checkpoint {
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
   // this checkpoint's new tables. Failures are left for readers to meet.
   Task<> Warm(const Checkpoint& previous) const;
+  std::vector<Piece> WholeTables() const;
 
   const Storage& storage() const { return storage_; }
   const Manifest& manifest() const { return manifest_; }

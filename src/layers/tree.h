@@ -43,13 +43,6 @@ struct Tree {
     return space == Space::kRows ? row_runs : token_runs;
   }
   std::vector<Run>& runs(Space space) { return space == Space::kRows ? row_runs : token_runs; }
-
-  uint64_t table_bytes() const {
-    uint64_t bytes = 0;
-    for (const Run& run : row_runs) bytes += run.bytes();
-    for (const Run& run : token_runs) bytes += run.bytes();
-    return bytes;
-  }
 };
 
 }  // namespace varve

@@ -1,4 +1,4 @@
-// Checkpoint::Warm.
+// What a checkpoint tells the cache.
 #include <algorithm>
 #include <span>
 #include <vector>
@@ -35,6 +35,13 @@ std::vector<const TableInfo*> NewTables(const Tree& tree, const Tree& previous) 
   return tables;
 }
 
+std::vector<Piece> Whole(std::span<const TableInfo* const> tables) {
+  std::vector<Piece> pieces;
+  pieces.reserve(tables.size());
+  for (const TableInfo* table : tables) pieces.push_back(TablePiece(*table, 0, table->size));
+  return pieces;
+}
+
 class Warmer {
  public:
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
@@ -48,10 +55,7 @@ class Warmer {
   // is elsewhere. Then whole tables go to the disk cache, if there is one.
   Task<Status> WarmAll() {
     CO_RETURN_IF_ERROR(co_await WarmIndexes());
-    std::vector<Piece> whole;
-    whole.reserve(tables_.size());
-    for (const TableInfo* table : tables_) whole.push_back(TablePiece(*table, 0, table->size));
-    co_await cache_.Prefetch(std::move(whole));
+    co_await cache_.Prefetch(Whole(tables_));
     co_return kOk;
   }
 
@@ -96,6 +100,8 @@ class Warmer {
 };
 
 }  // namespace
+
+std::vector<Piece> Checkpoint::WholeTables() const { return Whole(NewTables(manifest_.tree, {})); }
 
 Task<> Checkpoint::Warm(const Checkpoint& previous) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);

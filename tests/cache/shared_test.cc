@@ -39,7 +39,7 @@ class SharedCacheTest : public testing::Test {
     for (const Host& host : hosts_) host.process->Crash();
   }
 
-  void AddHosts(size_t count, uint64_t disk_bytes = kGiB) {
+  void AddHosts(size_t count, uint64_t disk_bytes = kGiB, const std::vector<Piece>& tables = {}) {
     while (count-- > 0) {
       const std::string& name = names_.emplace_back(fmt::format("n{}", hosts_.size()));
       Host& host = hosts_.emplace_back(&box_.world().AddProcess(name));
@@ -52,10 +52,13 @@ class SharedCacheTest : public testing::Test {
                                 .disk_unit_bytes = kUnit,
                                 .peers = {host.transport.get(), &host.process->executor(), name}},
                                std::move(disk));
-      host.cache->ExpectTables(table_.size);
+      host.cache->ExpectTables(tables);
     }
     for (const Host& host : hosts_) host.cache->SetMembers(names_);
-    box_.RunFor(1ms);
+    box_.RunFor(2s);
+  }
+  void ExpectTable() {
+    for (const Host& host : hosts_) host.cache->ExpectTables({table_});
   }
 
   Future<Result<Bytes>> StartRead(size_t host, const Piece& piece) {
@@ -101,6 +104,24 @@ TEST_F(SharedCacheTest, ColdNodesThatReadAtOnceCostOneGetForEachUnitAndValue) {
   EXPECT_EQ(NewGets(), 2 * kUnits);
 }
 
+TEST_F(SharedCacheTest, ColdNodesWaitForUnitsThatASlowStoreIsStillGiving) {
+  AddHosts(2);
+  ExpectTable();
+  box_.objects().conditions() = {.least_latency = 500ms, .most_latency = 500ms};
+  std::vector<Future<Result<Bytes>>> reads;
+  for (uint64_t block = 0; block < table_.size / kBlockBytes; ++block) {
+    reads.push_back(StartRead(block % 2, BlockOf(table_, block)));
+  }
+  for (auto& read : reads) ASSERT_TRUE(box_.Run(std::move(read)).ok());
+  EXPECT_LE(NewGets(), kUnits + 4) << "but for two blocks at each home";
+}
+
+TEST_F(SharedCacheTest, NodesStockTheirDisksWithNoReader) {
+  AddHosts(4, kGiB, {table_});
+  EXPECT_EQ(NewGets(), kUnits);
+  for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table_.size);
+}
+
 TEST_F(SharedCacheTest, TablesThatFitAreCopiedToEachNodeThatReadsThem) {
   AddHosts(4);
   ReadTable(0);
@@ -110,6 +131,7 @@ TEST_F(SharedCacheTest, TablesThatFitAreCopiedToEachNodeThatReadsThem) {
 
 TEST_F(SharedCacheTest, DisksAddUpForTablesThatFitOnNone) {
   AddHosts(8, table_.size / 2);
+  ExpectTable();
   for (size_t host = 0; host < 3 * hosts_.size(); ++host) ReadTable(host % hosts_.size());
   EXPECT_EQ(NewGets(), kUnits);
 }

@@ -19,7 +19,16 @@ enum class Want : uint8_t {
   kLast = kMeet,
 };
 
+inline constexpr Duration kLongestPatience = 4s;
+
 struct Question {
+  // After this long the asker does without the reply, and the peer stops working on it. A table's
+  // unit may be in a queue at its home, and askers who went past it would only make that slower.
+  Duration patience() const {
+    const bool queues =
+        piece.kind == ObjectKind::kTable && (want == Want::kPiece || want == Want::kUnit);
+    return queues ? kLongestPatience : 1s;
+  }
   // Whether the answer has the piece's size, and not just any up to most_bytes().
   bool exact() const { return want != Want::kRecord && want != Want::kMeet; }
   uint64_t most_bytes() const {
@@ -45,8 +54,5 @@ struct PieceReply {
 // What one node may have asked of another and not yet been given.
 inline constexpr size_t kMaxAwaitedRequests = 4096;
 inline constexpr uint64_t kMaxAwaitedBytes = 16 * kMiB;
-
-// After this long the asker does without the reply, and the peer stops working on it.
-constexpr Duration PatienceFor(Want want) { return want == Want::kUnit ? 4s : 1s; }
 
 }  // namespace varve

@@ -17,7 +17,7 @@ constexpr Duration kPingAfter = 100ms;
 constexpr Duration kPingPatience = 200ms;
 constexpr Duration kDialPatience = 2s;
 // A peer replies within its own patience, so by now the link that the reply needs is stuck.
-constexpr Duration kOverdueAfter = 2 * PatienceFor(Want::kUnit);
+constexpr Duration kOverdueAfter = 2 * kLongestPatience;
 
 }  // namespace
 

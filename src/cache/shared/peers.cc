@@ -50,7 +50,7 @@ Bytes Peers::Welcome(const std::string& address) {
 
 Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
   if (!placement.peer) return Future<PeerAnswer>::Ready(std::nullopt);
-  const Instant deadline = Now() + PatienceFor(question.want);
+  const Instant deadline = Now() + question.patience();
   const Promise<PeerAnswer> answer;
   access_.executor->Post([this, address = *placement.peer, question = std::move(question), answer] {
     const auto found = known_.find(address);

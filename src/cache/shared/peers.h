@@ -23,6 +23,7 @@ class Peers {
   // The answer to Want::kMeet. On the cache's executor.
   Bytes Welcome(const std::string& address);
 
+  size_t nodes() const { return ring_.nodes(); }
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
   // Asks the placement's peer, if it has one. The answer comes within its patience.
   Future<PeerAnswer> Ask(const Placement& placement, Question question);

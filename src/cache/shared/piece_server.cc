@@ -50,8 +50,7 @@ Task<> PieceServer::Answer(Asker& asker, PieceRequest request) {
   const uint64_t size = question.most_bytes();
   ++asker.open_requests;
   asker.open_bytes += size;
-  const Result<Bytes> bytes =
-      co_await Within(Now() + PatienceFor(question.want), source_(question));
+  const Result<Bytes> bytes = co_await Within(Now() + question.patience(), source_(question));
   --asker.open_requests;
   asker.open_bytes -= size;
   PieceReply reply{request.id};

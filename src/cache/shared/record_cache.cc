@@ -30,8 +30,9 @@ Task<PeerAnswer> RecordCache::Find(std::string name) {
     const Result<Bytes> bytes = co_await Fetch(std::move(name));
     co_return bytes.ok() ? PeerAnswer(*bytes) : std::nullopt;
   }
-  PeerAnswer bytes = co_await peers_.Ask(placement, {Want::kRecord, {}, std::move(name)});
-  if (Now() >= asked_at + PatienceFor(Want::kRecord)) resting_until_ = Now() + kRestAfterTimeOut;
+  const Question question{Want::kRecord, {}, std::move(name)};
+  PeerAnswer bytes = co_await peers_.Ask(placement, question);
+  if (Now() >= asked_at + question.patience()) resting_until_ = Now() + kRestAfterTimeOut;
   co_return bytes;
 }
 

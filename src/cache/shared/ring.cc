@@ -16,6 +16,11 @@ void Ring::SetPresent(const std::string& peer, bool present) {
   if (present) peers_.push_back({Checksum(peer), peer});
 }
 
+size_t Ring::nodes() const {
+  const std::lock_guard lock(mutex_);
+  return peers_.size() + 1;
+}
+
 Placement Ring::Place(const Piece& unit) const {
   const auto score = [hash = PieceKey(unit).hash](uint64_t seed) {
     return SplitMix(hash ^ seed).Fraction();

@@ -27,6 +27,8 @@ class Ring {
 
   void SetPresent(const std::string& peer, bool present);
   Placement Place(const Piece& unit) const;
+  // This one too.
+  size_t nodes() const;
 
  private:
   struct Peer {
