@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "base/limits.h"
 
 namespace varve {
 namespace {
@@ -66,11 +67,14 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
 
 void Prober::OnLull(const Lull& lull) {
   Freshness& freshness = node_.replica.freshness();
-  const Instant end = leader_clock_.NoLaterThan(lull.end);
-  if (lull.confirmed > node_.replica.applied_slot() || end <= freshness.vouched_at) return;
+  // A node whose probes go unanswered is cut off, whatever it still hears (F3).
+  const Instant end = std::min(leader_clock_.NoLaterThan(lull.end), freshness.vouched_at + kMaxLag);
+  if (lull.confirmed > node_.replica.applied_slot() ||
+      end <= std::max(freshness.vouched_at, freshness.lull_until))
+    return;
   lull_heard_at_ = Now();
   if (end > lull_heard_at_) PROBE("prober.vouched_ahead");
-  freshness.vouched_at = end;
+  freshness.lull_until = end;
   node_.replica.Publish();
 }
 

@@ -27,7 +27,8 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
 
 Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now) {
   const Freshness& freshness = view.freshness;
-  const bool is_latest = now < freshness.lease_until || request.arrived < freshness.vouched_at;
+  const bool is_latest = now < freshness.lease_until ||
+                         request.arrived < std::max(freshness.vouched_at, freshness.lull_until);
   Timestamp ts = request.when.ts;
   switch (request.when.kind) {
     case When::Kind::kLatest:

@@ -18,8 +18,10 @@ struct Freshness {
   // The View has every write acknowledged before this, under a live leader. Lag runs from here.
   Instant fresh_at = kLongAgo;
   // The same, but on a leaseholder's word. A LATEST read that arrived before this may use the View.
-  // During a lull it is in the future.
   Instant vouched_at = kLongAgo;
+  // So may one that arrived before this, which can be in the future: the leader has promised to
+  // confirm nothing more until then.
+  Instant lull_until = kLongAgo;
   // This node leads, and no other node can commit before this.
   Instant lease_until = kLongAgo;
   // A leaseholder's clock said `clock` no later than `clock_at`. Unset until one has spoken.

@@ -1,4 +1,5 @@
 // LATEST reads that followers answer on the leader's promise to confirm nothing for a while.
+#include "base/limits.h"
 #include "cluster/leader_clock.h"
 #include "tests/scenarios/test_cluster.h"
 
@@ -62,6 +63,17 @@ TEST_F(Lulls, AFollowerAnswersWithoutAskingUntilAWriteCanBeAcknowledged) {
   EXPECT_FALSE(write.ready());
 
   EXPECT_EQ(Outcome(write.get()), "OK");
+  EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
+}
+
+TEST_F(Lulls, AFollowerThatHearsThemButIsNotHeardRefusesAfterFiveSeconds) {
+  cluster_.Block(reader_, leader_);
+  const WorldTime blocked_at = cluster_.world().now();
+  while (cluster_.world().now() < blocked_at + kMaxLag + 10ms) {
+    other_.Get("shipment/7");
+    leader_.Put("shipment/8", "loaded");
+    other_.Get("shipment/7");
+  }
   EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
 }
 
