@@ -17,6 +17,7 @@ class SimDisk : public UnitStore {
 
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool /*reward*/) override {
     const auto found = Find(unit);
+    if (stalled_ && found != units_.end()) return Promise<std::optional<Bytes>>().future();
     std::optional<Bytes> bytes;
     if (found != units_.end()) bytes = found->second.Slice(wanted.offset, wanted.size);
     return Future<std::optional<Bytes>>::Ready(bytes);
@@ -38,6 +39,8 @@ class SimDisk : public UnitStore {
   uint64_t bytes() const override { return bytes_; }
   uint64_t budget() const override { return budget_; }
 
+  // Reads of what it holds never end.
+  void Stall() { stalled_ = true; }
   // Spoils every unit, in a way that only its readers' checks can find.
   void Damage() {
     for (auto& [key, bytes] : units_) bytes = Bytes(std::string(bytes.size(), '?'));
@@ -57,6 +60,7 @@ class SimDisk : public UnitStore {
 
   const uint64_t budget_;
   uint64_t bytes_ = 0;
+  bool stalled_ = false;
   Units units_;
 };
 

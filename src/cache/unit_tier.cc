@@ -11,8 +11,9 @@ namespace {
 
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
 
-// A home that has had nothing from the store for this long leaves its askers to try for themselves.
+// A home whose store or disk has given nothing for this long leaves its askers to try the store.
 constexpr Duration kStalledAfter = 1s;
+constexpr Duration kDiskPatience = 250ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
 
@@ -118,17 +119,19 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
 
 Task<Result<Bytes>> UnitTier::ServePart(Want want, UnitPart part) {
   const auto& [unit, wanted] = part;
+  const Error nothing{ErrorCode::kUnavailable, {}};
   if (want == Want::kDiscard) {
     // It is passed on only by a node that held the unit, so it comes to an end.
     if (units_->Contains(unit)) Discard(part.piece());
-  } else if (auto bytes = co_await units_->Read(unit, wanted, want == Want::kPiece)) {
-    co_return *std::move(bytes);
-  } else if (want == Want::kPiece) {
-    co_return co_await home_.Fetch(part);
-  } else if (want == Want::kUnit && wanted.size == unit.size) {
-    co_return co_await home_.Fill(unit);
+    co_return nothing;
   }
-  co_return Error{ErrorCode::kUnavailable, {}};
+  const Instant deadline = Now() + kDiskPatience;
+  auto held = units_->Read(unit, wanted, want == Want::kPiece).OrAt(deadline, std::nullopt);
+  if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
+  if (Now() >= deadline) co_return nothing;
+  if (want == Want::kPiece) co_return co_await home_.Fetch(part);
+  if (want == Want::kUnit && wanted.size == unit.size) co_return co_await home_.Fill(unit);
+  co_return nothing;
 }
 
 void UnitTier::Keep(const Piece& table, const Bytes& bytes) {

@@ -206,6 +206,13 @@ TEST_F(SharedCacheTest, HomeThatCannotReachTheStoreCostsNoAnswer) {
   }
 }
 
+TEST_F(SharedCacheTest, HomeWithAStalledDiskCostsAMoment) {
+  AddHosts(2);
+  ReadTable(1);
+  hosts_[1].disk->Stall();
+  EXPECT_LT(ReadTable(0), kUnits * 250ms);
+}
+
 TEST_F(SharedCacheTest, DamageAtAPeerCostsNoAnswerAndIsMended) {
   AddHosts(2);
   ReadTable(1);

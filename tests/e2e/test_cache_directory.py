@@ -1,5 +1,6 @@
 """A node's disk is only a cache: nothing that is there, or is not, changes an answer."""
 
+import os
 import shutil
 
 import pytest
@@ -61,3 +62,22 @@ def test_a_node_restarts_with_any_cache_directory(start_cluster, tmp_path, state
 
     node.start()
     expect(node, values)
+
+
+def test_a_new_node_reads_from_its_peers_and_outlasts_them(start_cluster):
+    cluster = start_cluster(nodes=3)
+    values = {f"k{i:03}".encode(): os.urandom(3000 * (1 + i % 2)) for i in range(4 * KEYS)}
+    cluster.leader().client().mset(values)
+    cluster.checkpoint()
+    expect(cluster.follower(), values)
+
+    newcomer = cluster.add_node(never_lead=True)
+    assert newcomer.client().mget(list(values)) == list(values.values())
+    info = newcomer.info()
+    assert info["varve_cache_peer_bytes"] > 2 * info["varve_cache_store_bytes"]
+
+    cold = cluster.add_node(never_lead=True)
+    newcomer.pause()
+    expect(cold, values)
+    assert cold.info()["varve_cache_peer_failures"] > 0
+    newcomer.resume()

@@ -12,9 +12,11 @@ Counter received_bytes("cache_peer_bytes",
 Counter failures("cache_peer_failures", "Times a peer was passed over for not answering.");
 
 constexpr uint64_t kLargeReplyBytes = 128 * kKiB;
-// A peer that owes replies and says nothing may only be waiting for the store. A ping tells.
+// A peer that is late may only be waiting for the store. A ping tells, and it has longer to answer
+// that while other replies are coming.
 constexpr Duration kPingAfter = 100ms;
-constexpr Duration kPingPatience = 200ms;
+constexpr Duration kSilentPatience = 200ms;
+constexpr Duration kSlowPatience = 1s;
 constexpr Duration kDialPatience = 2s;
 // A peer replies within its own patience, so by now the link that the reply needs is stuck.
 constexpr Duration kOverdueAfter = 2 * kLongestPatience;
@@ -95,8 +97,10 @@ Task<> PeerClient::WatchUntilFailure() {
     const uint64_t replies = replies_;
     co_await Sleep(kPingAfter);
     if (awaited_.empty()) continue;
-    if (Now() > awaited_.begin()->second.since + kOverdueAfter ||
-        (replies_ == replies && !co_await AnswersPing(kPingPatience))) {
+    const Duration waited = Elapsed(awaited_.begin()->second.since, Now());
+    if (waited < kPingAfter) continue;
+    const Duration patience = replies_ == replies ? kSilentPatience : kSlowPatience;
+    if (waited > kOverdueAfter || !co_await AnswersPing(patience)) {
       PROBE("cache.peer_fell_silent");
       co_return;
     }
