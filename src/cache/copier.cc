@@ -60,6 +60,7 @@ Task<Result<Bytes>> Copier::CopyAlone(Piece unit) {
   if (units_.Contains(unit) || !units_.Accepts(unit)) co_return Bytes();
   ++copying_;
   const absl::Cleanup leave = [this] { --copying_; };
+  if (const Instant start = pace_.Reserve(Now()); start > Now()) co_await SleepUntil(start);
   if (const PeerAnswer bytes = co_await peers_.Ask(peers_.Place(unit), {Want::kUnit, unit})) {
     units_.Add(unit, *bytes);
   }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "cache/copy_pace.h"
 #include "cache/home.h"
 
 namespace varve {
@@ -18,6 +19,8 @@ class Copier {
   // Brings these units, a few at a time. It skips those that it cannot get.
   Task<> BringAll(std::vector<Piece> units);
 
+  CopyPace& pace() { return pace_; }
+
  private:
   Task<Unit> BringFrom(std::vector<Piece>& units);
   Task<> Copy(Piece unit);
@@ -26,6 +29,7 @@ class Copier {
   UnitStore& units_;
   Peers& peers_;
   Home& home_;
+  CopyPace pace_;
   Flights copies_;
   std::atomic<int> copying_ = 0;
 };

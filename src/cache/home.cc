@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kSoonFetchedBytes = 2 * kGiB;
 constexpr size_t kLongestQueue = 4096;
 constexpr int kMostPassing = 2;
+constexpr Duration kStalledAfter = 750ms;
 
 }  // namespace
 
@@ -47,6 +48,27 @@ Task<Result<Bytes>> Home::Fill(Piece unit) {
   co_return co_await *fill;
 }
 
+Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
+  if (stalled_) {
+    PROBE("cache.home_is_stalled");
+    if (!trying_store_.exchange(true)) Executor::Current().tasks().Spawn(TryStore(piece));
+    co_return Error{ErrorCode::kUnavailable, "the store does not answer this node"};
+  }
+  const auto deadline = [this, asked_at = Now()] {
+    return std::max(asked_at, brought_at_.load()) + kStalledAfter;
+  };
+  const Result<Bytes> bytes = co_await Within(deadline, std::move(fetch));
+  if (!bytes.ok() && Now() >= deadline()) stalled_ = true;
+  co_return bytes;
+}
+
+Task<> Home::TryStore(Piece piece) {
+  const Result<Bytes> bytes =
+      co_await Within(Now() + kStalledAfter, FetchPiece(store_, piece, Lane::kClient));
+  if (bytes.ok()) stalled_ = false;
+  trying_store_ = false;
+}
+
 size_t Home::QueueLimit(const Piece& unit) const {
   if (!units_.Accepts(unit)) return 0;
   return share_.HomeFits(kSoonFetchedBytes) ? kLongestQueue : FillQueue::kAtOnce;
@@ -65,8 +87,9 @@ Task<Result<Bytes>> Home::Bring(UnitPart part) {
     PROBE("cache.former_home_had_it");
   } else {
     CO_ASSIGN_OR_RETURN(bytes, co_await FetchPiece(store_, part.piece(), Lane::kClient));
-    fetched_at_ = Now();
+    stalled_ = false;
   }
+  brought_at_ = Now();
   if (part.wanted.size == part.unit.size) units_.Add(part.unit, *bytes);
   co_return *std::move(bytes);
 }

@@ -22,11 +22,12 @@ class Home {
   Task<Result<Bytes>> Fetch(UnitPart part);
   // Brings a table's unit to the disk. Fails with kOverloaded if it cannot take it on now.
   Task<Result<Bytes>> Fill(Piece unit);
+  // Runs one of those for a peer, who can go to the store itself. So it fails soon if nothing is
+  // arriving here, and from then on at once, until the store answers again.
+  Task<Result<Bytes>> ForPeer(Piece piece, Task<Result<Bytes>> fetch);
 
   // Whether units are waiting for their turn.
   bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
-  // When the store last gave it anything.
-  Instant fetched_at() const { return fetched_at_; }
 
  private:
   // How many units may be on their way, for this one to join them.
@@ -34,6 +35,7 @@ class Home {
   Task<Result<Bytes>> FillAlone(Piece unit);
   // From the unit's former home, or else the store. It keeps what is a whole unit.
   Task<Result<Bytes>> Bring(UnitPart part);
+  Task<> TryStore(Piece piece);
 
   Store& store_;
   UnitStore& units_;
@@ -43,7 +45,9 @@ class Home {
   FillQueue fills_{[this](Piece unit) { return FillAlone(unit); }};
   Flights gets_;
   std::atomic<int> passing_ = 0;  // Readers who get their own block, past a backlog.
-  std::atomic<Instant> fetched_at_ = kLongAgo;
+  std::atomic<Instant> brought_at_ = kLongAgo;
+  std::atomic<bool> stalled_ = false;
+  std::atomic<bool> trying_store_ = false;
 };
 
 }  // namespace varve

@@ -11,8 +11,7 @@ namespace {
 
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
 
-// A home whose store or disk has given nothing for this long leaves its askers to try the store.
-constexpr Duration kStalledAfter = 1s;
+// A home whose disk has given nothing for this long leaves its askers to try the store.
 constexpr Duration kDiskPatience = 250ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
@@ -53,9 +52,11 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   Placement placement = peers_.Place(part.unit);
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
+    const Instant asked_at = Now();
     const Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kPiece, part.piece()});
     if (table && share_.Includes(placement)) copier_.CopySoon(part.unit);
     if (const PeerAnswer bytes = co_await answer) {
+      if (table) copier_.pace().RecordBlock(Now(), Elapsed(asked_at, Now()));
       // Large values never all fit, so only a hot one is worth a second place.
       if (!table && misses_.Repeats(part.unit)) units_->Add(part.unit, *bytes);
       co_return *bytes;
@@ -111,13 +112,7 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
   const bool fits = piece.kind == ObjectKind::kBlob || piece.size <= table_unit_bytes_;
   const std::vector<UnitPart> parts = PartsOf(fits ? piece : Piece(), table_unit_bytes_);
   if (parts.size() != 1) co_return Error{ErrorCode::kInvalid, "not within one unit"};
-  const auto deadline = [this, asked_at = Now()] {
-    return std::max(asked_at, home_.fetched_at()) + kStalledAfter;
-  };
-  co_return co_await Within(deadline, ServePart(want, parts.front()));
-}
-
-Task<Result<Bytes>> UnitTier::ServePart(Want want, UnitPart part) {
+  const UnitPart& part = parts.front();
   const auto& [unit, wanted] = part;
   const Error nothing{ErrorCode::kUnavailable, {}};
   if (want == Want::kDiscard) {
@@ -129,8 +124,10 @@ Task<Result<Bytes>> UnitTier::ServePart(Want want, UnitPart part) {
   auto held = units_->Read(unit, wanted, want == Want::kPiece).OrAt(deadline, std::nullopt);
   if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
   if (Now() >= deadline) co_return nothing;
-  if (want == Want::kPiece) co_return co_await home_.Fetch(part);
-  if (want == Want::kUnit && wanted.size == unit.size) co_return co_await home_.Fill(unit);
+  if (want == Want::kPiece) co_return co_await home_.ForPeer(part.piece(), home_.Fetch(part));
+  if (want == Want::kUnit && wanted.size == unit.size) {
+    co_return co_await home_.ForPeer(unit, home_.Fill(unit));
+  }
   co_return nothing;
 }
 

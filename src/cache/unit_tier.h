@@ -35,7 +35,6 @@ class UnitTier {
  private:
   Task<Result<Bytes>> Fetch(UnitPart part);
   Task<PeerAnswer> FindAnywhere(UnitPart part);
-  Task<Result<Bytes>> ServePart(Want want, UnitPart part);
   // Those that belong on this node's disk.
   std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
 

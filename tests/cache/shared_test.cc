@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "cache/copy_pace.h"
 #include "cache/shared/messages.h"
 #include "cache/shared/ring.h"
 #include "sim/world/sandbox.h"
@@ -204,6 +205,13 @@ TEST_F(SharedCacheTest, HomeThatCannotReachTheStoreCostsNoAnswer) {
     ReadTable(0);
     EXPECT_FALSE(trap.caught().empty());
   }
+  for (uint64_t value = 0; value < 20; ++value) {
+    Read(0, Part(blob_, value * 10, 10));
+    box_.RunFor(100ms);
+  }
+  const uint64_t held = hosts_[1].cache->disk_bytes();
+  for (uint64_t value = 20; value < 40; ++value) Read(0, Part(blob_, value * 10, 10));
+  EXPECT_GT(hosts_[1].cache->disk_bytes(), held) << "it is a home again";
 }
 
 TEST_F(SharedCacheTest, HomeWithAStalledDiskCostsAMoment) {
@@ -293,6 +301,23 @@ TEST_F(StrangePeerTest, RepliesOfTheWrongSizeCostNoAnswer) {
   hosts_[0].cache->SetMembers({"n0", "test"});
   ReadTable(0);
   EXPECT_GT(asked, 0);
+}
+
+TEST(CopyPace, SlowsWhileBlocksAreLateAndOnlyThen) {
+  CopyPace pace;
+  Instant now;
+  const auto gap_after = [&](Duration wait) {
+    now += 500ms;
+    for (int block = 0; block < 1000; ++block) pace.RecordBlock(now, wait);
+    const Instant first = pace.Reserve(now);
+    return pace.Reserve(now) - first;
+  };
+  EXPECT_EQ(gap_after(30ms), 0s) << "the peers are merely distant";
+  EXPECT_EQ(gap_after(200ms), 100ms);
+  EXPECT_EQ(gap_after(40ms), 0s);
+  EXPECT_EQ(gap_after(200ms), 100ms);
+  now += 2s;
+  EXPECT_EQ(pace.Reserve(now), pace.Reserve(now)) << "no reader is waiting";
 }
 
 TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {

@@ -59,5 +59,16 @@ TEST(SharedCache, StoreServesEachNewTableAtMostOnce) {
   EXPECT_EQ(std::set(names.begin(), names.end()).size(), names.size());
 }
 
+// A read fetches in several rounds, and has no time to wait for a stalled home in each.
+TEST(SharedCache, AHomeWhoseStoreHangsFailsNoOtherNodesRead) {
+  TestCluster cluster({.node = {.disk_bytes = kGiB}});
+  std::vector<std::string> keys;
+  for (int i = 0; i < 500; ++i) cluster.Put(keys.emplace_back(Shipment(i)), Large('v'));
+  TestNode& reader = cluster.follower(0);
+  const SimStore::Trap hung(cluster.store(), {.process = cluster.follower(1).name()}, Fate::kHold);
+  const auto get_all = [&](Session& session) { return session.Get(When::Latest(), keys); };
+  EXPECT_EQ(Outcome(reader.Connect().Call(get_all).get()), "OK");
+}
+
 }  // namespace
 }  // namespace varve::sim

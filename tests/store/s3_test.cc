@@ -1,3 +1,6 @@
+#include <ranges>
+#include <thread>
+
 #include "store/s3/hedging.h"
 #include "store/s3/signer.h"
 #include "store/s3/window.h"
@@ -188,6 +191,27 @@ TEST(S3, WaitingGetsThatNobodyWantsAreNeverSent) {
   dropped.notify_all();
   EXPECT_EQ(store.Text("table", {.size = 5}), "bytes");
   EXPECT_GE(CounterTotal("store_gets_dropped") - before, 1000 - 16);
+}
+
+// As a home fills its disk: a few units at a time, none of them ever given up.
+TEST(S3, AJamDoesNotStarveTheOldestLargeGets) {
+  const MockS3 server([began = std::chrono::steady_clock::now()](const MockS3::Request&) {
+    std::this_thread::sleep_until(began + 1s);
+    std::this_thread::sleep_for(10ms);
+    return Response{200, "bytes"};
+  });
+  BlockingStore store = Connect();
+  const auto get = [&store] { return store.async().Get("table", {.size = 1 * kMiB}); };
+  std::vector<Future<Result<Bytes>>> gets;
+  while (gets.size() < 16) gets.push_back(get());
+  const auto done = [&gets](size_t first) {
+    return std::ranges::count_if(gets | std::views::take(first), &Future<Result<Bytes>>::ready);
+  };
+  while (done(16) < 16 && gets.size() < 200) {
+    if (std::ssize(gets) - done(gets.size()) < 16) gets.push_back(get());
+    std::this_thread::yield();
+  }
+  EXPECT_LT(gets.size(), 200) << 16 - done(16) << " of the first gets were passed by all the rest";
 }
 
 // The window's size after many answers, from a store that takes `latency(gets at once)` for each.

@@ -11,9 +11,9 @@ Counter retries("store_retries", "S3 requests that were sent again after a failu
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
-// A queue this old serves its newest first. In order, each answer would come just as its reader
-// gave up, and the store would work for nobody.
 constexpr Duration kJammedAfter = 500ms;
+// Readers have given up by now, so a request that is still wanted will be for ever. It goes first.
+constexpr Duration kOutlastsReaders = 4s;
 constexpr Duration kLongestRetrying = 20s;
 // A larger transfer's time is bandwidth, which a second copy would only take from it.
 constexpr size_t kMaxHedgedBytes = 2 * kMiB;
@@ -48,8 +48,9 @@ void S3Channel::LetWaitersIn() {
   };
   while (!waiting_.empty() && (active_ < window_.size() || abandoned(waiting_.front()))) {
     const Waiter& oldest = waiting_.front();
-    const bool jammed =
-        oldest.abandoned && !abandoned(oldest) && Now() > oldest.since + kJammedAfter;
+    const Duration waited = Elapsed(oldest.since, Now());
+    const bool jammed = options_.newest_first && !abandoned(oldest) && waited > kJammedAfter &&
+                        waited < kOutlastsReaders;
     const auto next = jammed ? std::prev(waiting_.end()) : waiting_.begin();
     const bool send = !abandoned(*next);
     active_ += send ? 1 : 0;

@@ -21,6 +21,9 @@ class S3Channel {
     std::optional<size_t> least_concurrency;
     int attempts = 0;
     bool hedged = false;
+    // Whether a long queue serves its newest first. In order, each answer would come just as its
+    // reader gave up, and the store would work for nobody.
+    bool newest_first = false;
   };
 
   S3Channel(S3Settings settings, Options options);

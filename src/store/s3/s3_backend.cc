@@ -144,8 +144,11 @@ class S3Backend : public Backend {
   explicit S3Backend(const S3Settings& settings)
       : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true}),
         client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
-        pieces_(settings,
-                {.concurrency = 128, .least_concurrency = 8, .attempts = 5, .hedged = true}),
+        pieces_(settings, {.concurrency = 128,
+                           .least_concurrency = 8,
+                           .attempts = 5,
+                           .hedged = true,
+                           .newest_first = true}),
         large_pieces_(settings,
                       {.concurrency = 8, .least_concurrency = 1, .attempts = 5, .hedged = true}),
         uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
