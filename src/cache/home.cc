@@ -58,14 +58,14 @@ Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
     return std::max(asked_at, brought_at_.load()) + kStalledAfter;
   };
   const Result<Bytes> bytes = co_await Within(deadline, std::move(fetch));
-  if (!bytes.ok() && Now() >= deadline()) stalled_ = true;
+  if (bytes.Is(ErrorCode::kUnavailable)) stalled_ = true;
   co_return bytes;
 }
 
 Task<> Home::TryStore(Piece piece) {
   const Result<Bytes> bytes =
       co_await Within(Now() + kStalledAfter, FetchPiece(store_, piece, Lane::kClient));
-  if (bytes.ok()) stalled_ = false;
+  if (!bytes.Is(ErrorCode::kUnavailable)) stalled_ = false;
   trying_store_ = false;
 }
 

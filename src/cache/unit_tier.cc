@@ -132,8 +132,11 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
 }
 
 void UnitTier::Keep(const Piece& table, const Bytes& bytes) {
-  for (const Piece& unit : UnitsToKeep({table}))
-    units_->Add(unit, bytes.Slice(unit.offset, unit.size));
+  for (const Piece& unit : UnitsToKeep({table})) {
+    // A slice would keep the whole table in memory until the disk had written it.
+    if (units_->Accepts(unit))
+      units_->Add(unit, Bytes::Copy(bytes.view().substr(unit.offset, unit.size)));
+  }
 }
 
 Task<> UnitTier::Prefetch(std::vector<Piece> tables) {
@@ -161,8 +164,9 @@ std::vector<Piece> UnitTier::UnitsToKeep(const std::vector<Piece>& tables) const
   for (const Piece& table : tables) {
     for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
       const Placement placement = peers_.Place(unit);
-      if (share_.Includes(placement) || (placement.home && share_.HomeFits()))
+      if (share_.Includes(placement) || (placement.home && share_.HomeFits())) {
         units.push_back(unit);
+      }
     }
   }
   return units;

@@ -57,7 +57,7 @@ void TcpLink::Send(Bytes message) {
   boost::endian::store_little_u32(size.data(), message.size());
   sent_bytes.Add(message.size());
   stream_->Write(std::string_view(reinterpret_cast<const char*>(size.data()), size.size()));
-  stream_->Write(std::move(message));
+  stream_->Write(message);
 }
 
 void TcpLink::Flush() {

@@ -36,7 +36,7 @@ class SharedCacheTest : public testing::Test {
     box_.objects().Write(NameOf(table_), ContentOf(table_));
     box_.objects().Write(NameOf(blob_), ContentOf(blob_));
   }
-  ~SharedCacheTest() override {
+  void TearDown() override {
     for (const Host& host : hosts_) host.process->Crash();
   }
 
@@ -110,6 +110,7 @@ TEST_F(SharedCacheTest, ColdNodesWaitForUnitsThatASlowStoreIsStillGiving) {
   ExpectTable();
   box_.objects().conditions() = {.least_latency = 500ms, .most_latency = 500ms};
   std::vector<Future<Result<Bytes>>> reads;
+  reads.reserve(table_.size / kBlockBytes);
   for (uint64_t block = 0; block < table_.size / kBlockBytes; ++block) {
     reads.push_back(StartRead(block % 2, BlockOf(table_, block)));
   }
@@ -329,7 +330,7 @@ TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {
     return placement.home ? "self" : *placement.peer;
   };
   std::vector<std::string> homes;
-  for (uint64_t unit = 0; unit < 16'000; ++unit) homes.push_back(home_of(unit));
+  while (homes.size() < 16'000) homes.push_back(home_of(homes.size()));
   for (const std::string& home : std::set(homes.begin(), homes.end())) {
     EXPECT_NEAR(std::ranges::count(homes, home), 1000, 150);
   }

@@ -32,7 +32,8 @@ struct Question {
   // Whether the answer has the piece's size, and not just any up to most_bytes().
   bool exact() const { return want != Want::kRecord && want != Want::kMeet; }
   uint64_t most_bytes() const {
-    return exact() ? piece.size : (want == Want::kRecord ? 1 * kMiB : 64 * kKiB);
+    if (exact()) return piece.size;
+    return want == Want::kRecord ? 1 * kMiB : 64 * kKiB;
   }
 
   Want want = Want::kPing;
