@@ -32,8 +32,16 @@ def admin(rig: Rig) -> Cases:
     for name, *more in (["REPIN", "60"], ["UNPIN"]):
         yield Case(_succeed(rig, name, each([name, id_, *more] for id_, _ in pins))[0], write)
     check("PINS", rig.varve("PINS"), [])
-    for text in ("CONFIG SET retention 23h", "CHECKPOINT", "STEPDOWN"):
+    for text in ("CONFIG SET retention 23h", "CHECKPOINT"):
         yield Case(_succeed(rig, text, each([text.split()] * 9))[0], write)
+    handovers = []
+    for _ in range(9):
+        for (
+            node
+        ) in rig.cluster.nodes:  # A new leader cannot hand over until others have reached it.
+            node.call("PUT", "x", 1)
+        handovers.append(_succeed(rig, "STEPDOWN", [[["STEPDOWN"]]])[0])
+    yield Case(sorted(handovers, key=lambda timing: timing.seconds)[4], write)
 
 
 def _succeed(rig: Rig, name: str, commands: Pipelines) -> tuple[Timing, list[Any]]:
