@@ -1,5 +1,6 @@
 """Broken promises about failures and the tools."""
 
+from operator import attrgetter
 from typing import Any
 
 from audit import keys
@@ -161,6 +162,18 @@ def small_blind_put_gets_unavailable(f: Forgery) -> None:
     for request in f.during("store-stopped", 0, "PUT"):
         if len(request.args) == 3:
             f.fail(request, "UNAVAILABLE")
+
+
+@breaks("stopped-store-refuses-writes")
+def getdel_deletes_with_no_store(f: Forgery) -> None:
+    first = min(f.during("store-stopped", 0, "GETAT", "LATEST"), key=attrgetter("sent"))
+    f.change(first, args=["GETDEL", first.args[2]], reply="a value")
+
+
+@breaks("stopped-store-refuses-writes")
+def getdel_finds_nothing_after_the_lease(f: Forgery) -> None:
+    late = f.during("store-stopped", f.real.settings.lease, "GETAT", "LATEST")[-1]
+    f.change(late, args=["GETDEL", late.args[2]], reply=None)
 
 
 def _changed_events(name: str, check: str, kind: str, /, **fields: Any) -> None:

@@ -62,13 +62,23 @@ def _answers_to_writes(e: Evidence, kind: str) -> Iterator[tuple[Write, Request]
                 yield write, copy
 
 
+def _reads_its_key_first(copy: Request) -> bool:
+    name, options = copy.args[0], copy.args[3:4]
+    return name in ("GETDEL", "DELIFEQ") or (name == "SET" and options in (["GET"], ["IFEQ"]))
+
+
 def _fairly_refused(copy: Request) -> bool:
     """Only the commands that read at LATEST before they write may get LAGGING."""
-    name, options = copy.args[0], copy.args[3:4]
-    reads_first = name in ("GETDEL", "DELIFEQ", "EXEC") or (
-        name == "SET" and options in (["GET"], ["IFEQ"])
-    )
+    reads_first = _reads_its_key_first(copy) or copy.args[0] == "EXEC"
     return copy.error in ("NOLEADER", "UNKNOWN") or (reads_first and copy.error == "LAGGING")
+
+
+def _was_only_a_read(e: Evidence, write: Write, copy: Request) -> bool:
+    """It found nothing to write, while the last lease before the store stopped could still run."""
+    stops = _situations(e, "store-stopped")
+    leased = any(stop.start <= copy.sent < stop.start + e.settings.lease for stop in stops)
+    declined = not copy.error and write.copies[copy] == Outcome.DECLINED
+    return _reads_its_key_first(copy) and declined and leased
 
 
 def _needs_the_store(write: Write) -> bool:
@@ -170,7 +180,7 @@ def leaderless_refuses(e: Evidence, v: Verdict) -> None:
 def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
     for write, copy in _answers_to_writes(e, "store-stopped"):
         unavailable = copy.error == "UNAVAILABLE" and _needs_the_store(write)
-        v.expect(_fairly_refused(copy) or unavailable, copy)
+        v.expect(_fairly_refused(copy) or unavailable or _was_only_a_read(e, write, copy), copy)
 
 
 @promise()
