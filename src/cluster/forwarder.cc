@@ -1,7 +1,5 @@
 #include "cluster/forwarder.h"
 
-#include <algorithm>
-
 #include "base/hooks.h"
 
 namespace varve {
@@ -55,8 +53,6 @@ void Forwarder::Send(PendingMap::iterator first) {
   const Instant now = Now();
   for (auto next = first; next != pending_.end();) {
     Forward forward{view->leadership->epoch};
-    forward.proposals.reserve(
-        std::min<size_t>(last_sequence_ + 1 - next->first, kMessageBytes / sizeof(Proposal)));
     for (size_t bytes = 0; next != pending_.end() && bytes < kMessageBytes; ++next) {
       Pending& pending = next->second;
       const Duration left = Elapsed(now, pending.submission.deadline) - kVerdictTime;
@@ -72,27 +68,12 @@ void Forwarder::Send(PendingMap::iterator first) {
   }
 }
 
-// Each serving thread is woken once, and touches and frees its own commands' memory.
 void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
-  std::vector<Decided> threads;
   for (const Verdict& verdict : verdicts) {
-    if (verdict.id.origin != origin_ || pending_.empty()) continue;
-    auto pending = pending_.begin()->first == verdict.id.sequence
-                       ? pending_.extract(pending_.begin())
-                       : pending_.extract(verdict.id.sequence);
-    if (pending.empty()) continue;
-    bytes_ -= pending.mapped().bytes;
-    Executor* const sender = pending.mapped().submission.sender;
-    auto thread = std::ranges::find(threads, sender, &Decided::sender);
-    if (thread == threads.end()) thread = threads.insert(thread, {sender});
-    thread->answers.emplace_back(
-        std::move(pending), verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
-  }
-  for (Decided& thread : threads) {
-    thread.sender->Post([answers = std::move(thread.answers)]() mutable {
-      for (auto& [pending, answer] : answers)
-        pending.mapped().submission.answer.Set(std::move(answer));
-    });
+    if (verdict.id.origin != origin_) continue;
+    const auto pending = pending_.find(verdict.id.sequence);
+    if (pending == pending_.end()) continue;
+    Answer(pending, verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
   }
 }
 

@@ -16,7 +16,6 @@ struct Submission {
   Proposal proposal;
   Instant deadline;
   Promise<Result<Receipt>> answer;
-  Executor* sender = &Executor::Current();
 };
 
 // Carries this node's commands to the leader, which may be this node, and learns their verdicts
@@ -46,12 +45,6 @@ class Forwarder {
     bool sent = false;
   };
   using PendingMap = std::map<uint64_t, Pending>;
-
-  // The verdicts of one batch for one serving thread.
-  struct Decided {
-    Executor* sender = nullptr;
-    std::vector<std::pair<PendingMap::node_type, Result<Receipt>>> answers;
-  };
 
   void Send(PendingMap::iterator first);
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);
