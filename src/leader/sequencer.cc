@@ -22,8 +22,8 @@ constexpr Duration kClockCheckInterval = 250ms;
 // Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
 constexpr size_t kMaxGenerations = 8;
 // Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
-constexpr int64_t kNodesPerSpacing = 4;
-constexpr int64_t kMostSpacings = 4;
+constexpr int64_t kNodesPerSpacing = 2;
+constexpr int64_t kMostSpacings = 8;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
 

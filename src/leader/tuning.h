@@ -11,7 +11,7 @@ struct Tuning {
   size_t record_bytes = 1 * kMiB;
   size_t records_in_flight = 4;
   // The least time between two records, unless the first was full. Large clusters multiply it.
-  Duration record_spacing = 1ms;
+  Duration record_spacing = 500us;
 
   // How long the leader promises to confirm nothing, once this many probes for LATEST reads have
   // come within 20 ms. A write waits half as long on average.
