@@ -62,7 +62,7 @@ class ReadChecker {
       const auto past = [&](std::string_view a, std::string_view b) {
         return reverse ? a < b : a > b;
       };
-      std::erase_if(rows, [&](const PageRow& row) { return past(row.key.view(), *page.next); });
+      std::erase_if(rows, [&](const PageRow& row) { return past(row.key, *page.next); });
       const std::optional<Bound>& start = reverse ? range.upper : range.lower;
       Expect(
           !start || past(*page.next, start->key) || (start->inclusive && *page.next == start->key),

@@ -101,7 +101,7 @@ Task<Status> ReadMarkers(Stage& stage, Client& client) {
     CO_ASSIGN_OR_RETURN(const Operation* read,
                         co_await Insist(client, machine, Call(RangeCall{When::Latest(), query})));
     const Page& page = read->As<RangeCall>()->answer;
-    for (const PageRow& row : page.rows) versions.emplace(row.key.view(), row.version);
+    for (const PageRow& row : page.rows) versions.emplace(row.key, row.version);
     more = page.next.has_value();
     query.range.lower = {page.next.value_or(""), false};
   }

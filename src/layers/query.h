@@ -1,8 +1,10 @@
 // What reads ask for, and what they return.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -47,8 +49,8 @@ struct RangeQuery {
 };
 
 struct PageRow {
-  Bytes key;
-  Bytes value;  // Empty under keys_only.
+  std::string_view key;  // Lives as long as its page.
+  Bytes value;           // Empty under keys_only.
   Timestamp version;
 };
 
@@ -58,6 +60,7 @@ struct Page {
   // The scan goes on strictly past this key, which need not exist. Unset when the scan is over.
   std::optional<std::string> next;
   std::vector<PageRow> rows;
+  std::shared_ptr<const void> keys;  // Owns the rows' keys.
 };
 
 struct HistoryEntry {

@@ -20,7 +20,7 @@ Status RowCollector::Add(const RowView& row) {
     large_values_.push_back({rows_.size() - 1, pointer});
     bytes_ += pointer.value_size;
   } else {
-    added.value = Copy(row.payload);
+    added.value = Bytes(arena_, Copy(row.payload));
     bytes_ += row.payload.size();
   }
   return kOk;
@@ -44,9 +44,9 @@ Task<Status> RowCollector::FetchLargeValues(Storage storage) {
   co_return kOk;
 }
 
-Bytes RowCollector::Copy(std::string_view bytes) {
+std::string_view RowCollector::Copy(std::string_view bytes) {
   auto* copy = reinterpret_cast<char*>(arena_->Allocate(bytes.size()));
-  return {arena_, {copy, bytes.copy(copy, bytes.size())}};
+  return {copy, bytes.copy(copy, bytes.size())};
 }
 
 }  // namespace varve

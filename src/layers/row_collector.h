@@ -26,6 +26,8 @@ class RowCollector {
   // Of keys and values, large ones included.
   uint64_t bytes() const { return bytes_; }
 
+  // What the rows' keys lie in.
+  std::shared_ptr<const void> memory() const { return arena_; }
   // The rows, with their large values fetched side by side.
   Task<Result<std::vector<PageRow>>> Finish(Storage storage);
 
@@ -35,7 +37,7 @@ class RowCollector {
     BlobPointer pointer;
   };
 
-  Bytes Copy(std::string_view bytes);
+  std::string_view Copy(std::string_view bytes);
   Task<Status> FetchLargeValues(Storage storage);
 
   bool keys_only_;

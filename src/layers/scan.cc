@@ -141,6 +141,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     cursor->NextKey();
   }
   transfer_bytes_ += rows.bytes();
+  page.keys = rows.memory();
   CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage));
   co_return page;
 }

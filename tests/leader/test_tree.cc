@@ -166,7 +166,7 @@ void TestTree::ExpectReadsMatchAt(Timestamp ts) {
     const Result<Page> page = box_.Run(snapshot.Range(query));
     ASSERT_TRUE(page.ok()) << page.error().message;
     for (const PageRow& row : page->rows) {
-      found.emplace_back(row.key.view(), row.version.value, row.value.view());
+      found.emplace_back(row.key, row.version.value, row.value.view());
     }
     if (!page->next) break;
     query.range.lower = {*page->next, false};

@@ -19,7 +19,7 @@ T Must(Result<T> result) {
 
 void AppendRows(Rows& rows, const std::vector<PageRow>& page, bool keys_only = false) {
   for (const PageRow& row : page) {
-    rows.push_back(fmt::format("{}={}", row.key.view(), keys_only ? "" : row.value.view()));
+    rows.push_back(fmt::format("{}={}", row.key, keys_only ? "" : row.value.view()));
   }
 }
 
@@ -271,7 +271,7 @@ void TestCluster::ExpectMatchesOracle(ReadTime when) {
     }
     const Page page = Must(node->Connect().Range(when, {.limit = kMaxPageRows, .keys_only = true}));
     for (const PageRow& row : page.rows) {
-      EXPECT_EQ(row.version.value, oracle_.Get(page.ts, std::string(row.key.view())).version.value);
+      EXPECT_EQ(row.version.value, oracle_.Get(page.ts, std::string(row.key)).version.value);
     }
   }
 }

@@ -118,7 +118,7 @@ Task<std::vector<std::string_view>> MatchingKeys(const Page& page, std::string_v
   std::vector<std::string_view> keys;
   size_t steps = 0;
   for (const PageRow& row : page.rows) {
-    if (MatchesGlob(pattern, row.key.view())) keys.push_back(row.key.view());
+    if (MatchesGlob(pattern, row.key)) keys.push_back(row.key);
     steps += pattern.size() * row.key.size();
     if (steps < kStepsPerTurn) continue;
     steps = 0;

@@ -57,7 +57,7 @@ Task<Status> RunRange(Call call) {
   reply.Array(page.rows.size());
   for (TurnMeter turn; const PageRow& row : page.rows) {
     reply.Array(3);
-    reply.Bulk(row.key.view());
+    reply.Bulk(row.key);
     keys_only ? reply.Nil() : reply.Bulk(row.value);
     reply.Integer(row.version);
     if (!turn.Spend(row.value.size())) continue;
