@@ -207,7 +207,8 @@ void RunCursor::Locate(size_t level, Timestamp ts) {
 void RunCursor::AnnounceNextBlocks() {
   boost::container::static_vector<Piece, BlockReader::kExpectedBlocks> pieces;
   for (size_t entry = entries_[kIndex]; pieces.size() < pieces.capacity();) {
-    if ((reverse_ ? --entry : ++entry) >= block(kIndex).count()) break;
+    entry = reverse_ ? entry - 1 : entry + 1;
+    if (entry >= block(kIndex).count()) break;
     pieces.push_back(
         TablePiece(table(), block(kIndex).offset(entry), block(kIndex).offset(entry + 1)));
   }

@@ -60,7 +60,8 @@ Task<Status> RunRange(Call call) {
     reply.Bulk(row.key);
     keys_only ? reply.Nil() : reply.Bulk(row.value);
     reply.Integer(row.version);
-    if (!turn.Spend(row.value.size())) continue;
+    // Values do not count: they are quick to copy, and cheaper to send in one piece.
+    if (!turn.Spend(0)) continue;
     // The client takes in this part while the next is encoded.
     call.client.on_progress();
     co_await Yield();
