@@ -43,7 +43,8 @@ waiting on both sides. Three other ways were considered, and the last was built.
   already puts it in the right place.
 
 The empty commit is sent only when a write follows. The price is that such reads get `LAGGING` if it
-fails. The reads are made only as the client takes replies, so unread ones stay bounded.
+fails. The first version did this for `RECENT` too, and so broke the promise that a follower cut off from
+the leader still serves it. Now only `LATEST` reads, which need a leader anyway, are placed. The reads are made only as the client takes replies, so unread ones stay bounded.
 
 ## Uncached rows
 

@@ -127,10 +127,11 @@ def test_unread_replies_between_writes_do_not_pile_up(start_node, connect):
     node = start_node()
     db, other = connect(node), connect(node)
     db("SET", "k", bytes(MIB))
-    db.send((frame("INCR", "n") + frame("GET", "k")) * 200)
-    wait_until(lambda: other("GET", "n") == b"200" and node.info()["varve_buffer_bytes"] > MIB)
+    # All of these are taken in one turn, before any reply can back up and hold the rest.
+    db.send((frame("INCR", "n") + frame("GET", "k")) * 30)
+    wait_until(lambda: other("GET", "n") == b"30" and node.info()["varve_buffer_bytes"] > MIB)
     assert node.info()["varve_buffer_bytes"] < 8 * MIB
-    for count in range(1, 201):
+    for count in range(1, 31):
         assert (db.read(), db.read()) == (count, bytes(MIB))
 
 

@@ -13,8 +13,8 @@ namespace varve::resp {
 // Runs one connection's requests, and adds their replies to client().reply in order. Writes that
 // need no read overlap, and point reads are gathered. Any other request runs alone. It does no I/O.
 //
-// Point reads between two writes do not hold up the second. An empty commit is sent in their place,
-// and they are made at its timestamp, which lies between those of the writes (W5).
+// LATEST point reads between two writes do not hold up the second. An empty commit is sent in their
+// place, and they are made at its timestamp, which lies between those of the writes (W5).
 class Interpreter {
  public:
   Interpreter(Service& service, Gateway& gateway, Callback on_progress)

@@ -14,8 +14,7 @@ constexpr size_t kMaxBytesBehindWrites = 16 * kKiB;
 bool ReadQueue::TryAdd(const PointRead& read) { return keys_.size() < width_ && AddIfLike(read); }
 
 bool ReadQueue::TryAddBehindWrites(const PointRead& read) {
-  const bool present = read.when == When::Latest() || read.when == When::Recent();
-  return present && bytes() < kMaxBytesBehindWrites && AddIfLike(read);
+  return read.when == When::Latest() && bytes() < kMaxBytesBehindWrites && AddIfLike(read);
 }
 
 bool ReadQueue::AddIfLike(const PointRead& read) {

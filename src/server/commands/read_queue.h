@@ -18,7 +18,8 @@ class ReadQueue {
 
   // False if the read must wait until the queue is shorter, or empty.
   bool TryAdd(const PointRead& read);
-  // The same while writes are in flight. It takes more reads, but only those of the present.
+  // The same while writes are in flight. It takes more reads, but only at LATEST, since others must
+  // be answered even with no leader.
   bool TryAddBehindWrites(const PointRead& read);
 
   void FixAt(Timestamp ts) { when_ = When::At(ts); }
