@@ -130,9 +130,7 @@ def cut_off_follower_judges_a_write(f: Forgery) -> None:
 @breaks("cut-off-serves-recent")
 def cut_off_follower_refuses_recent(f: Forgery) -> None:
     f.drop_events("stall")
-    with_writes = {(copy.connection, copy.sent) for w in f.real.writes for copy in w.copies}
-    reads = f.during("follower-cut", 5, "GETAT", "RECENT")
-    f.fail([r for r in reads if (r.connection, r.sent) not in with_writes][-1], "LAGGING")
+    f.fail(f.during("follower-cut", 5, "GETAT", "RECENT")[-1], "LAGGING")
 
 
 @breaks("marooned-refuses")

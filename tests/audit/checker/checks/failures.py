@@ -1,8 +1,6 @@
 """Promises about the situations that the recorder stages."""
 
 from collections.abc import Iterator
-from itertools import groupby
-from operator import attrgetter
 
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
@@ -139,24 +137,12 @@ def cut_off_refuses_writes(e: Evidence, v: Verdict) -> None:
         v.expect(_fairly_refused(copy), copy)
 
 
-def _gets_between_pipelined_writes(e: Evidence) -> Iterator[Request]:
-    """The docs let these reads of one key fail with the writes."""
-    writes = {copy for write in e.writes for copy in write.copies}
-    for _, group in groupby(e.requests, attrgetter("connection", "sent")):
-        pipeline = list(group)
-        places = [place for place, request in enumerate(pipeline) if request in writes]
-        for request in pipeline[places[0] : places[-1]] if places else ():
-            if (request.args[0], len(request.args)) in (("GET", 2), ("GETAT", 3)):
-                yield request
-
-
 @promise(nodes=3)
 def cut_off_serves_recent(e: Evidence, v: Verdict) -> None:
-    excepted = set(_gets_between_pipelined_writes(e))
     for cut in _situations(e, "follower-cut"):
         for read in e.reads:
             request = read.request
-            if read.when == "RECENT" and request not in excepted and _inside(cut, request):
+            if read.when == "RECENT" and _inside(cut, request):
                 refused = request.error == "LAGGING"
                 excused = refused and e.timeline.excuses(
                     3, request.sent - LAG_LIMIT, request.received
