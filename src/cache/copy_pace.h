@@ -29,8 +29,8 @@ class CopyPace {
 
  private:
   static constexpr Duration kAllowedQueue = 10ms;
-  // Copying never stops, since only copies make the blocks fewer.
-  static constexpr Duration kLongestGap = 100ms;
+  // Only copies make the blocks fewer, and only if they outrun a busy cluster's new tables.
+  static constexpr Duration kLongestGap = 30ms;
   static constexpr Duration kForgetAfter = 1s;
 
   std::mutex mutex_;

@@ -314,9 +314,9 @@ TEST(CopyPace, SlowsWhileBlocksAreLateAndOnlyThen) {
     return pace.Reserve(now) - first;
   };
   EXPECT_EQ(gap_after(30ms), 0s) << "the peers are merely distant";
-  EXPECT_EQ(gap_after(200ms), 100ms);
+  EXPECT_EQ(gap_after(200ms), 30ms);
   EXPECT_EQ(gap_after(40ms), 0s);
-  EXPECT_EQ(gap_after(200ms), 100ms);
+  EXPECT_EQ(gap_after(200ms), 30ms);
   now += 2s;
   EXPECT_EQ(pace.Reserve(now), pace.Reserve(now)) << "no reader is waiting";
 }
