@@ -1,0 +1,103 @@
+# One cache across the cluster
+
+Each node used to fetch every table and value from the store by itself. So the store's load grew with
+the nodes, and sixteen cold ones kept it so busy that the log fell to 2 records a second
+([separate machines](separate-machines.md)). `docs/stores.md` describes what replaced that.
+
+## How it was measured
+
+**On one machine:** 12 nodes and the benchmark on ten cores, MinIO on two, and 2 ms added to each store
+request. A million rows, which are 324 MB of tables, under 52,000 reads and 3,750 writes a second, with
+64 MiB of memory cache and 1 GiB of disk. Twelve seconds after a pickup every node was killed, and started
+with an empty disk. Later one was replaced by an empty one. Other work shared the machine's disk. Each
+column is one run, no answer was wrong, and other changes, such as smaller records, came between them.
+
+| | Before (7107831) | Homes | And meeting | And unit queues | And paced copies |
+| --- | --- | --- | --- | --- | --- |
+| Loading and running: store bytes read for each byte of tables | 12.6 | 1.06 | 1.46 | 1.13 | 1.15 |
+| The same: gets for each MB of tables | 21 | 5.5 | 6.4 | 5.7 | 5.6 |
+| Cold restart: until every node answers `LATEST` | 28 s | 15 s | 7.2 s | 5.4 s | 5.7 s |
+| Gets by then | 63,000 | 58,000 | 6,500 | 5,100 | 5,700 |
+| MB from the store by then | 4,300 | 1,830 | 430 | 430 | 450 |
+| Requests that failed | 1,332,000 | 799,000 | 288,000 | 11,000 | 41,000 |
+| A new node answers after | 0.2 s | 0.2 s | 0.6 s | 0.8 s | 0.7 s |
+| MB of tables and values that it took from the store | 349 | 21 | 37 | 2 | 4 |
+
+Gets include those of documents and records. The first column's 28 s is when requests stopped failing, and
+its gets and bytes were read at 25 s. A new node's time is mostly replay, and the first two columns
+happened to have less log to replay. Each new node's misses reached only its own disk within 2 s of its
+start, and the cluster's p99 was back at its level of before in 2 to 3 s. That level was 4 to 20 ms in most
+seconds, with or without sharing, so **this rig cannot show when the 5 ms limit is met**.
+
+With disks of 128 MiB, which each hold 40% of the tables, over 20 s:
+
+| | Before | Shared |
+| --- | --- | --- |
+| Gets a second | 1,240, all that MinIO gave | 44 |
+| MB a second from the store, and from peers | 150, 0 | 4, 38 |
+| Requests that failed in the whole run | 1.9 million, nearly all | 0 |
+| The reads' p99 in the worst second | Failed | 41 ms |
+
+**On separate machines:** 16 cold nodes of 4 cores, 40 million rows in 11.5 GB of tables, one 8-core MinIO,
+and the full peak from 40 to 60 s after they started. One run each.
+
+| | Reads that failed | |
+| --- | --- | --- |
+| Before | 98% | Collapsed for all 90 s, at 158 commits a second |
+| Homes | 35% | Writes recovered after 32 s. MinIO spent 5.5 cores on 350 MB/s, nearly all in single blocks. |
+| All of the above | 0.3% | The store served 17 GB in 26 s, and was then idle. Writes ran at the full rate from the first second. |
+
+The last run was still far from held: `LATEST` reads had a p50 of 77 ms. See "What is left".
+
+## Choices
+
+**Homes, by rendezvous hashing.** It needs no directory and no agreement, since two nodes that differ only
+cost a second get. The node that ranks second is the former home, so a newcomer that asks it first takes
+almost nothing from the store. Asking whichever peer is warm would not help when all are cold. Having the
+writer push units would spare the store one copy, but load the leader's link, which records need. I built
+neither.
+
+**A block for the reader, and the unit afterwards.** A unit takes 14 ms on a link of 73 MB/s, and a block
+one round trip. They have separate links, on a thread of their own. An accepted link moves there after
+its handshake, so there is no new port.
+
+**Which copies to keep.** Hot blocks are scattered, so units are used about evenly, and no record of misses
+can tell "does not fit" from "full of dead tables". So each pickup tells the cache the size of the live
+tables, and a node keeps a fixed share of the units. Large values never fit, so they get a second place
+only when they are hot.
+
+**Dead or only slow.** A home may rightly take seconds when all are cold, and a time-out short enough for
+a paused peer would then send everyone to the store. So a late peer is pinged, and leaves the ring only if
+that is late too. The home itself says when its store or disk has stalled.
+
+**A window at the store.** No fixed number of gets suits both a distant S3 and one MinIO shared by 64
+nodes. The number follows the time to the first byte. It was not measured apart from the rest, and never
+against a distant store, since `--store-delay` is added outside it.
+
+## Wrong guesses
+
+- **That the roster was enough.** It comes from the leader, and after a restart of all nodes none leads
+  until it has replayed the log. Meanwhile each fetched its own tables and records, which is the second
+  column above. Nodes now meet at the address of the last checkpoint's leader. That needs no new stored
+  object and works with empty disks, but not if that one node stays away. Records are shared only until
+  the first roster, so a failover never waits for a peer.
+- **That a busy home should fall back to blocks.** A block cost MinIO 0.37 ms of CPU and a unit 2.8 ms, so
+  blocks took most of the store and warmed nothing. A home with at most 2 GiB to fetch now queues for
+  units, and starts before anyone asks.
+- **That replay was waiting on round trips.** Reading 128 records ahead, not 32, gave 5.6 s against 5.4 s,
+  with 2,400 more gets.
+- **That copies are free.** At 65 MB/s they filled the CPU of 4-core machines, and the median read took
+  200 ms. Slowed to 15 MB/s while blocks came late, they never caught up with 23 MB/s of new tables. The
+  slowest pace is now 35 MB/s.
+- **That answering pings means healthy.** Review showed that a home whose store hung cost every round of a
+  read a second, which failed a large `MGET` on other nodes. It now refuses at once after the first stall.
+- **That a jammed queue should always serve its newest first.** That starved fills, which are never given
+  up. Only small gets are served so.
+
+## What is left
+
+- Machines that the peak already saturates have nothing to spare for 11.5 GB of copies. Until those are
+  in, up to a third of a node's misses go to a peer, at 10 to 20 ms each there.
+- `/readyz` does not wait for the disk to be stocked.
+- A home's limit on what it serves is for each peer, not for all together.
+- Values over 4 MiB are not cached, and a writer does not keep the large values that it uploads.
