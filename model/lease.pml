@@ -1,9 +1,9 @@
-/* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, L1, W4).
+/* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, F8, L1, W4).
  *
  * It builds on log.pml: the log is one sequence, to which only the newest epoch can add. Time
  * passes in ticks, at any moment, and all clocks run at one rate. With WRITES there is a forwarded
- * write and no lease, so elections come at any moment. Otherwise there is a LATEST read. Each
- * WITHOUT_ macro removes one rule.
+ * write and no lease, so elections come at any moment. Otherwise there is a LATEST read, which
+ * with LULLS relies on a lull and not a probe. Each WITHOUT_ macro removes one rule.
  *
  * Followers are as quick as the rules allow, which is the worst case: a candidate reads each slot
  * as it lands, and some client is told of each slot as soon as it is confirmed.
@@ -38,13 +38,18 @@ byte wait;      /* Until a candidate may fence the slot after the tail. */
 typedef Node {
   byte leads; /* The epoch that it thinks it leads, or 0. */
   byte applied;
-  byte lease
+  byte lease;
+  byte lull   /* What is left of its promise to confirm nothing. */
 }
 Node node[NODES];
 
 /* A forwarded write on its way. The slot number stands for cluster time. */
 typedef Copy { bool on_its_way; byte epoch; byte deadline }
 Copy copy[COPIES];
+
+/* The one lull that the reading follower hears of: any, after any delay. */
+typedef Lull { bool on_its_way; byte confirmed; byte length; byte left }
+Lull heard;
 
 byte i; /* Scratch, and 0 between steps. */
 
@@ -105,6 +110,39 @@ inline sequence(c) {
   log[sent].has_write = true
 }
 
+#ifdef WITHOUT_F8_HOLD
+#define MAY_CONFIRM true
+#else
+#define MAY_CONFIRM (me.lull == 0)
+#endif
+#ifdef WITHOUT_F8_HANDOVER
+#define MAY_HAND_OVER true
+#else
+#define MAY_HAND_OVER (me.lull == 0)
+#endif
+#ifdef WITHOUT_F8_LEASE
+#define LULL_LENGTH LONGEST_LEASE
+#else
+#define LULL_LENGTH me.lease
+#endif
+
+/* The longest that is allowed, which is the worst case. */
+inline begin_lull() {
+  me.lull = LULL_LENGTH;
+  heard.on_its_way = true;
+  heard.confirmed = me.applied;
+  heard.length = me.lull;
+  heard.left = me.lull
+}
+
+/* Gives up the lease, and those that the records in flight would earn. */
+inline hand_over() {
+  me.lease = 0;
+  for (i : me.applied + 1 .. sent) { log[i].grants = 0 }
+  i = 0;
+  send_record(0)
+}
+
 #ifdef WITHOUT_F2_WAIT
 #define WAITED true
 #else
@@ -126,8 +164,15 @@ proctype Member(byte id) {
   :: d_step { MAY_SEND -> send_record(1) }
   :: d_step { MAY_SEND -> send_record(LONGEST_LEASE) }
 #endif
-  :: d_step { me.leads && me.applied < tail && log[me.applied + 1].epoch == me.leads -> confirm() }
-  :: d_step { me.leads -> me.leads = 0; me.applied = 0; me.lease = 0 }
+#ifdef LULLS
+  :: d_step { me.lease > 0 && heard.length == 0 -> begin_lull() }
+  :: d_step { MAY_SEND && MAY_HAND_OVER -> hand_over() }
+#endif
+  :: d_step {
+       me.leads && me.applied < tail && log[me.applied + 1].epoch == me.leads && MAY_CONFIRM ->
+       confirm()
+     }
+  :: d_step { me.leads -> me.leads = 0; me.applied = 0; me.lease = 0; me.lull = 0 }
   :: d_step { !me.leads && tail < SLOTS && WAITED -> fence() }
   od
 }
@@ -137,7 +182,8 @@ proctype Environment() {
   :: d_step { tail < sent -> tail++; wait = log[tail].stated; log[tail].stated = 0 }
   :: d_step {
        COUNT_DOWN(wait);
-       for (i : 0 .. NODES - 1) { COUNT_DOWN(node[i].lease) }
+       for (i : 0 .. NODES - 1) { COUNT_DOWN(node[i].lease); COUNT_DOWN(node[i].lull) }
+       COUNT_DOWN(heard.left);
 #ifndef WITHOUT_F1
        for (i : 1 .. SLOTS) { COUNT_DOWN(log[i].grants) }
 #endif
@@ -165,6 +211,18 @@ proctype LatestRead() {
   atomic { probe(answer) }
 #endif
   assert(answer >= told)
+}
+
+/* The follower has applied at least the lull's slot, and answers a read that arrives in time. */
+proctype ReadInLull() {
+  d_step {
+    heard.on_its_way ->
+    heard.on_its_way = false;
+#ifdef WITHOUT_F8_END
+    heard.left = heard.length
+#endif
+  }
+  d_step { heard.left > 0 -> assert(heard.confirmed >= APPLICABLE) }
 }
 
 #define THROUGH(s, last) ((s) <= (last) && log[s].has_write)
@@ -209,6 +267,8 @@ init {
     run Environment();
 #ifdef WRITES
     run ForwardedWrite()
+#elif defined(LULLS)
+    run ReadInLull()
 #else
     run LatestRead()
 #endif
