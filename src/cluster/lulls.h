@@ -10,7 +10,7 @@ namespace varve {
 
 // While followers have many LATEST reads, the leader confirms records only between lulls. A lull is
 // its promise to confirm nothing until a given time, so a follower that has all the records before
-// it can answer without asking (F3). The leader waits for nobody: a lull ends by its own clock.
+// it can answer without asking (F8). The leader waits for nobody: a lull ends by its own clock.
 class Lulls {
  public:
   // `announce` is given the end of each lull, after the records before it have been confirmed.

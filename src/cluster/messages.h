@@ -69,7 +69,7 @@ struct ProbeReply {
   LeaderTime sent_at;
 };
 
-// No node will learn before `end` that any later slot is confirmed (F3).
+// No node will learn before `end` that any later slot is confirmed (F8).
 struct Lull {
   Slot confirmed;
   LeaderTime end;

@@ -11,24 +11,34 @@ namespace {
 
 Counter probes_sent("probes_sent", "Probes that this node has sent to a leader");
 
+// Keeps the lag low, and the leader told of what this node holds, when no read asks for a probe.
+constexpr Duration kIdleProbeInterval = 100ms;
+// Only a probe's reply can show that a relay is keeping back a write's verdict.
+constexpr Duration kVerdictProbeInterval = 15ms;
 // A read need not wait for an earlier probe's reply, which on a slow link would double its wait.
 constexpr Duration kOverlapSpacing = 1ms;
-// During lulls, probes only keep up with the leader's clock. The margin for drift grows by a
-// twentieth of the time since the last, and comes off each lull.
-constexpr Duration kSpacingInLulls = 10ms;
+// During lulls, probes only keep up with the leader's clock, so they are spaced this many times
+// further. Not too far: a twentieth of the time since the last comes off each lull, for drift.
+constexpr int kSpacingsInLulls = 8;
+constexpr Duration kLeastSpacingInLulls = 10ms;
+constexpr Duration kMostSpacingInLulls = 25ms;
 constexpr size_t kMaxUnanswered = 16;
 constexpr size_t kMaxUncredited = 256;
 
 }  // namespace
 
-Instant Prober::Due(Duration interval) const {
-  const Instant idle = probed_at_ + std::max(interval, spacing_);
-  const Instant arrived = node_.shared.probe_demand.newest();
-  if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return idle;
-  const Duration spacing = unanswered_.empty() ? spacing_ : std::max(spacing_, kOverlapSpacing);
+Instant Prober::Due(bool awaits_relay) const {
   const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
-  return std::min(idle, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
-                                  std::min(probed_at_ + kSpacingInLulls, lull_overdue)}));
+  Instant due = probed_at_ + kIdleProbeInterval;
+  if (awaits_relay) due = std::min(due, std::max(probed_at_ + kVerdictProbeInterval, lull_overdue));
+  const Instant arrived = node_.shared.probe_demand.newest();
+  if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return due;
+
+  const Duration spacing = unanswered_.empty() ? spacing_ : std::max(spacing_, kOverlapSpacing);
+  const Duration spacing_in_lulls =
+      std::clamp(kSpacingsInLulls * spacing_, kLeastSpacingInLulls, kMostSpacingInLulls);
+  return std::min(due, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
+                                 std::min(probed_at_ + spacing_in_lulls, lull_overdue)}));
 }
 
 Probe Prober::Next() {
@@ -70,8 +80,9 @@ void Prober::OnLull(const Lull& lull) {
   // A node whose probes go unanswered is cut off, whatever it still hears (F3).
   const Instant end = std::min(leader_clock_.NoLaterThan(lull.end), freshness.vouched_at + kMaxLag);
   if (lull.confirmed > node_.replica.applied_slot() ||
-      end <= std::max(freshness.vouched_at, freshness.lull_until))
+      end <= std::max(freshness.vouched_at, freshness.lull_until)) {
     return;
+  }
   lull_heard_at_ = Now();
   if (end > lull_heard_at_) PROBE("prober.vouched_ahead");
   freshness.lull_until = end;

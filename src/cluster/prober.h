@@ -14,8 +14,8 @@ class Prober {
  public:
   explicit Prober(NodeContext& node) : node_(node) {}
 
-  // The next probe is due no later than `interval` after the last, and sooner for a waiting read.
-  Instant Due(Duration interval) const;
+  // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
+  Instant Due(bool awaits_relay) const;
   // Send it at once.
   Probe Next();
   // No probe sent so far will be answered.

@@ -11,10 +11,8 @@
 namespace varve {
 namespace {
 
-// Keeps the lag low, and the leader told of what this node holds, when no read asks for a probe.
-constexpr Duration kIdleProbeInterval = 100ms;
-// Only a probe's reply can show that a relay is keeping back a write's verdict.
-constexpr Duration kVerdictProbeInterval = 15ms;
+// Most writes have their verdicts by then.
+constexpr Duration kVerdictTime = 100ms;
 // Forwards of this size fill their packets, so nothing is gained by holding them.
 constexpr size_t kMostHeldBytes = 64 * kKiB;
 // A probe that is due this soon goes early, if a packet is leaving anyway.
@@ -72,8 +70,7 @@ Task<> Upstream::SendUntilBroken() {
 }
 
 Instant Upstream::NextProbeTime() const {
-  const bool awaits_relay = feed_->relayed() && Now() < forwarded_at_ + kIdleProbeInterval;
-  return prober_.Due(awaits_relay ? kVerdictProbeInterval : kIdleProbeInterval);
+  return prober_.Due(feed_->relayed() && Now() < forwarded_at_ + kVerdictTime);
 }
 
 Instant Upstream::NextForwardTime() const {
