@@ -17,7 +17,7 @@ from the last one up to that cut. It asserts that all nodes act on one history, 
 always replay it from the newest root, and that a trusted "missing" really is the tail.
 
 `model/lease.pml` takes that one history as given. It has leases whose length may change with every
-record (a length of 0 is a handover), a `LATEST` read, and a forwarded write that is sent up to twice.
+record (a length of 0 is a handover), a `LATEST` read by probe or by lull, and a forwarded write that is sent up to twice.
 It asserts that a leaseholder's answer covers all that any client was told before the read arrived,
 that an acknowledged write is in the log once, and that a refused one never gets there.
 
@@ -27,9 +27,10 @@ that an acknowledged write is in the log once, and that a refused one never gets
 | Log | 3 nodes, 3 slots, 2 elections | 8,870,039 | holds |
 | Log (run once, not in `model/check`) | 2 nodes, 5 slots, 2 elections | 15,010,737 | holds |
 | Lease and `LATEST` | 3 nodes, 5 slots, leases of 0 to 2 ticks | 385,671 | holds |
+| Lease and a lull | The same, with one lull and handovers | 367,440 | holds |
 | Forwarded write | 3 nodes, 6 slots, 2 copies | 3,698,778 | holds |
 
-They found no hole in the rules. Each of these 19 removals gives a counterexample:
+They found no hole in the rules. Each of these 23 removals gives a counterexample:
 
 | Rule | What is removed |
 | --- | --- |
@@ -42,6 +43,7 @@ They found no hole in the rules. Each of these 19 removals gives a counterexampl
 | F1 | The lease runs from the confirmation. |
 | F2 | A candidate does not wait. A record states only the current setting. |
 | F3 | A read uses a probe that was sent before it arrived. |
+| F8 | The leader confirms during a lull. It hands over during one. A lull outlasts the lease. A follower times it from when it heard of it. |
 | W4 | Another epoch takes the write. A leader takes it after its deadline. Its node resends or refuses before the log shows that the copy is dead. |
 
 `model/check` took 58 s on 4 cores (165 s of CPU time) while the machine was building other things.
