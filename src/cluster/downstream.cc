@@ -115,7 +115,9 @@ void Downstream::On(Peer& peer, const Probe& probe) {
   Reply(peer);
 }
 
-void Downstream::On(Peer& /*peer*/, Forward forward) { handlers_.on_forward(std::move(forward)); }
+void Downstream::On(Peer& /*peer*/, Forward forward) const {
+  handlers_.on_forward(std::move(forward));
+}
 
 void Downstream::Reply(Peer& peer) {
   const View& view = node_.replica.view();

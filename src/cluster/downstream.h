@@ -60,7 +60,7 @@ class Downstream : public Census {
   void OnMessage(Peer& peer, const Bytes& message);
   void On(Peer& peer, Hello hello);
   void On(Peer& peer, const Probe& probe);
-  void On(Peer& peer, Forward forward);
+  void On(Peer& peer, Forward forward) const;
   void On(Peer& peer, Subscribe subscribe);
   static void On(Peer& peer, Unsubscribe unsubscribe);
   void On(Peer& peer, const RelayFailed& failed);

@@ -55,7 +55,7 @@ Status Feed::Take(const Push& push) {
   return kOk;
 }
 
-void Feed::AskAgain() {
+void Feed::AskAgain() const {
   PROBE("feed.asked_again");
   handlers_.send(Subscribe{node_.replica.applied_slot() + 1});
   if (relayed_) handlers_.send(Unsubscribe{});

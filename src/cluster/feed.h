@@ -45,7 +45,7 @@ class Feed {
 
   Status Take(const Push& push);
   // The leader may still have the records that there was no room for, which spares the store.
-  void AskAgain();
+  void AskAgain() const;
   void OnRelayMessage(const Bytes& message);
   Task<> WatchRelay();
   void AbandonRelay();
