@@ -111,7 +111,7 @@ void Downstream::On(Peer& peer, const RelayFailed& failed) {
 void Downstream::On(Peer& peer, const Probe& probe) {
   if (!peer.report) membership_.Notify();
   peer.report = probe;
-  if (probe.for_read) handlers_.on_read_waited();
+  if (probe.for_read && peer.member) handlers_.on_read_waited(peer.member->name);
   Reply(peer);
 }
 

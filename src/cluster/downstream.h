@@ -23,7 +23,7 @@ class Downstream : public Census {
   struct Handlers {
     std::function<void(Forward)> on_forward;
     // A follower has probed because a read was waiting.
-    std::function<void()> on_read_waited;
+    std::function<void(const std::string& name)> on_read_waited;
   };
 
   Downstream(NodeContext& node, Handlers handlers);

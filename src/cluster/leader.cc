@@ -20,8 +20,9 @@ constexpr Duration kAlertLength = 2 * kComplaintInterval;
 Leader::Leader(NodeContext& node)
     : node_(node),
       epoch_(node.replica.view().leadership->epoch),
-      downstream_(node, {.on_forward = [this](Forward forward) { OnForward(std::move(forward)); },
-                         .on_read_waited = [this] { lulls_.OnReadWaited(); }}),
+      downstream_(
+          node, {.on_forward = [this](Forward forward) { OnForward(std::move(forward)); },
+                 .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); }}),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1},

@@ -21,13 +21,18 @@ Lulls::Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant
   tasks_.Spawn(Run());
 }
 
-void Lulls::OnReadWaited() {
+void Lulls::OnReadWaited(const std::string& follower) {
   const Instant now = Now();
   if (now >= counted_since_ + kCountingTime) {
     counted_since_ = now;
     probes_ = 0;
+    last_counted_.clear();
   }
-  if (!wanted() && ++probes_ < node_.shared.tuning.probes_for_lulls) return;
+  if (!wanted()) {
+    // One client that polls can cause any number of probes, and must not slow every write.
+    if (std::exchange(last_counted_, follower) == follower) return;
+    if (++probes_ < node_.shared.tuning.probes_for_lulls) return;
+  }
   wanted_until_ = now + kLinger;
   wanted_.Notify();
 }

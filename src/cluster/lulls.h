@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "base/async.h"
 #include "cluster/context.h"
@@ -17,7 +18,7 @@ class Lulls {
   Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant)> announce);
 
   // A follower has probed because a read was waiting.
-  void OnReadWaited();
+  void OnReadWaited(const std::string& follower);
 
  private:
   Task<> Run();
@@ -28,6 +29,7 @@ class Lulls {
   std::function<void(Instant)> announce_;
   Instant counted_since_ = kLongAgo;
   size_t probes_ = 0;
+  std::string last_counted_;
   Instant wanted_until_ = kLongAgo;
   Signal wanted_;
   TaskScope tasks_;

@@ -14,7 +14,7 @@ struct Tuning {
   Duration record_spacing = 500us;
 
   // How long the leader promises to confirm nothing, once this many probes for LATEST reads have
-  // come within 20 ms. A write waits up to as long.
+  // come within 20 ms, each from another follower than the last. A write waits up to as long.
   Duration lull = 4ms;
   size_t probes_for_lulls = 20;
 

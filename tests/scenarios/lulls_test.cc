@@ -104,5 +104,13 @@ TEST_F(Lulls, TheyStopWhenTheReadsDo) {
   EXPECT_TRUE(write.ready());
 }
 
+TEST(Polling, StartsLullsOnlyIfSeveralFollowersDoIt) {
+  TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 4}}});
+  for (int i = 0; i < 200; ++i) cluster.follower(0).Get("shipment/7");
+  EXPECT_EQ(cluster.probe("lulls.began"), 0);
+  for (int i = 0; i < 200; ++i) cluster.follower(i % 2).Get("shipment/7");
+  EXPECT_GT(cluster.probe("lulls.began"), 0);
+}
+
 }  // namespace
 }  // namespace varve::sim
