@@ -81,7 +81,7 @@ class SimNetwork::Listener : public Transport {
   ~Listener() override { network_.listeners_.erase(process_.name()); }
 
   std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override {
-    std::erase_if(network_.ends_, [](const auto& end) { return end->closed; });
+    network_.ForgetClosedEnds();
     const auto near = std::make_shared<End>(End{process_.name(), address, {}, &executor()});
     const auto far = std::make_shared<End>(End{address, process_.name(), near});
     near->peer = far;
@@ -115,6 +115,12 @@ class SimNetwork::Listener : public Transport {
 
 std::unique_ptr<Transport> SimNetwork::Listen(Process& process) {
   return std::make_unique<Listener>(*this, process);
+}
+
+void SimNetwork::ForgetClosedEnds() {
+  if (ends_.size() < 2 * ends_kept_) return;
+  std::erase_if(ends_, [](const auto& end) { return end->closed; });
+  ends_kept_ = ends_.size();
 }
 
 void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> message) {

@@ -46,6 +46,8 @@ class SimNetwork {
   class SimLink;
   struct End;
 
+  // Only once the ends have doubled, since a large cluster has a link for each pair of nodes.
+  void ForgetClosedEnds();
   // Sends what has waited for a partition to end.
   void PumpAll();
   // Starts delivering what was sent to `end`, unless that is under way.
@@ -59,6 +61,7 @@ class SimNetwork {
   std::map<std::string, Listener*> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_;
   std::list<std::shared_ptr<End>> ends_;
+  size_t ends_kept_ = 0;
 };
 
 }  // namespace varve::sim
