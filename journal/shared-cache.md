@@ -25,15 +25,15 @@ column is one run, no answer was wrong, and other changes, such as smaller recor
 
 Gets include those of documents and records. The first column's 28 s is when requests stopped failing, and
 its gets and bytes were read at 25 s. A new node's time is mostly replay, and the first two columns
-happened to have less log to replay. Each new node's misses reached only its own disk within 2 s of its
-start, and the cluster's p99 was back at its level of before in 2 to 3 s. That level was 4 to 20 ms in most
+happened to have less log to replay. Within 2 s of its start, under 50 misses a second went past each new
+node's own disk, and the cluster's p99 was back at its level of before in 2 to 3 s. That level was 4 to 20 ms in most
 seconds, with or without sharing, so **this rig cannot show when the 5 ms limit is met**.
 
 With disks of 128 MiB, which each hold 40% of the tables, over 20 s:
 
 | | Before | Shared |
 | --- | --- | --- |
-| Gets a second | 1,240, all that MinIO gave | 44 |
+| Gets a second | 1,240 | 44 |
 | MB a second from the store, and from peers | 150, 0 | 4, 38 |
 | Requests that failed in the whole run | 1.9 million, nearly all | 0 |
 | The reads' p99 in the worst second | Failed | 41 ms |
@@ -88,7 +88,7 @@ against a distant store, since `--store-delay` is added outside it.
   with 2,400 more gets.
 - **That copies are free.** At 65 MB/s they filled the CPU of 4-core machines, and the median read took
   200 ms. Slowed to 15 MB/s while blocks came late, they never caught up with 23 MB/s of new tables. The
-  slowest pace is now 35 MB/s.
+  slowest pace is now 35 MB/s, which was not measured there.
 - **That answering pings means healthy.** Review showed that a home whose store hung cost every round of a
   read a second, which failed a large `MGET` on other nodes. It now refuses at once after the first stall.
 - **That a jammed queue should always serve its newest first.** That starved fills, which are never given
