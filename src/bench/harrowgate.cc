@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ctime>
+#include <numeric>
 
 #include "base/units.h"
 #include "bench/fault.h"
@@ -154,15 +155,22 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
   Collect();
 }
 
+// Each thread keeps to as few nodes as it can, so that a node gets its requests in bunches, and the
+// sockets at both ends of a connection stay in few processors' caches.
 void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
                      std::vector<Crew::Job>& jobs) {
-  const uint64_t parts = threads * scenario().share.count;
+  const size_t nodes = target_.addresses.size();
+  const uint64_t all_threads = threads * scenario().share.count;
+  const size_t parts = std::lcm(threads, nodes);
   for (size_t thread = 0; thread < threads; ++thread) {
+    std::vector<size_t> own(parts / threads);
+    for (size_t i = 0; i < own.size(); ++i) own[i] = ((thread * own.size()) + i) * nodes / parts;
     const Traffic::Options options{
-        .reads_per_s = scenario().reads_per_s * share / static_cast<double>(parts),
-        .writes_per_s = scenario().writes_per_s * share / static_cast<double>(parts),
-        .read_connections = read_connections / parts,
-        .write_connections = scenario().connections / 8 / parts,
+        .nodes = own,
+        .reads_per_s = scenario().reads_per_s * share / static_cast<double>(all_threads),
+        .writes_per_s = scenario().writes_per_s * share / static_cast<double>(all_threads),
+        .read_connections = read_connections / all_threads,
+        .write_connections = scenario().connections / 8 / all_threads,
         .mix = {.loaded = loaded_,
                 .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
                 .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share}};

@@ -30,6 +30,7 @@ Instant Traffic::Lane::due() const {
 Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, TallyBox& box)
     : ledger_(ledger),
       box_(box),
+      nodes_(options.nodes),
       mix_(ledger, options.mix, Executor::Current().Random()),
       avoided_(target.addresses.size()) {
   const uint64_t past_connections = (options.read_connections + 3) / 4;
@@ -46,8 +47,14 @@ void Traffic::Open(Kind kind, double per_s, uint64_t connections, const Target& 
   lane.interval = std::chrono::duration<double>(1 / per_s);
   // Each node gets as many, so that each gets the same load.
   while (lane.connections.size() < std::max<uint64_t>(connections, 1)) {
+    for (const size_t node : nodes_) {
+      auto& connection = lane.connections.emplace_back(target.addresses[node], target.credentials);
+      std::ignore = connection.Call({"PING"});
+    }
+  }
+  while (lane.spares.size() < lane.connections.size()) {
     for (const std::string& address : target.addresses) {
-      std::ignore = lane.connections.emplace_back(address, target.credentials).Call({"PING"});
+      lane.spares.emplace_back(address, target.credentials);
     }
   }
   lane.turn = Executor::Current().Random() % lane.connections.size();
@@ -61,7 +68,11 @@ Instant Traffic::NextDue() const {
 
 Task<> Traffic::Run(Schedule schedule) {
   schedule_ = schedule;
-  for (Lane& lane : lanes_) lane.start = schedule.start;
+  // Otherwise all threads' requests would fall due together.
+  const double phase = SplitMix(Executor::Current().Random()).Fraction();
+  for (Lane& lane : lanes_) {
+    lane.start = schedule.start + std::chrono::duration_cast<Duration>(lane.interval * phase);
+  }
   Instant hand_over = schedule.start;
   for (Instant due = schedule.start; due < schedule.end; due = NextDue()) {
     const Instant now = Now();
@@ -80,21 +91,26 @@ Task<> Traffic::Run(Schedule schedule) {
 
 void Traffic::SendDue(Lane& lane) {
   const Instant now = Now();
-  const size_t nodes = avoided_.size();
   for (int sends = 0; sends < kSendsPerTurn; ++sends, ++lane.sent) {
     const Instant due = lane.due();
     if (due > now || due >= schedule_.end) return;
     tallies_[schedule_.SecondOf(due)].send_delay.Add(Elapsed(due, now));
-    ++lane.turn;
-    for (size_t skipped = 0; skipped < nodes && avoided_[lane.turn % nodes]; ++skipped) ++lane.turn;
-    ++unanswered_;
-    client::Connection& connection = lane.connections[lane.turn % lane.connections.size()];
-    const Sent sent{.due = due, .node = lane.turn % nodes, .kind = lane.kind};
-    if (lane.kind == Kind::kWrite) {
-      SendWrite(connection, sent);
-    } else {
-      SendRead(connection, sent);
-    }
+    SendNext(lane);
+  }
+}
+
+void Traffic::SendNext(Lane& lane) {
+  ++unanswered_;
+  Sent sent{.due = lane.due(), .node = nodes_[++lane.turn % nodes_.size()], .kind = lane.kind};
+  client::Connection* connection = &lane.connections[lane.turn % lane.connections.size()];
+  for (size_t tried = 0; tried < avoided_.size() && avoided_[sent.node]; ++tried) {
+    sent.node = ++lane.spare_turn % avoided_.size();
+    connection = &lane.spares[lane.spare_turn % lane.spares.size()];
+  }
+  if (lane.kind == Kind::kWrite) {
+    SendWrite(*connection, sent);
+  } else {
+    SendRead(*connection, sent);
   }
 }
 
@@ -151,7 +167,7 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
 
 Task<> Traffic::Avoid(size_t node) {
   avoided_[node] = true;
-  client::Connection& probe = lanes_.back().connections[node];
+  client::Connection& probe = lanes_.back().spares[node];
   while (!(co_await probe.Call({"PING"})).ok()) co_await Sleep(200ms);
   avoided_[node] = false;
 }

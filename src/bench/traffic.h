@@ -14,6 +14,7 @@ namespace varve::bench {
 class Traffic {
  public:
   struct Options {
+    std::vector<size_t> nodes;  // Its requests go to these in turn. One may be listed twice.
     double reads_per_s = 0;
     double writes_per_s = 0;
     uint64_t read_connections = 1;
@@ -38,7 +39,10 @@ class Traffic {
     Instant start;
     uint64_t sent = 0;
     std::deque<client::Connection> connections;
+    // To all nodes in turn, and dialled only once they take the requests of one that is avoided.
+    std::deque<client::Connection> spares;
     size_t turn = 0;
+    size_t spare_turn = 0;
   };
   struct Sent {
     Instant due;
@@ -50,6 +54,8 @@ class Traffic {
   Instant NextDue() const;
   // Sends what is due, up to a limit that leaves time for the replies.
   void SendDue(Lane& lane);
+  // Sends the lane's next request to the node whose turn it is, or to another if that is avoided.
+  void SendNext(Lane& lane);
   void SendRead(client::Connection& connection, Sent sent);
   void SendWrite(client::Connection& connection, Sent sent);
   Tally& Record(const Sent& sent, const Result<std::string_view>& reply);
@@ -58,6 +64,7 @@ class Traffic {
 
   Ledger& ledger_;
   TallyBox& box_;
+  const std::vector<size_t> nodes_;
   Mix mix_;
   Schedule schedule_;
   Tallies tallies_;
