@@ -262,7 +262,6 @@ Status Validate(const Scenario& scenario, bool own_cluster) {
   const std::initializer_list<std::pair<bool, const char*>> mistakes = {
       {share.index >= share.count, "--driver must be less than --drivers"},
       {share.count > 1 && own_cluster, "several drivers need a running cluster: give --node"},
-      {scenario.rerun > 0 && own_cluster, "--rerun needs a running cluster: give --node"},
       {scenario.document_share < 1 && scenario.rows < share.count,
        "--rows must give each driver a row"},
       {scenario.document_share > 0 && scenario.documents < share.count,

@@ -47,7 +47,11 @@ Task<> Monitor::Watch(std::string address, client::Credentials credentials,
     Result<client::Info> info = co_await FetchInfo(connection, kTimeout);
     node.answering = info.ok();
     if (!info.ok()) continue;
+    const double pickups = node.Rise("varve_checkpoints_adopted");
     if (Now() >= schedule_.measured_from) Measure(node, *info, Elapsed(last, Now()));
+    if (node.Rise("varve_checkpoints_adopted") > pickups) {
+      node.pickup_seconds.insert({schedule_.SecondOf(last), schedule_.SecondOf(Now())});
+    }
     node.info = *std::move(info);
     last = Now();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct NodeRecord {
   client::Info info;  // The newest.
   bool answering = false;
   std::map<std::string, double> rises;
-  Duration watched{};  // The time that the rises took.
+  std::set<int64_t> pickup_seconds;  // In which it may have picked a checkpoint up.
+  Duration watched{};                // The time that the rises took.
   int64_t peak_memory_bytes = 0;
   Histogram lag;
 };

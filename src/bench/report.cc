@@ -72,6 +72,27 @@ void AddSeconds(const Results& results, Json& summary) {
   summary["read_p99_ms_by_second"] = series;
 }
 
+// A flush and each step of compaction end in a pickup.
+void AddPickupSeconds(const Results& results, Json& summary) {
+  std::vector<double> with;
+  std::vector<double> without;
+  for (const double p99 : summary["read_p99_ms_by_second"]) {
+    const int64_t second = std::ssize(with) + std::ssize(without);
+    const auto picked_up = [&](const NodeRecord& node) {
+      return node.pickup_seconds.contains(second);
+    };
+    (std::ranges::any_of(results.nodes, picked_up) ? with : without).push_back(p99);
+  }
+  const auto spread = [](std::vector<double> p99s) -> Json {
+    std::ranges::sort(p99s);
+    return {{"count", p99s.size()},
+            {"median_p99_ms", p99s.empty() ? 0 : p99s[p99s.size() / 2]},
+            {"worst_p99_ms", p99s.empty() ? 0 : p99s.back()}};
+  };
+  summary["pickup_seconds"] = spread(std::move(with));
+  summary["other_seconds"] = spread(std::move(without));
+}
+
 void AddStalls(const Results& results, Json& summary) {
   constexpr std::array kNames = {"latest_reads", "past_reads", "writes", "document_reads",
                                  "document_writes"};
@@ -267,6 +288,7 @@ Json Summarize(const Results& results) {
   AddCounts(results, summary);
   AddNodes(results, summary);
   AddSeconds(results, summary);
+  AddPickupSeconds(results, summary);
   AddStalls(results, summary);
   summary["generator"] = {{"cores", results.generator_cores},
                           {"send_delay_p99_ms", results.total.send_delay.PercentileMs(0.99)}};

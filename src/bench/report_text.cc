@@ -61,7 +61,10 @@ std::string WorstSeconds(const Json& summary) {
                                           WithUnit(all["p99_ms"]), Count(all["second"]),
                                           WithUnit(all["send_delay_p99_ms"]))) +
          Line("", fmt::format("on one node, {} in second {} on {}", WithUnit(one["p99_ms"]),
-                              Count(one["second"]), Text(one["node"])));
+                              Count(one["second"]), Text(one["node"]))) +
+         Line("", fmt::format("in the median second, {} with a pickup and {} without",
+                              WithUnit(summary["pickup_seconds"]["median_p99_ms"]),
+                              WithUnit(summary["other_seconds"]["median_p99_ms"])));
 }
 
 std::string Scans(const Json& summary) {

@@ -188,6 +188,9 @@ Status Complete(const CLI::App& command, BenchOptions& options) {
   if (!given("--seed") && scenario.share.count > 1) {
     return Error{ErrorCode::kInvalid, "several drivers need the same --seed"};
   }
+  if (scenario.rerun > 0 && options.own_cluster && options.rig.store_url.empty()) {
+    return Error{ErrorCode::kInvalid, "--rerun needs the last run's data: give --store or --node"};
+  }
   if (scenario.fault != Fault::kNone && options.own_cluster && options.rig.nodes < 2) {
     return Error{ErrorCode::kInvalid, "--fault needs at least two nodes"};
   }

@@ -60,6 +60,18 @@ class Verdict : public testing::Test {
   Results results_;
 };
 
+TEST_F(Verdict, ComparesTheSecondsOfPickupsWithTheOthers) {
+  results_.nodes[0].pickup_seconds = {30, 60};
+  results_.nodes[1].pickup_seconds = {31};
+  Add(30, Kind::kPastRead, 100, 2ms);
+  Add(31, Kind::kPastRead, 100, 4ms);
+  const Json summary = Summarize(results_);
+  EXPECT_EQ(summary["pickup_seconds"],
+            Json({{"count", 3}, {"median_p99_ms", 2}, {"worst_p99_ms", 4}}));
+  EXPECT_EQ(summary["other_seconds"],
+            Json({{"count", 297}, {"median_p99_ms", 1}, {"worst_p99_ms", 1}}));
+}
+
 TEST_F(Verdict, StallInTheWarmUpDoesNotCount) {
   Add(-1, Kind::kLatestRead, 1000, 250ms);
   EXPECT_EQ(Ending(), "HELD\n");

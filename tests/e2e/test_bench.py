@@ -114,6 +114,12 @@ def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
     assert json.loads(other_seed.stdout)["wrong_answers"] > 0
 
 
+def test_a_rerun_starts_its_own_cluster_on_the_last_runs_store(tmp_path, new_store):
+    shared = {"dir": tmp_path, "store": new_store(), "seed": 7, "length": "2s", **OWN_CLUSTER}
+    bench(**shared)
+    assert bench(rerun=1, **shared)["commits_per_s"] > 0
+
+
 def test_a_write_behind_the_benchmarks_back_fails_the_run(cluster):
     node = cluster.nodes[0]
     command = [BINARY, *arguments(node=node.address, writes=0)]
