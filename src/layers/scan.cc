@@ -13,7 +13,7 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
-// On a slow store, a page that went on until it was full could time out on every try.
+// With a slow store or a busy thread, a page that went on until full could time out on every try.
 constexpr Duration kLongestPage = 1s;
 constexpr size_t kMostExpectedRows = 16'384;
 
@@ -129,7 +129,10 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       break;
     }
     last_key = row.key;
-    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) co_await Yield();
+    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) {
+      co_await Yield();
+      slow = Now() - began > kLongestPage;
+    }
 
     if (row.ts > ts_) {
       cursor->SkipTo(ts_);
@@ -153,6 +156,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
 
   std::vector<HistoryEntry> history;
   RowCollector rows(/*keys_only=*/false, /*expected_rows=*/1);
+  const uint64_t earlier_bytes = transfer_bytes_;
   for (TurnMeter turn; history.size() < limit; cursor->Next()) {
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
     if (cursor->done() || cursor->row().key != key) break;
@@ -163,6 +167,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
 
     history.push_back({row.ts, is_delete ? std::nullopt : std::optional(Bytes())});
     CO_RETURN_IF_ERROR(rows.Add({.kind = row.kind, .payload = row.payload}));
+    transfer_bytes_ = earlier_bytes + rows.bytes();
     if (rows.bytes() > kMaxHistoryBytes) {
       co_return MakeError(
           ErrorCode::kInvalid,
@@ -173,7 +178,6 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     if (turn.Spend(row.payload.size())) co_await Yield();
   }
 
-  transfer_bytes_ += rows.bytes();
   CO_ASSIGN_OR_RETURN(auto values, co_await rows.Finish(view_->checkpoint->storage()));
   for (size_t i = 0; i < history.size(); ++i) {
     if (history[i].value) history[i].value = std::move(values[i].value);

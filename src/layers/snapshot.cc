@@ -12,13 +12,15 @@ namespace {
 
 bool IsLarge(const std::optional<Version>& row) { return row && row->kind == RowKind::kPointer; }
 
-Entry SmallEntry(std::optional<Version> row, ValueRange part) {
+}  // namespace
+
+Entry Snapshot::SmallEntry(std::optional<Version> row, ValueRange part) const {
   if (!row || row->kind == RowKind::kDelete) return {};
   const uint64_t size = row->payload.size();
-  return {row->ts, std::move(row->payload).Slice(std::min(part.offset, size), part.size), size};
+  Entry entry{row->ts, std::move(row->payload).Slice(std::min(part.offset, size), part.size), size};
+  transfer_bytes_ += entry.value.size();
+  return entry;
 }
-
-}  // namespace
 
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   if (ts < view->horizon()) return TooOld(ts, view->horizon());

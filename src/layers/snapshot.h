@@ -23,7 +23,7 @@ class Snapshot {
 
   Timestamp ts() const { return ts_; }
   const View& view() const { return *view_; }
-  // The bytes of values that its reads have set out to fetch, for their time limit.
+  // The bytes of values that its reads have found or set out to fetch, for their time limit.
   uint64_t transfer_bytes() const { return transfer_bytes_; }
 
   // The key's newest row, deletes included, without fetching a large value. A delete at or below
@@ -51,6 +51,8 @@ class Snapshot {
 
  private:
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
+
+  Entry SmallEntry(std::optional<Version> row, ValueRange part) const;
 
   ViewPtr view_;
   Timestamp ts_;

@@ -100,6 +100,41 @@ TEST(Snapshot, LongPageLetsItsThreadDoOtherWork) {
   EXPECT_TRUE(served);
 }
 
+TEST(Snapshot, PageEndsEarlyWhenItsThreadIsSlowToComeBack) {
+  TestLayers test;
+  const Snapshot snapshot =
+      *Snapshot::At(test.MakeView({}, {NumberedRows(20'000, Timestamp{1})}), Timestamp{1});
+  const RangeQuery query{.limit = kMaxPageRows};
+  TaskScope scope;
+  auto reading = Start(scope, snapshot.Range(query));
+  test.box().process().Pause();
+  test.box().RunFor(2s);
+  test.box().process().Resume();
+
+  const Page page = *test.box().Run(std::move(reading));
+  ASSERT_FALSE(page.rows.empty());
+  EXPECT_EQ(page.next, page.rows.back().key);
+}
+
+TEST(Snapshot, SmallValuesEarnALongReadItsTime) {
+  TestLayers test;
+  TestRows versions;
+  for (int64_t ts = 1; ts <= 1'000; ++ts) versions.push_back(Put("k", ts, std::string(1'000, 'x')));
+  const Snapshot snapshot = *Snapshot::At(test.MakeView({}, {versions}), Timestamp{1'000});
+
+  std::vector<Entry> entries;
+  ASSERT_EQ(snapshot.GetFromMemory(std::vector<std::string>{"k", "k"}, {}, entries), 2);
+  ASSERT_TRUE(test.box().Run(snapshot.Get("k", {.size = 10})).ok());
+  EXPECT_EQ(snapshot.transfer_bytes(), 2'010);
+
+  TaskScope scope;
+  auto history = Start(scope, snapshot.History("k", kMaxPageRows));
+  ASSERT_FALSE(history.ready());
+  EXPECT_GT(snapshot.transfer_bytes(), 100'000);
+  ASSERT_TRUE(test.box().Run(std::move(history)).ok());
+  EXPECT_EQ(snapshot.transfer_bytes(), 1'002'010);
+}
+
 TEST(Snapshot, HistoryTooLargeForOneReplySaysWhichLimitFits) {
   TestLayers test;
   const BlobPointer largest{.blob_size = kGiB, .value_size = kMaxValueBytes};
