@@ -1,22 +1,26 @@
-# `LATEST` on followers: probes or read leases
+# `LATEST` on followers: probes, read leases or lulls
 
 ## The problem
 
-Three quarters of the main job's reads are `LATEST`, and 15 of its 16 nodes are followers. A follower
-may answer one only when it knows that it has applied every write that was acknowledged before the read
-arrived. Varve learns that by a probe (`src/cluster/upstream.cc`): one question to the leader, shared by
-all the reads that are waiting. So each such read waits for a round trip.
+Three quarters of the main job's reads are `LATEST`, and 15 of its 16 nodes are followers. A follower may
+answer one only when it knows that it has applied every write that was acknowledged before the read
+arrived. At first it always asked the leader, with one probe for all the reads that were waiting.
+
+That costs each read a round trip, and the leader about 20,000 packets a second each way. They kept its
+protocol thread 60% busy at a tenth of the peak. Between machines a probe took twice the bare round trip,
+because of the queue at the leader.
 
 ## The options
 
-| | Probes | Read leases |
-| --- | --- | --- |
-| A `LATEST` read waits for | The next probe, and its round trip | Nothing, unless a record is applied and not yet released |
-| A write waits for | The store | The store, and then every leaseholder |
-| Messages | A probe and a reply for each batch of reads | The same every 15 ms, and two more small ones for each record and follower |
-| One slow follower holds up | Its own reads | Every write, and every `LATEST` read that arrives while a record is unreleased, for up to 60 ms |
+| | Probes | Read leases | Lulls |
+| --- | --- | --- | --- |
+| A `LATEST` read waits for | The next probe, and its round trip | Nothing, unless a record is applied and not yet released | Nothing, unless one lull has ended and the next is not yet heard of |
+| A write waits for | The store | The store, and then every leaseholder | The store, and then the end of the lull |
+| Messages for each follower | Up to 1,300 probes and replies a second | 67 of those, and two more for each record | 100 of those, and a lull in the records' packet |
+| One slow follower holds up | Its own reads | Every write, and many reads, for up to 60 ms | Its own reads |
+| Code | `latest-reads-probes.patch`, on e36e185 | `latest-reads-leases.patch`, on 7107831 | `src/cluster/lulls.cc` and `prober.cc` |
 
-Read leases were built. `latest-reads-leases.patch` applies to commit 1c76d0f.
+**Read leases:**
 
 - A probe's reply grants a read lease of 60 ms, which the follower renews every 15 ms.
 - Followers acknowledge each record. The leader releases a record once every leaseholder has applied it,
@@ -24,65 +28,103 @@ Read leases were built. `latest-reads-leases.patch` applies to commit 1c76d0f.
 - Verdicts and all reads stop at the released timestamp.
 - A handover waits out the read leases.
 
-A third option was rejected on paper: to send the keys of the records in flight ahead of the store's
-create, so that reads of other keys need not wait. That fails because a reply's timestamp must cover
-every acknowledged write, not only those of its key.
-
-## What the simulator found
-
-The first version of the leases had two holes.
+The simulator found two holes in their first version.
 
 | Hole | Seeds that failed |
 | --- | --- |
 | `RECENT` showed unreleased timestamps, so a later `LATEST` went backwards | 13 of 300 |
 | The horizon could pass the released timestamp | 8 of 400 |
 
-With both fixed, 1,000 seeds pass. The patch has not been through the scenarios or the fault run. A node
-that hears no releases releases by the log's time, and that rule is only reasoned.
+**Lulls** turn the lease around. The leader does not wait until followers have a record. It tells them
+beforehand that no record will be confirmed for 4 ms, and keeps to that by its own clock. So nothing comes
+back up, a lull can pass through [relays](replication.md), and a slow follower slows nobody (W7).
 
-## The measurement
+One more option was rejected on paper: to send the keys of the records in flight ahead of the store's
+create, so that reads of other keys need not wait. A reply's timestamp must cover every acknowledged write,
+not only those of its key.
 
-The prediction, made before measuring, was that leases would win on the median and lose on the worst second.
+## Why a lull is as safe as a probe
 
-Probes (commit 8df55f4) and leases (the patch) ran in turn, three times each, on an otherwise idle 32-core
-virtual machine that held all 16 nodes and the generator. The columns are in the order of the runs.
+A probe shows that nothing after slot s was confirmed before the probe was sent. A lull shows the same up
+to its end. No node applies an unconfirmed record (L1), so it is enough that nobody confirms one.
 
-```
-varve bench harrowgate --rows 500000 --documents 5000 --warm-up 4s --length 12s \
-    --checkpoint-interval 5s --scan-length 12s
-```
+1. The leader confirms nothing during a lull, and the records that it writes meanwhile say so.
+2. A fence would confirm records. But a lull ends within the lease, which a candidate waits out (F2).
+3. A handover cancels that wait, so it is not written during a lull.
+4. The follower must not overestimate the end. Each reply carries the leader's clock, which was read after
+   the probe was sent. The follower counts from that sending, and takes off the 5% that F2 allows for drift.
 
-| At the peak; waits in ms | Probes 1 | Leases 1 | Probes 2 | Leases 2 | Probes 3 | Leases 3 |
-| --- | --- | --- | --- | --- | --- | --- |
-| `LATEST` p50 | 4.48 | 1.85 | 3.49 | 1.97 | 2.85 | 1.29 |
-| `LATEST` p99 | 31.49 | 10.49 | 50.17 | 10.24 | 32.26 | 5.31 |
-| `LATEST` p99.9 | 53.25 | 20.73 | 84.99 | 17.41 | 62.46 | 13.31 |
-| Past reads' p50 | 2.05 | 1.44 | 1.73 | 1.49 | 1.47 | 1.17 |
-| Past reads' p99 | 16.89 | 9.34 | 18.69 | 7.81 | 16.89 | 3.90 |
-| All reads' p99 in the worst second | 47.62 | 13.44 | 74.75 | 13.18 | 54.27 | 10.24 |
-| Writes' p50 | 11.90 | 11.26 | 10.11 | 12.29 | 8.57 | 8.57 |
-| Writes' p99 | 35.33 | 24.83 | 32.51 | 29.18 | 29.18 | 19.71 |
-| Writes' p99.9 | 54.78 | 40.45 | 48.13 | 52.73 | 43.01 | 58.88 |
-| The generator's own delay, p99 | 11.65 | 3.07 | 31.49 | 2.72 | 15.36 | 1.28 |
-| Cores: the leader | 1.58 | 1.61 | 1.76 | 1.61 | 1.80 | 1.66 |
-| Cores: all followers | 13.27 | 12.56 | 13.40 | 12.64 | 13.53 | 12.78 |
-| Seconds that the cores waited for their host, summed | 48 | 27 | 16 | 30 | 7 | 2 |
-| Verdict | void | not held | void | not held | void | not held |
+These are rule F8. `model/check` finds no hole in it, and a counterexample without any one of the four. Three
+planted bugs break 1, 3 and 4. The simulator catches the first and the last, but 1,000 seeds missed the
+handover, so a scenario catches that. In 20,000 fresh seeds none failed, and 12,206 had lulls. The fault run
+passes, also with a build in which one probe starts lulls.
 
-Each run checked 6.9 million answers. None was wrong, and no request failed.
+The assumption about clocks is the one that the lease already made, but more rests on it. Before, a clock
+that stood still did harm only if the leader changed. Now a follower whose clock stops while its machine is
+frozen can give a stale answer for up to 4 ms after it thaws. Read leases share that weakness.
 
-**Leases won.** Their worst run beat the probes' best on every figure for `LATEST`, on the worst second,
-and on the followers' CPU. So the prediction was right about the median and wrong about the worst second.
-Writes were mixed: with leases their p99 was lower in all three pairs, and their p99.9 higher in two.
-Neither side held the peak.
+## On separate machines
 
-The size of the win is uncertain. All three runs with probes are void, because the generator fell behind,
-and its delay is part of every wait. Why it fell behind only with probes was not looked into. Probes have
-also done much better on another such machine ([performance](../docs/performance.md)). No follower was
-paused or slowed, so the case in which leases should lose was not measured.
+16 machines of 4 cores, MinIO, and a million rows. Waits are in milliseconds. At the peak the machines were
+saturated, and runs differed widely.
+
+| At 7107831 | Probes | Read leases |
+| --- | --- | --- |
+| A fifth of the peak, three runs each: `LATEST` p50 | 5.4, 6.1, 5.5 | 4.3, 5.7, 4.2 |
+| `LATEST` p99 | 22, 26, 21 | 19, 18, 27 |
+| The worst second | 33, 56, 30 | 26, 38, 623 |
+| Write p50 | 14.5, 15.9, 14.4 | 17.7, 20.5, 21.4 |
+| A follower paused for 0.5 s in every 2: the others' `LATEST` p99, write p99 | 13, 26 | 22, 67 |
+| The peak: `LATEST` p50, p99 | 22, 94 | 44, 242 |
+| The peak: write p50, p99 | 41, 150 | 133, 549 |
+
+| At 1c08235, in runs of 12 s | Probes | **Lulls of 4 ms** | Of 8 ms | Of 8 ms, and writes sent every 2 ms |
+| --- | --- | --- | --- | --- |
+| A fifth of the peak: `LATEST` p50, p99 | 4.7, 14.8 | 2.5, 9.6 | 2.0, 11.5 | 1.9, 9.2 |
+| Write p50 | 12.6 | 13.0 | 16.6 | 16.6 |
+| The leader's packets out, a second | 23,000 | 12,000 | 11,000 | 11,000 |
+| The peak, the better of two runs: `LATEST` p50, p99 | 34, 219 | 17, 85 | 18, 100 | 15, 95 |
+| Write p50 | 58 | 42 | 48 | 44 |
+
+Reads of the past, which need no leader, had a p50 of 1.7 and a p99 of 6 at a fifth of the peak.
+
+## On one machine
+
+16 nodes on 12 cores of a busy machine, at a tenth of the peak, with 50,000 rows, in alternating runs of 6 s.
+Leases ran at 7107831, and the others at a83c76d. The tails are noisy, and the generator fell behind in
+some runs of probes and one of lulls.
+
+| Three runs each | Probes | Read leases | Lulls |
+| --- | --- | --- | --- |
+| `LATEST` p50 | 2.0, 2.4, 2.0 | 0.9, 0.9, 0.8 | 0.8, 1.3, 0.6 |
+| `LATEST` p99 | 26, 35, 16 | 11, 13, 11 | 8.7, 116, 3.3 |
+| Write p50 | 4.2, 4.7, 4.2 | 3.8, 3.8, 3.6 | 7.7, 8.6, 7.5 |
+| The leader's protocol thread, in cores | 0.62 to 0.65 | 0.53 to 0.57 | 0.26 to 0.32 |
+| Its packets a second, in + out | 41,000 | 32,000 | 11,000 |
+| All followers, in cores | 5.7 to 6.1 | 4.1 to 4.4 | 3.5 to 4.1 |
+| Two runs with a follower paused for 1 s: the others' `LATEST` p99 | 4.0, 7.5 | 5.3, 7.8 | 3.3, 3.0 |
+| Their longest write | 49, 38 | 67, 53 | 49, 39 |
+
+With three nodes, and `redis-benchmark` reading one key over 16 connections to each follower, `LATEST` ran
+at 62, 74 and 89% of `RECENT`'s rate with probes. With lulls it ran at 101, 107 and 125%, which is the same
+rate within this machine's noise.
 
 ## The choice
 
-Varve still uses probes. Leases were not landed because they were not verified in time: they change when
-a write may be acknowledged and when a new leader may start. Before they land, they need the scenarios,
-the fault run, and this measurement with `--fault pause-follower`.
+**Lulls, with probes when reads are few.** They beat probes on reads and on the leader's load everywhere.
+The price is on writes: 0.4 ms between machines, where the store is slower than a lull, and 3 to 4 ms on one
+machine, where it is faster. The main job allows a write 50 ms, and a read 5.
+
+A follower that is far from the leader hears of each lull only after it has ended. It then waits about a
+round trip, as with probes.
+
+## Wrong guesses
+
+- Leases were first compared on loopback alone, where they won: a `LATEST` p99 of 5 to 10 ms against 31 to
+  50. But every run of probes was void, no follower was paused, and the network took no time. Between
+  machines the wait for the slowest of 15 followers costs more than the probes did.
+- A lull was expected to cost a write half its length. With a fast store it costs nearly all of it, most
+  likely because the next record is sealed just as one lull ends, and then waits out the next.
+- Longer lulls were expected to suit a slow network. They bought 0.5 ms of a read for 3.6 ms of a write.
+- Any 1,000 probes a second used to start lulls. One client that polled then doubled every lone write's
+  wait, so the probes must now come from several followers.
