@@ -14,6 +14,8 @@ namespace {
 
 // After this, the leader does the lookup.
 constexpr Duration kLookupPatience = 1s;
+// An upload that starts with less of its write's time left would probably be wasted.
+constexpr Duration kUploadAndCommitTime = 1500ms;
 
 // The size from which this commit's values go to a blob.
 size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
@@ -60,7 +62,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command) {
     if (std::ranges::any_of(commit->ops,
                             [&](const Op& op) { return op.value.size() >= threshold; })) {
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
-      prepared = co_await Within(submission.deadline, Separate(proposal, threshold));
+      prepared = co_await Within(
+          submission.deadline,
+          Separate(proposal, threshold, submission.deadline - kUploadAndCommitTime));
       PAUSE_POINT("write.uploaded");
     }
     if (prepared.ok() && NeedsEvidence(*commit)) {
@@ -80,11 +84,11 @@ Task<Result<Receipt>> WritePipeline::Write(Command command) {
   co_return co_await answer;
 }
 
-Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold) {
+Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {
   std::vector<std::pair<Op*, Future<Result<BlobPointer>>>> uploads;
   for (Op& op : std::get<Commit>(proposal.command).ops) {
     if (op.value.size() >= threshold) {
-      uploads.emplace_back(&op, gateway_.shared().packer->Add(op.value));
+      uploads.emplace_back(&op, gateway_.shared().packer->Add(op.value, start_by));
     }
   }
   for (const auto& [op, upload] : uploads) {

@@ -28,7 +28,7 @@ class WritePipeline {
   };
 
   Task<Result<Receipt>> Write(Command command);
-  Task<Status> Separate(Proposal& proposal, size_t threshold);
+  Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   void Release();
 
   Gateway& gateway_;

@@ -25,10 +25,10 @@ class Packer final : public BlobPacker {
   Packer(const Storage& storage, Executor& executor, std::function<Timestamp()> ticket)
       : storage_(storage), executor_(executor), ticket_(std::move(ticket)) {}
 
-  Future<Result<BlobPointer>> Add(Bytes value) override {
+  Future<Result<BlobPointer>> Add(Bytes value, Instant start_by) override {
     const Promise<Result<BlobPointer>> stored;
-    executor_.Post([this, value = std::move(value), stored]() mutable {
-      Enqueue({std::move(value), stored});
+    executor_.Post([this, value = std::move(value), start_by, stored]() mutable {
+      Enqueue({std::move(value), start_by, stored});
     });
     return stored.future();
   }
@@ -36,6 +36,7 @@ class Packer final : public BlobPacker {
  private:
   struct Waiter {
     Bytes value;
+    Instant start_by;
     Promise<Result<BlobPointer>> stored;
   };
 
@@ -58,15 +59,31 @@ class Packer final : public BlobPacker {
     --uploaders_;
   }
 
-  Task<> UploadNextBlob() {
+  // The next values that are still in time, up to a blob's worth.
+  std::vector<Waiter> TakeBatch(uint64_t& blob_size) {
     std::vector<Waiter> batch;
+    const Instant now = Now();
+    for (; !waiting_.empty() && (batch.empty() || blob_size < storage_.tuning.blob_bytes);
+         waiting_.pop_front()) {
+      Waiter& waiter = waiting_.front();
+      const uint64_t stored_size = StoredValueSize(waiter.value.size());
+      waiting_bytes_ -= stored_size;
+      if (now > waiter.start_by) {
+        waiter.stored.Set(Error{
+            ErrorCode::kUnavailable,
+            "the store is behind with large values; nothing was applied. Send it again later"});
+        continue;
+      }
+      blob_size += stored_size;
+      batch.push_back(std::move(waiter));
+    }
+    return batch;
+  }
+
+  Task<> UploadNextBlob() {
     uint64_t size = kBlobHeaderBytes;
-    do {
-      size += StoredValueSize(waiting_.front().value.size());
-      batch.push_back(std::move(waiting_.front()));
-      waiting_.pop_front();
-    } while (!waiting_.empty() && size < storage_.tuning.blob_bytes);
-    waiting_bytes_ -= size - kBlobHeaderBytes;
+    std::vector<Waiter> batch = TakeBatch(size);
+    if (batch.empty()) co_return;
     if (batch.size() > 1) PROBE("blob.values_shared_an_upload");
 
     const ObjectId id{ticket_(), executor_.Random()};

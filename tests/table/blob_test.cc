@@ -24,7 +24,10 @@ class BlobTest : public testing::Test {
     for (char& byte : value) byte = static_cast<char>(box_.world().random().Next());
     return Bytes(std::move(value));
   }
-  BlobPointer Pack(const Bytes& value) { return *box_.Run(packer_->Add(value)); }
+  Future<Result<BlobPointer>> Add(Bytes value) {
+    return packer_->Add(std::move(value), Instant::max());
+  }
+  BlobPointer Pack(const Bytes& value) { return *box_.Run(Add(value)); }
   Result<Bytes> Read(BlobPointer pointer, uint64_t offset = 0, uint64_t size = UINT64_MAX) {
     return box_.Run(ReadBlobValue(storage_, pointer, offset, size));
   }
@@ -111,7 +114,7 @@ TEST_F(BlobTest, ValuesThatArriveDuringUploadsShareTheNext) {
   std::vector<Bytes> values;
   std::vector<Future<Result<BlobPointer>>> pointers;
   for (int i = 0; i < 50; ++i) {
-    pointers.push_back(packer_->Add(values.emplace_back(RandomValue(5000 + i))));
+    pointers.push_back(Add(values.emplace_back(RandomValue(5000 + i))));
     box_.RunFor(1ms);
   }
   const size_t begun_alone = slow.caught().size();
@@ -127,16 +130,24 @@ TEST_F(BlobTest, ValuesThatArriveDuringUploadsShareTheNext) {
 
 TEST_F(BlobTest, FailedUploadIsUnavailableAndThePackerRecovers) {
   box_.objects().conditions().full = true;
-  EXPECT_TRUE(box_.Run(packer_->Add(RandomValue(5000))).Is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(box_.Run(Add(RandomValue(5000))).Is(ErrorCode::kUnavailable));
   box_.objects().conditions().full = false;
-  EXPECT_TRUE(box_.Run(packer_->Add(RandomValue(5000))).ok());
+  EXPECT_TRUE(box_.Run(Add(RandomValue(5000))).ok());
 }
 
 TEST_F(BlobTest, ValuesDoNotPileUpBehindAStalledStore) {
   box_.objects().SetStalled(true);
   const Bytes value(std::string(kMaxValueBytes, 'x'));
-  for (int i = 0; i < 16; ++i) std::ignore = packer_->Add(value);
-  EXPECT_TRUE(box_.Run(packer_->Add(value)).Is(ErrorCode::kOverloaded));
+  for (int i = 0; i < 16; ++i) std::ignore = Add(value);
+  EXPECT_TRUE(box_.Run(Add(value)).Is(ErrorCode::kOverloaded));
+}
+
+TEST_F(BlobTest, ValueWhoseTurnComesTooLateIsNotUploadedAndHoldsUpNoOther) {
+  auto late = packer_->Add(RandomValue(50'000), kLongAgo);
+  EXPECT_LT(Pack(RandomValue(5000)).blob_size, 6000);
+  EXPECT_TRUE(box_.Run(std::move(late)).Is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(box_.Run(packer_->Add(RandomValue(5000), kLongAgo)).Is(ErrorCode::kUnavailable));
+  EXPECT_EQ(box_.objects().Names("blobs/").size(), 1);
 }
 
 }  // namespace
