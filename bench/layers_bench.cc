@@ -19,6 +19,7 @@ namespace {
 
 constexpr size_t kReads = 300'000;
 // One interval of the main job.
+constexpr size_t kRecordRows = 100;
 constexpr size_t kIntervalWrites = 750'000;
 
 // Counts the process's CPU time, which other load on the machine disturbs less than wall time.
@@ -64,9 +65,12 @@ class LayersBench {
 
   void Fill(Generation& generation, const std::vector<std::string>& keys) {
     const std::string value = dataset_.Value(0, 0).append(600, ' ').substr(0, 600);
+    std::vector<RowView> record;
     for (const std::string& key : keys) {
-      generation.Add(Space::kRows, {key, ts_ = ts_ + 1us, RowKind::kInline, value});
+      record.push_back({key, ts_ = ts_ + 1us, RowKind::kInline, value});
+      if (record.size() == kRecordRows) generation.Add(Space::kRows, std::exchange(record, {}));
     }
+    generation.Add(Space::kRows, record);
   }
 
   void MeasureIngest() {
@@ -95,6 +99,7 @@ class LayersBench {
       for (; key < rows_ && builder.estimated_size() < storage_.tuning.table_bytes; key += stride) {
         const Timestamp ts = ts_ + Duration(1 + random_.Below(30'000'000));
         builder.Add({dataset_.Key(key), ts, RowKind::kInline, dataset_.Value(key, stride)});
+        builder.CompressDrafts();
       }
       const BuiltTable table = std::move(builder).Finish();
       const Status created = co_await storage_.store->Create(

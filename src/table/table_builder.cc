@@ -56,13 +56,17 @@ uint64_t TableBuilder::estimated_size() const {
          indexes_bytes_;
 }
 
-BuiltTable TableBuilder::Finish() && {
-  INVARIANT(!empty(), "a table has rows");
-  if (data_.count() > 0) EndDataBlock();
-  for (DraftBlock& draft : drafts_) {
+void TableBuilder::CompressDrafts() {
+  for (DraftBlock& draft : TakeDrafts()) {
     draft.Compress();
     Place(draft);
   }
+}
+
+BuiltTable TableBuilder::Finish() && {
+  INVARIANT(!empty(), "a table has rows");
+  if (data_.count() > 0) EndDataBlock();
+  CompressDrafts();
   INVARIANT_EQ(unplaced_raw_bytes_, 0U, "every draft has been given back");
   if (index_.count() > 0) EndIndexBlock();
 

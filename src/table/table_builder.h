@@ -45,6 +45,8 @@ class TableBuilder {
   // order.
   std::vector<DraftBlock> TakeDrafts() { return std::exchange(drafts_, {}); }
   void Place(const DraftBlock& compressed);
+  // Does all that here.
+  void CompressDrafts();
 
   // Needs at least one row, and every draft that was taken. It compresses the rest itself.
   BuiltTable Finish() &&;

@@ -201,20 +201,17 @@ TEST(Filter, HoldsItsKeysAndRefusesNearlyAllOthers) {
   EXPECT_LT(passed, 500);
 }
 
-TEST(Table, IsTheSameWhoeverCompressesItsBlocks) {
+TEST(Table, IsTheSameWheneverItsBlocksAreCompressed) {
   TestStorage test({.block_bytes = 256});
   const ObjectId id{Timestamp{1}, 2};
-  TableBuilder alone(test.storage(), id);
-  TableBuilder helped(test.storage(), id);
+  TableBuilder late(test.storage(), id);
+  TableBuilder early(test.storage(), id);
   for (const TestRow& row : NumberedRows(1000, Timestamp{1})) {
-    alone.Add(row.view());
-    helped.Add(row.view());
-    for (DraftBlock& draft : helped.TakeDrafts()) {
-      draft.Compress();
-      helped.Place(draft);
-    }
+    late.Add(row.view());
+    early.Add(row.view());
+    early.CompressDrafts();
   }
-  EXPECT_EQ(std::move(helped).Finish().bytes, std::move(alone).Finish().bytes);
+  EXPECT_EQ(std::move(early).Finish().bytes, std::move(late).Finish().bytes);
 }
 
 }  // namespace
