@@ -23,17 +23,28 @@ std::string ParentOf(const std::string& name) {
 
 // A sync of the log waits for whatever the disk has queued, so a large object is handed to the disk
 // a piece at a time: bulk work waits for each piece, and a client's keeps one more in flight.
+//
+// Clients' blobs are mostly this large only when they arrive in a flood. That would push the tables
+// out of the page cache, and finding it new pages costs more than writing them.
 Status WriteDurably(const File& file, std::string_view bytes, Lane lane) {
   constexpr size_t kPieceBytes = 1 * kMiB;
+  constexpr size_t kUncachedBytes = 4 * kMiB;
   const unsigned flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
                          (lane == Lane::kBulk ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
+  const auto uncache = [&] {
+    if (lane != Lane::kClient || bytes.size() < kUncachedBytes) return;
+    posix_fadvise(file.fd(), 0, 0, POSIX_FADV_DONTNEED);
+  };
   size_t offset = 0;
   for (; lane != Lane::kLog && bytes.size() - offset > kPieceBytes; offset += kPieceBytes) {
     RETURN_IF_ERROR(file.Write(offset, bytes.substr(offset, kPieceBytes)));
     if (sync_file_range(file.fd(), 0, 0, flags) != 0) return SystemError("write", file.path());
+    uncache();
   }
   RETURN_IF_ERROR(file.Write(offset, bytes.substr(offset)));
-  return file.Sync();
+  RETURN_IF_ERROR(file.Sync());
+  uncache();
+  return kOk;
 }
 
 Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
