@@ -53,7 +53,7 @@ struct Filler {
     *out = static_cast<char>(number);
     next = out + 1;
   }
-  void Raw(std::string_view bytes) { next = std::ranges::copy(bytes, next).out; }
+  void Raw(std::string_view bytes) { next += bytes.copy(next, bytes.size()); }
 
   char* next = nullptr;
 };

@@ -1,6 +1,5 @@
 #include "layers/key_node.h"
 
-#include <algorithm>
 #include <new>
 
 namespace varve {
@@ -21,13 +20,13 @@ RowNode::RowNode(const RowView& row, const RowNode* older)
 
 const RowNode* RowNode::Create(Arena& arena, const RowView& row, const RowNode* older) {
   auto* node = new (arena.Allocate(sizeof(RowNode) + row.payload.size())) RowNode(row, older);
-  std::ranges::copy(row.payload, reinterpret_cast<char*>(node + 1));
+  row.payload.copy(reinterpret_cast<char*>(node + 1), row.payload.size());
   return node;
 }
 
 KeyNode* KeyNode::Create(Arena& arena, std::string_view key, const RowNode* row) {
   auto* node = new (arena.Allocate(sizeof(KeyNode) + key.size())) KeyNode(key.size(), row);
-  std::ranges::copy(key, reinterpret_cast<char*>(node + 1));
+  key.copy(reinterpret_cast<char*>(node + 1), key.size());
   return node;
 }
 

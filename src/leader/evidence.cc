@@ -1,7 +1,9 @@
 #include "leader/evidence.h"
 
 #include <algorithm>
-#include <deque>
+#include <ranges>
+#include <span>
+#include <vector>
 
 #include "base/async.h"
 #include "base/envelope.h"
@@ -19,21 +21,41 @@ KeyState StateOf(const std::optional<Version>& row) {
   return row ? varve::StateOf(row->ts, row->kind, row->payload.view()) : KeyState{};
 }
 
-Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {
-  TaskScope scope;
-  std::deque<Future<Result<std::optional<Version>>>> lookups;
-  for (auto op = commit.ops.begin(); op != commit.ops.end() || !lookups.empty();) {
-    if (op != commit.ops.end() && lookups.size() < kLookupsInFlight) {
-      if (HasCondition(commit, *op)) {
-        lookups.push_back(Start(scope, snapshot.Find(Space::kRows, op->key)));
-      }
-      ++op;
-      continue;
+Task<Unit> Finish(Search& search) {
+  co_await search.Finish();
+  co_return kOk;
+}
+
+// Searches memory in groups, and then loads what is missing side by side.
+Task<> FinishAll(std::span<Search> searches) {
+  for (size_t first = 0; first < searches.size(); first += Search::kGroupSize) {
+    Search::Group group;
+    for (Search& search : searches.subspan(first) | std::views::take(Search::kGroupSize)) {
+      group.push_back(&search);
     }
-    CO_ASSIGN_OR_RETURN(const std::optional<Version> row, co_await lookups.front());
-    lookups.pop_front();
-    evidence.keys.push_back(StateOf(row));
-    if (evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
+    Search::Advance(group);
+  }
+  TaskScope scope;
+  std::vector<Future<Unit>> loads;
+  for (Search& search : searches) {
+    if (!search.over()) loads.push_back(Start(scope, Finish(search)));
+  }
+  for (const Future<Unit>& load : loads) co_await load;
+}
+
+Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {
+  std::vector<Search> searches;
+  searches.reserve(std::min(commit.ops.size(), kLookupsInFlight));
+  for (auto op = commit.ops.begin(); op != commit.ops.end(); searches.clear()) {
+    for (; op != commit.ops.end() && searches.size() < kLookupsInFlight; ++op) {
+      if (HasCondition(commit, *op)) searches.push_back(snapshot.NewSearch(op->key));
+    }
+    co_await FinishAll(searches);
+    for (Search& search : searches) {
+      CO_RETURN_IF_ERROR(search.outcome());
+      evidence.keys.push_back(StateOf(*search.outcome()));
+    }
+    if (op != commit.ops.end() && evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
   }
   co_return kOk;
 }

@@ -117,7 +117,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
   RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
 
   verdict.mutations.reserve(commit.ops.size());
-  auto seen = proposal.evidence.keys.begin();
+  const KeyState* seen = proposal.evidence.keys.data();
   for (Op& op : commit.ops) {
     KeyState key;
     if (HasCondition(commit, op)) {
