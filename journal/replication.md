@@ -35,13 +35,13 @@ compressed pushes on the leader's own CPU there, nor on write latency, and two r
 
 One machine shows the cost of packets better, since the kernel's share falls on the sender's thread. Here
 all nodes shared 12 cores of a busy machine, with 20,000 reads and 2,000 writes a second in all, and plain
-records. Each figure is the range of two or three runs of 6 or 7 s.
+records. Each figure is the range of two to four runs of 6 or 7 s.
 
 | | Nodes | The leader's cores | Its protocol thread | Packets a second, in + out | MB/s | Write p50, ms |
 | --- | --- | --- | --- | --- | --- | --- |
 | Either | 16 | 0.52 to 0.64 | 0.25 to 0.32 | 10,000 | 19 to 20 | 7.0 to 7.2 |
 | Direct, probing every 10 ms | 64 | 0.73 to 0.78 | 0.62 to 0.67 | 34,000 to 36,000 | 82 | 7.1 to 7.5 |
-| Tree, probing every 10 ms | 64 | 0.49 to 0.51 | 0.39 to 0.41 | 19,000 to 20,000 | 20 | 8.6 to 8.7 |
+| Tree, probing every 10 ms | 64 | 0.49 to 0.53 | 0.38 to 0.41 | 19,000 to 20,000 | 20 | 7.9 to 8.7 |
 | **Tree, probing every 25 ms** | 64 | 0.42 to 0.44 | 0.32 to 0.33 | 13,000 to 14,000 | 20 | 8.3 to 8.6 |
 
 The leader's whole CPU falls with size partly because it serves a smaller share of the clients. Its
