@@ -50,6 +50,7 @@ TEST(Snapshot, KeysComeFromMemoryUpToTheFirstThatMustWait) {
     std::vector<Entry> entries;
     EXPECT_EQ(snapshot.GetFromMemory(keys, {}, entries), 4);
     std::vector<int64_t> versions;
+    versions.reserve(entries.size());
     for (const Entry& entry : entries) versions.push_back(entry.version.value);
     EXPECT_THAT(versions, testing::ElementsAre(6, 2, 0, 0));
   }
