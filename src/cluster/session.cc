@@ -183,6 +183,13 @@ Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> k
   });
 }
 
+Task<> Session::Warm(Timestamp ts, std::string key) {
+  const Result<Snapshot> snapshot = Snapshot::At(gateway_.TakeView(), ts);
+  if (!snapshot.ok()) co_return;
+  const auto deadline = [limit = Now() + kRequestTimeout] { return limit; };
+  std::ignore = co_await gateway_.watchdog().Within(deadline, snapshot->Find(Space::kRows, key));
+}
+
 Task<Result<Page>> Session::Range(When when, RangeQuery query) {
   return Read<Page>(
       when, [query = std::move(query)](const Snapshot& snapshot) { return snapshot.Range(query); });

@@ -57,6 +57,8 @@ class Session {
   // Whole values of the first key, and of some of the next, within 1 MiB. A failure is the first
   // key's. The keys must outlive the task.
   Task<Result<Entries>> GetSome(When when, std::span<const std::string> keys);
+  // Brings the key's row at `ts` into the cache, if it can. This may overlap any other call.
+  Task<> Warm(Timestamp ts, std::string key);
   Task<Result<Page>> Range(When when, RangeQuery query);
   Task<Result<std::vector<HistoryEntry>>> History(std::string key, size_t limit);
   // Hashes the keys, values and versions in the range.

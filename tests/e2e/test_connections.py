@@ -135,6 +135,18 @@ def test_unread_replies_between_writes_do_not_pile_up(start_node, connect):
         assert (db.read(), db.read()) == (count, bytes(MIB))
 
 
+def test_cold_reads_at_many_timestamps_are_answered_in_order(start_node, connect):
+    db = connect(start_node(store_delay="5ms", cache_disk=0))
+    values = [b"%d" % number * 1000 for number in range(40)]
+    times = [db("PUT", f"k{number % 7}", value) for number, value in enumerate(values)]
+    db("CHECKPOINT")
+    reads = [("GETAT", ts, f"k{number % 7}") for number, ts in enumerate(times)]
+    replies = db.pipeline(*reads[:30], ("PUT", "k0", "new"), *reads[30:], ("GET", "k0"))
+    assert replies.pop() == b"new"
+    assert replies.pop(30) > times[-1]
+    assert replies == [[ts, [[value, ts]]] for ts, value in zip(times, values, strict=True)]
+
+
 def test_a_transaction_queues_only_so_much(db):
     replies = db.pipeline(["MULTI"], *[["PING"]] * 100_001, ["EXEC"])
     assert replies[-3] == "QUEUED"

@@ -41,7 +41,7 @@ bool Interpreter::ready() const {
 }
 
 size_t Interpreter::bytes() const {
-  return write_bytes_ + reads_.bytes() + client_.watches.bytes +
+  return write_bytes_ + reads_.bytes() + ahead_.bytes() + client_.watches.bytes +
          (client_.multi ? client_.multi->bytes : 0);
 }
 
@@ -52,7 +52,7 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
   const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
   const std::optional<PointRead> read = AsPointRead(spec, request);
   if (read) {
-    if (!(writes_.empty() ? reads_.TryAdd(*read) : reads_.TryAddBehindWrites(*read))) return false;
+    if (!TryGather(*read)) return false;
   } else if (writes_.empty() ? !reads_.empty() : !overlaps) {
     return false;
   }
@@ -114,6 +114,16 @@ std::optional<PointRead> Interpreter::AsPointRead(const CommandSpec* spec, const
   if (spec == nullptr || spec->as_point_read == nullptr) return std::nullopt;
   if (client_.needs_login() || Queues(*spec)) return std::nullopt;
   return spec->as_point_read(MakeCall(request));
+}
+
+bool Interpreter::TryGather(const PointRead& read) {
+  if (!writes_.empty()) return reads_.TryAddBehindWrites(read);
+  return (ahead_.empty() && reads_.TryAdd(read)) || ahead_.TryAdd(read);
+}
+
+void Interpreter::RunReads() {
+  tasks_.Spawn(placed_reads_due_ ? AnswerPlacedReads() : AnswerReads());
+  if (running_) ahead_.Warm(client_.session);
 }
 
 // As in Redis, a refusal dooms an open transaction, and a refused EXEC ends it.
@@ -204,6 +214,7 @@ Task<> Interpreter::AnswerPlacedReads() {
 Task<> Interpreter::AnswerReads() {
   running_ = true;
   reads_.Answer(co_await reads_.ReadSome(client_.session), client_);
+  ahead_.Feed(reads_);
   running_ = false;
   client_.on_progress();
 }

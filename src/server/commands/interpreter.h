@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "server/commands/command.h"
+#include "server/commands/read_ahead.h"
 #include "server/commands/read_queue.h"
 
 namespace varve::resp {
@@ -37,7 +38,7 @@ class Interpreter {
   // Gathered reads wait until the caller has no request to add to them, and calls RunReads.
   bool has_reads() const { return placed_reads_due_ || (writes_.empty() && !reads_.empty()); }
   // Answers one or more of them. Needs ready().
-  void RunReads() { tasks_.Spawn(placed_reads_due_ ? AnswerPlacedReads() : AnswerReads()); }
+  void RunReads();
 
  private:
   struct WriteInFlight {
@@ -59,6 +60,7 @@ class Interpreter {
   void Submit(Planner plan, const Request& request);
   void PlaceReads();
   void PopWrite();
+  bool TryGather(const PointRead& read);
   Task<> CollectVerdicts();
   Task<> AnswerPlacedReads();
   Task<> AnswerReads();
@@ -72,6 +74,7 @@ class Interpreter {
   std::list<WriteInFlight> writes_;
   size_t write_bytes_ = 0;
   ReadQueue reads_;
+  ReadAhead ahead_;  // Empty if `reads_` is, and while writes are in flight.
   TaskScope tasks_;
 };
 
