@@ -42,12 +42,8 @@ measured.
 
 ## Still open
 
-- **Bandwidth.** On a quiet machine whose disk took 2,150 MiB/s, loading documents reached 1,298 and
-  781 MiB/s in two runs. Overwrites offered at about 1,400 MiB/s overloaded the cluster: over half failed.
-  The benchmark now offers less until the cluster keeps up. That has run only on a busy machine, at half
-  size, where it kept up with 551 of 1,118 MiB/s. A profile there showed no hot spot in Varve's code: the
-  largest cost was the kernel's clearing of new pages. Whether the limit is the generator, the four
-  uploads in flight, or compaction's share of the disk is not known.
+- **Bandwidth.** Loading documents reached 36% and 60% of the raw bandwidth, and overwrites at about 65%
+  overloaded the cluster. `write-path.md` has the causes, and what remains.
 - **Three writes of a byte at full size.** In `shape`, 21 GiB of lone uploads led to 18 GiB of repacking,
   before any blob was dead enough to drain. A blob of one value dies with its one pointer, so it need not
   be in the manifest or ever be repacked. But then a sweep could not tell it from an abandoned upload by
