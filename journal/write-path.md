@@ -52,8 +52,8 @@ about 600 objects a second.
 | Busy, with many recent deletes | 1,646 | 120 | 974 | 121 | 291 |
 
 Each process now changes its temporary folder every 512 files, and the folders are placed far apart.
-An open then took 15 µs. Busy, durable writes went from 32,000 a second to about 48,000, with the
-changes above. The old rate's fall from round to round fits this too, since each round deletes its store.
+Busy, the store threads went from 31 µs a write to about 11, and durable writes from 32,000 a second to
+about 48,000, with the changes above. The old rate's fall from round to round fits this too, since each round deletes its store.
 
 Syncing a spare file ahead of time saved 78 µs more, for 213 µs of other disk time, and was not built.
 
@@ -89,8 +89,9 @@ Idle, one run each, of the main job's rows in commits of 1,000. Costs are the le
   overlaps nothing, and such a load ends as two runs and no debt.
 - **A throttle.** Writes ran at full speed into the limit on ingest, and were refused there if the flush
   took 3 s. Spreading the room that is left over a fixed time uses it up exponentially. So it is spread
-  over twice the flush's age, and halves only when that quadruples. Once the age was tried first, and
-  filled ingest in the test where a flush takes 10 s, though with smaller sizes than it has now.
+  over twice the flush's age, and halves only when that quadruples. A first version spread it over the age
+  alone, and filled ingest in the test of a 10 s flush, though that test then had smaller sizes. It has
+  been tried against a slow flush only in simulation.
 
 No thread is now saturated. The one that seals is about 75% busy with three nodes, and our guess is that
 four records in flight set the pace. Small writes still queue behind bulk ones.
@@ -102,7 +103,7 @@ each batch waits for a blob and then a record. With 77 MB it reached 69 and 79% 
 old nodes do about as well with the new loader.
 
 **Overwrites** had two causes. The disk takes more than is committed: refused writes upload their values
-too, and draining adds 6 to 15%. So committing 70% of the bandwidth takes about 90% of it. And a backlog
+too, and draining adds 7 to 16%. So committing 70% of the bandwidth takes about 90% of it. And a backlog
 fed itself. Half of all CPU time was the kernel clearing pages, which is slow in a virtual machine that
 has not touched them lately. Most were page cache for blobs, and the rest were buffers of 8 MiB and
 more, which jemalloc gave back at once. Slower uploads meant longer queues, more fresh memory, and more
@@ -127,7 +128,7 @@ or less in a script, for a third more bandwidth, but needs aligned buffers and n
 | Its writes' p99, ms | 1,130, 819 | 174, 279 |
 | 900 MiB/s for 20 s with 2 s of history, so with draining: committed, MiB/s | 810, 816 | 844, 922 |
 
-**The target of 70% is not shown to be met.** The raw figure itself ranged from 1,100 to 1,900 MiB/s on
+**The target of 70% is not shown to be met.** The raw figure itself ranged from 870 to 1,900 MiB/s on
 that disk, the short runs end before draining begins, and the full size was not run again. Skipping
 late values has only a unit test.
 
