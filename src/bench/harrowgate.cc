@@ -15,7 +15,7 @@
 namespace varve::bench {
 namespace {
 
-// About half of what one generator thread can send and check, so that it keeps to its schedule.
+// Less than one generator thread can send and check, so that it keeps to its schedule.
 constexpr double kRowRequestsPerThread = 40'000;
 constexpr double kDocumentRequestsPerThread = 6'000;
 constexpr Duration kTimeToConnect = 500ms;

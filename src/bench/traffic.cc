@@ -7,7 +7,8 @@ namespace {
 
 // Waking more often would cost more than the requests. The delay counts in their waits.
 constexpr Duration kTick = 200us;
-constexpr int kSendsPerTurn = 128;
+// Several for each connection, so that a thread which is behind catches up with fewer system calls.
+constexpr int kSendsPerTurn = 1024;
 constexpr size_t kMaxUnansweredPerConnection = 1024;
 
 // Fails the request at once if the node has fallen so far behind that it would only fill memory.
