@@ -1,7 +1,7 @@
 # Separate machines
 
-Until these runs, every node had shared one machine with its store. `docs/machines.md` has the machines
-and the current figures. Each figure below is from one run.
+What only showed with one node on each machine. `docs/machines.md` has the machines and the current figures.
+Each figure below is from one run, on 4-core nodes unless it says otherwise.
 
 ## Cache fills starved the log
 
@@ -42,11 +42,6 @@ link, so leaders lost their leases too.
 Part 2 limits a node to about 130 MB/s of such gets from a store 60 ms away, and part 3 to a quarter of
 that. Neither was tried on a distant store.
 
-The collapsed run's drivers ended by reporting 462,000 wrong answers. That was the experiment's mistake:
-they were still retrying when the nodes were restarted on a new, empty store at the same addresses, and
-their final scan read that. They had counted none while the load ran. The benchmark does not notice that
-a cluster's id has changed.
-
 ## Compressing pushes
 
 A write of the main job is 650 bytes of log, so at the peak a leader would send 15 followers 244 MB/s.
@@ -59,33 +54,85 @@ The machines sent 73 to 154 MB/s to one peer, and 254 to 477 MB/s in all.
 | **zstd 1** | 4.2 | 205 MB/s | 701 MB/s |
 | zstd 3 | 4.1 | 148 MB/s | 712 MB/s |
 
-The leader compresses once for all followers, which by these speeds takes 8% of its protocol thread at
-the peak. It sent 57 MB/s. Stored records are unchanged, and loopback peers get plain ones, since there
-bytes are cheap and CPU is not. No run compared waits with and without it, and the simulator does not
-turn it on.
+The leader compresses once for all followers. [Replication](replication.md) tells how that moved into the
+stored record, and became a tree. The three ways were then run at 25,000 writes a second:
 
-## What is left
+| Nodes | Push | Leader's pushes, MB/s | Write p50, ms | `LATEST` p99, ms |
+| --- | --- | --- | --- | --- |
+| 16 | Plain | 235 | 50 | 324 |
+| 16 | Compressed (two runs) | 57, 58 | 29, 32 | 63, 58 |
+| 64 | Plain | 503, which filled the link | Most failed | Failed |
+| 64 | Compressed | 251 | 29 | 77 |
+| 64 | Compressed, through relays (two runs) | 62, 69 | 23, 54 | 63, 109 |
 
-The guess was that the leader's outgoing bytes and the store's gets would be the limits. With compression
-the bytes are not, at 16 nodes. The gets are, when caches are cold.
+The tree saves bytes, and here not CPU or time: the leader used 0.8 cores with it and 0.7 without.
 
-**One cache across the cluster** must solve these.
+## Why a fifth of the peak missed the read limit
 
-- Every node fetches every new table: up to 16 MB/s each at the peak, so 260 MB/s for 16, and by
-  extrapolation 1 GB/s for 64. The leader even fetches back what it has just written.
-- When a node has 64 MiB of fills waiting, further misses fetch single blocks, 128 at a time, with up to
-  8,192 more queued that nobody cancels. That is the likely reason why 16 cold nodes at the peak kept
-  MinIO at 7 of 8 cores, and the log at 2 to 4 records a second, for over 20 s. Dropping queued gets whose
-  readers have gone is the cheap first step.
-- After all nodes restart, each replays the log since the last cut from the store, one get a record.
-  Five nodes on the small MinIO took 9 s from starting to a leader, and 16 on the large one 7 s.
+The guess was Varve's own stalls: disk cache hits, documents, scans. Taking documents and scans away only moved
+the reads' p99 in the median second from 19 ms to 14. So one client sent each kind of request in turn, under
+that load, beside a bare TCP echo:
 
-**A relay tree** must solve these.
+| From another machine, ms | p50 | p99 |
+| --- | --- | --- |
+| Bare echo | 1.7 | 4.2 to 6.2 |
+| `PING` | 1.7 | 4.7 to 5.8 |
+| A cached row | 1.7 | 3.8 to 5.1 |
+| Any row | 1.8 | 4.9 to 5.6 |
+| `LATEST`, with probes | 5.2 | 21 to 23 |
 
-- Pushes grow with the followers: 3.8 MB/s each, or by extrapolation 240 MB/s at 64 nodes.
-- Packets cost more than bytes here. At a fifth of the peak each follower sent 950 probes a second. The
-  leader's machine used 2.2 to 2.7 cores against a follower's 1.1 to 1.4, though Varve's own share was
-  only 0.7 against 0.5. A relay should answer for its children's probes, and not only copy records.
+The network's own p99 takes most of the limit, and the probe took the rest: the leader's machine sent 23,000
+packets a second, and its tunnel queued them. Three ways to answer `LATEST` were then run in turn.
 
-Not tried: 40 million rows (loading ran at about 65,000 rows a second, and the store's disk was 32 GiB),
-faults at the full peak, MinIO on several machines, and more than 16 nodes.
+| 16 nodes; p50 / p99 in ms | `LATEST` | Writes |
+| --- | --- | --- |
+| A fifth of the peak: probes, three runs | 5.4 to 6.1 / 21 to 26 | 14 to 16 / 42 to 63 |
+| The same: read leases | 4.2 to 5.7 / 18 to 27 | 18 to 21 / 53 to 193 |
+| A follower paused for 0.5 s in every 2: probes | 4.6 / 13 | 13 / 26 |
+| The same: read leases | 3.6 / 22 | 16 / 67 |
+| A follower 20 ms away: probes | 5.5 / 31 | 16 / 75 |
+| The same: read leases, which that follower mostly did not get | 3.8 / 21 | 17 / 64 |
+| The peak: probes | 23 / 94 | 42 / 150 |
+| The peak: read leases | 44 / 242 | 133 / 549 |
+| A later build, a fifth of the peak: probes | 4.7 / 15 | 13 / 27 |
+| The same: lulls of 4 ms | 2.5 / 9.6 | 13 / 24 |
+| The same: lulls of 8 ms | 2.0 / 12 | 17 / 32 |
+
+Leases had won on one machine, and lost here. [Lulls](latest-reads.md) of 4 ms stayed.
+
+## Cold nodes, 40 million rows
+
+Sixteen nodes started with empty caches. The drivers scanned all rows, which took 30 to 50 s, and then offered
+the peak.
+
+| Build | Reads that failed | Commits a second | The store |
+| --- | --- | --- | --- |
+| Each node its own cache | Nearly all, for the whole 90 s | 158 | 26,000 gets a second of 16 KB, on 5.3 cores |
+| A shared cache | 35%, mostly by second 32 | 16,400 | 14,000 gets a second of 30 KB until then |
+| Homes fetch only whole units, from the start | 0.3% in 130 s | 24,900 | 1,100 gets a second for 26 s, then 220 |
+
+The store could send all the data in 12 s as 1 MiB units. It was swamped only because busy nodes fell back to
+single blocks, each of which cost it an eighth as much CPU for a sixtieth of the bytes.
+
+## Reads at different timestamps took turns
+
+In that last run, reads of the past waited 9 s on three nodes, where `LATEST` reads never passed 2 s. Pipelined
+reads were fetched together only if they named the same timestamp. A third of misses went to a peer, at 10 ms or
+more, so 175 reads a second were too many for one connection.
+
+Giving each read of a group its own snapshot would have changed the path that every read takes. Instead
+`ReadAhead` only brings the next 16 rows into the cache, and decides no answer. With a store 10 ms away, 100
+such reads fell from 1.05 s to 0.067 s. In the same cold run, past reads' p99 fell to 0.7 s and failures to
+0.02%, but `LATEST` reads then waited 5 s on four nodes: the machines were full either way.
+
+## Mistakes of the experiments
+
+- Three runs reported wrong answers because the next experiment had put a new, empty cluster at the same
+  addresses during their final scan. None had counted any before that. For the last two, the first keys reported
+  missing were then found in the old stores. The benchmark does not notice that a cluster's id has changed.
+- The first comparison with a slow follower sent it no reads, so it held no lease and showed nothing.
+- Sixteen drivers each kept 32 batches in flight and scanned every key. They now share one bound and scan their
+  own, and one load serves many runs.
+- Ten drivers that load side by side drift apart, so their tables overlap and are compacted. With every node
+  fetching each table too, that loaded 80,000 rows a second and was filling the store's disk. One driver and one
+  node, on the store's machine, loaded 325,000.
