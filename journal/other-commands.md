@@ -44,7 +44,9 @@ waiting on both sides. Three other ways were considered, and the last was built.
 
 The empty commit is sent only when a write follows. The price is that such reads get `LAGGING` if it
 fails. The first version did this for `RECENT` too, and so broke the promise that a follower cut off from
-the leader still serves it. Now only `LATEST` reads, which need a leader anyway, are placed. The reads are made only as the client takes replies, so unread ones stay bounded.
+the leader still serves it. Now only `LATEST` reads, which need a leader anyway, are placed. The reads are made
+only as the client takes replies, so unread ones stay bounded. The benchmark reads at `RECENT`, so its 50
+pairs are back to a commit each: the 4.1 ms above was the first version's.
 
 ## Uncached rows
 
