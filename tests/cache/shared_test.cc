@@ -304,6 +304,22 @@ TEST_F(StrangePeerTest, RepliesOfTheWrongSizeCostNoAnswer) {
   EXPECT_GT(asked, 0);
 }
 
+TEST_F(StrangePeerTest, ReplyOverItsLimitCostsTheLink) {
+  bool dropped = false;
+  transport_->OnAccept(PeerService::kCache, [&](std::unique_ptr<Link> link) {
+    link_ = std::move(link);
+    link_->Start({[&](const Bytes& message) {
+                    const PieceRequest request = *Decode<PieceRequest>(message);
+                    const Bytes bytes(std::string(request.question.most_bytes() + 1, 0));
+                    link_->Send(Encode(PieceReply{request.id, bytes}));
+                  },
+                  [&] { dropped = true; }});
+  });
+  hosts_[0].cache->MeetAt("test");
+  box_.RunFor(50ms);
+  EXPECT_TRUE(dropped);
+}
+
 TEST(CopyPace, SlowsWhileBlocksAreLateAndOnlyThen) {
   CopyPace pace;
   Instant now;

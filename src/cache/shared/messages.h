@@ -35,6 +35,9 @@ struct Question {
     if (exact()) return piece.size;
     return want == Want::kRecord ? 1 * kMiB : 64 * kKiB;
   }
+  bool Allows(uint64_t answer_bytes) const {
+    return exact() ? answer_bytes == piece.size : answer_bytes <= most_bytes();
+  }
 
   Want want = Want::kPing;
   Piece piece;  // Within one unit.

@@ -56,7 +56,7 @@ void PeerClient::OnReply(const Bytes& message) {
   if (found == awaited_.end()) return Fail();
   const Question& question = found->second.question;
   const PeerAnswer& bytes = reply->bytes;
-  if (bytes && question.exact() && bytes->size() != question.piece.size) return Fail();
+  if (bytes && !question.Allows(bytes->size())) return Fail();
   if (bytes) received_bytes.Add(bytes->size());
   found->second.answer.Set(bytes);
   awaited_bytes_ -= question.most_bytes();
