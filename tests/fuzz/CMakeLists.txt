@@ -1,4 +1,4 @@
-add_library(varve_fuzz STATIC node_targets.cc storage_targets.cc wire_targets.cc)
+add_library(varve_fuzz STATIC cache_targets.cc node_targets.cc storage_targets.cc wire_targets.cc)
 target_link_libraries(varve_fuzz PUBLIC varve_sim varve_server GTest::gtest)
 
 add_executable(fuzz_test fuzz_test.cc)

@@ -12,17 +12,18 @@ constexpr Settings kSettings{.retention = 1s, .checkpoint_interval = 1h, .lease 
 constexpr Timestamp kStart = sim::World::kGenesis + 1s;
 constexpr Epoch kPeersEpoch{1, 1};
 
-template <typename T>
-std::string Text(const T& value) {
-  return std::string(Encode(value).view());
-}
+// In an input, this turns to the next link.
+constexpr const char* kNextLink = "";
 
-// One node, and a peer that says whatever it is given.
+// So that three followers need a relay, and a few probes start lulls.
+constexpr Tuning kEagerTuning{.probes_for_lulls = 2, .fan_out = 2};
+
+// One node, and peers that say whatever they are given.
 class Rig : public sim::Deployment {
  public:
   explicit Rig(bool may_lead)
       : Deployment(1, kSettings),
-        node_(*this, "node", {.cache_bytes = kMiB, .may_lead = may_lead}) {}
+        node_(*this, "node", {.tuning = kEagerTuning, .cache_bytes = kMiB, .may_lead = may_lead}) {}
   ~Rig() { outside().Crash(); }
 
   sim::Machine& node() { return node_; }
@@ -41,15 +42,27 @@ class Rig : public sim::Deployment {
     return world().RunUntil([&] { return node_.serving() && node_.view()->leading; }, 200ms);
   }
 
-  // Takes the link, and sends the messages once it is up.
-  void Say(std::unique_ptr<Link> link, const Inputs& messages) {
-    if (link_) return;
-    link_ = std::move(link);
-    link_->Start({.on_message = [](const Bytes&) {}, .on_close = [this] { hung_up_ = true; }});
-    for (const std::string& message : messages) link_->Send(Bytes(message));
+  void Take(std::unique_ptr<Link> link) {
+    link->Start({.on_message = [](const Bytes&) {}, .on_close = [this] { hung_up_ = true; }});
+    links_.push_back(std::move(link));
   }
 
-  // Whether the node has kept the link, found no damage, and can read all that it holds.
+  // Waits for a link and sends on it. At each kNextLink the node has a moment to act, and the next
+  // link has its turn, in the order that they were taken.
+  void Say(const Inputs& messages) {
+    INVARIANT(world().RunUntil([&] { return !links_.empty(); }, 1s), "a follower dials");
+    size_t turn = 0;
+    for (const std::string& message : messages) {
+      if (message != kNextLink) {
+        links_[turn]->Send(Bytes(message));
+      } else {
+        world().RunFor(4ms);
+        turn = (turn + 1) % links_.size();
+      }
+    }
+  }
+
+  // Whether the node has kept the links, found no damage, and can read all that it holds.
   bool Settle() {
     world().RunFor(40ms);
     if (!node_.serving()) return false;
@@ -64,11 +77,11 @@ class Rig : public sim::Deployment {
  private:
   sim::Machine node_;
   std::unique_ptr<Transport> peer_ = network().Listen(outside());
-  std::unique_ptr<Link> link_;
+  std::vector<std::unique_ptr<Link>> links_;
   bool hung_up_ = false;
 };
 
-// The input is a follower's messages. A forward is addressed to the right epoch.
+// The input is three followers' messages. A forward is addressed to the right epoch.
 bool RunToLeader(const std::string& input) {
   Rig rig(/*may_lead=*/true);
   rig.node().Start();
@@ -80,9 +93,24 @@ bool RunToLeader(const std::string& input) {
     std::get<Forward>(*decoded).epoch = rig.node().view()->leadership->epoch;
     message = Text(*decoded);
   }
-  rig.Say(rig.peer().Dial("node", PeerService::kLeader), messages);
+  for (int i = 0; i < 3; ++i) rig.Take(rig.peer().Dial("node", PeerService::kLeader));
+  rig.Say(messages);
   rig.world().RunFor(220ms);  // The leader looks at its followers' clocks four times a second.
   return rig.Settle();
+}
+
+// The followers' reads start lulls. The third is given the first as its relay, and gives it up.
+std::string RelayAndLullSeed() {
+  const std::string probe = Text(ToLeader(Probe{1, {{}, kStart}, kStart, true}));
+  Inputs messages;
+  for (const char* name : {"a", "b", "c"}) {
+    messages.insert(messages.end(),
+                    {Text(ToLeader(Hello{{name, name, name}, Slot{1}})), probe, kNextLink});
+  }
+  messages.insert(messages.end(), 8, kNextLink);
+  messages.insert(messages.end(), {Text(ToLeader(Unsubscribe{})), Text(ToLeader(RelayFailed{"a"})),
+                                   Text(ToLeader(Subscribe{Slot{2}}))});
+  return Join(messages);
 }
 
 Inputs ToLeaderSeeds() {
@@ -91,7 +119,7 @@ Inputs ToLeaderSeeds() {
                               {.kind = OpKind::kDel, .key = "c", .read_at = kStart}},
                       .token = "token"};
   const Evidence evidence{kStart, {{}, {}, {}}};
-  Inputs seeds;
+  Inputs seeds = {RelayAndLullSeed()};
   for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
                                                      SetSetting{"lease", 1s}, RemovePin{1}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
@@ -120,7 +148,8 @@ std::optional<Record> Closed(const std::string& open_record) {
   return open->record;
 }
 
-// The input is a leader's messages. A push holds a record's body, which is sealed on the way.
+// The input is a leader's messages, and those of the relay that it names. A push holds a record's
+// body, which is sealed on the way.
 bool RunToFollower(const std::string& input) {
   Rig rig(/*may_lead=*/false);
   Inputs messages = Split(input);
@@ -135,9 +164,11 @@ bool RunToFollower(const std::string& input) {
     message = Text(*decoded);
   }
   rig.ElectPeer();
-  rig.peer().OnAccept(PeerService::kLeader,
-                      [&](std::unique_ptr<Link> link) { rig.Say(std::move(link), messages); });
+  for (const PeerService service : {PeerService::kLeader, PeerService::kRelay}) {
+    rig.peer().OnAccept(service, [&](std::unique_ptr<Link> link) { rig.Take(std::move(link)); });
+  }
   rig.node().Start();
+  rig.Say(messages);
   return rig.Settle();
 }
 
@@ -158,12 +189,31 @@ Inputs SampleLog() {
           SampleRecord(3, {.closed = {kStart + 2us}, .verdicts = {deleted, refused}})};
 }
 
+// It follows SampleLog.
+Record CompressedRecord() {
+  const std::string value(2 * kKiB, 'v');
+  const Verdict put{.receipt = {kStart + 3us},
+                    .mutations = {{Space::kRows, "c", RowKind::kInline, value}}};
+  const Record record =
+      Compressed(*Closed(SampleRecord(4, {.closed = {kStart + 4us}, .verdicts = {put}})));
+  INVARIANT(std::holds_alternative<CompressedPart>(record.body), "the sample compresses");
+  return record;
+}
+
 Inputs ToFollowerSeeds() {
-  Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})),
-                     Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us, {kPeersEpoch, 1s}})),
-                     Text(ToFollower(Lull{Slot{1}, {kPeersEpoch, 1004ms}})),
-                     Text(ToFollower(UseRelay{"host:3"}))};
-  return {Join({Join(messages), Join(SampleLog())})};
+  const Inputs log = SampleLog();
+  const Record compressed = CompressedRecord();
+  const std::string push = Text(ToFollower(Push{compressed.position, Encode(compressed)}));
+  const std::string lull = Text(ToFollower(Lull{Slot{2}, {kPeersEpoch, 1030ms}}));
+  const std::string reply =
+      Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us, {kPeersEpoch, 1s}}));
+  const std::string use_relay = Text(ToFollower(UseRelay{"outside"}));
+  const Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})), reply,
+                           Text(ToFollower(Lull{Slot{1}, {kPeersEpoch, 1004ms}})),
+                           Text(ToFollower(UseRelay{"host:3"}))};
+  return {Join({Join(messages), Join(log), lull, push}),
+          Join({reply, use_relay, log[0], kNextLink, log[1], lull, push}),
+          Join({log[0], use_relay, kNextLink, log[1], kNextLink, reply, push})};
 }
 
 // The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
@@ -185,7 +235,8 @@ bool RunLog(const std::string& input) {
 
 Inputs LogSeeds() {
   const Record fence{.position = {kPeersEpoch, Slot{4}}, .body = Fence{{{2, 1}, "other"}}};
-  return {Join(SampleLog()), Join({Join(SampleLog()), Text(fence)})};
+  return {Join(SampleLog()), Join({Join(SampleLog()), Text(fence)}),
+          Join({Join(SampleLog()), Text(CompressedRecord())})};
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ bool RunManifest(const std::string& input) {
 
 Inputs ManifestSeeds() {
   TestLayers layers(kTiny);
-  return {std::string(Encode(WriteSampleTables(layers)).view())};
+  return {Text(WriteSampleTables(layers))};
 }
 
 std::string SealBlock(ClusterId cluster, size_t offset, std::string block) {
@@ -158,8 +158,7 @@ bool RunBlob(const std::string& input) {
 
 Inputs BlobSeeds() {
   const Bytes pointer = Encode(NewBlob({}).Add(SampleValue()));
-  return {std::string(Encode(BlobRead{pointer}).view()),
-          std::string(Encode(BlobRead{pointer, {kBlobChunkBytes - 1, 2}}).view())};
+  return {Text(BlobRead{pointer}), Text(BlobRead{pointer, {kBlobChunkBytes - 1, 2}})};
 }
 
 }  // namespace

@@ -24,9 +24,11 @@ struct Target {
   Inputs (*seeds)();
 };
 
-extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob;
-inline constexpr std::array kTargets = {&kResp, &kHandshake, &kToLeader, &kToFollower,
-                                        &kLog,  &kManifest,  &kTable,    &kBlob};
+extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob,
+    kCacheRequests, kCacheReplies;
+inline constexpr std::array kTargets = {&kResp,          &kHandshake,   &kToLeader, &kToFollower,
+                                        &kLog,           &kManifest,    &kTable,    &kBlob,
+                                        &kCacheRequests, &kCacheReplies};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.
@@ -36,6 +38,11 @@ inline Inputs Split(const std::string& input) {
 }
 inline std::string Join(const Inputs& parts) {
   return absl::StrJoin(parts, std::string(kSeparator));
+}
+
+template <typename T>
+std::string Text(const T& value) {
+  return std::string(Encode(value).view());
 }
 
 // An envelope with a good checksum around any body.

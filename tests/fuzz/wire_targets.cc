@@ -73,6 +73,8 @@ Inputs RespSeeds() {
           "ship*[^a-c]?\\* shipment/x1*\r\n"};
 }
 
+constexpr std::string_view kMagic = "VARVE/2\n";
+
 // The first byte chooses the role, and how the rest is split.
 bool RunHandshake(const std::string& input) {
   if (input.empty()) return false;
@@ -86,12 +88,20 @@ bool RunHandshake(const std::string& input) {
     if (!reply.ok()) return false;
     INVARIANT(choice % 2 == 0 || reply->empty(), "an acceptor proves nothing to a stranger");
   }
+  INVARIANT(input.size() <= 1 + kMagic.size() ||
+                static_cast<uint8_t>(input[1 + kMagic.size()]) < kPeerServices,
+            "only a known service is taken");
   return true;
 }
 
 Inputs HandshakeSeeds() {
-  const std::string almost_all = "VARVE/2\n\1" + std::string(63, 'x');
-  return {"0" + almost_all, "1" + almost_all};
+  Inputs seeds;
+  for (size_t service = 0; service < kPeerServices; ++service) {
+    const std::string almost_all =
+        std::string(kMagic) + static_cast<char>(service) + std::string(63, 'x');
+    seeds.insert(seeds.end(), {"0" + almost_all, "1" + almost_all});
+  }
+  return seeds;
 }
 
 }  // namespace
