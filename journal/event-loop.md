@@ -113,6 +113,22 @@ why fewer calls saved so little:
 | In the scheduler | 17% | 17% |
 | In `tcp_sendmsg`, with delivery over loopback | 15% | 14% |
 
+### Again, once a read was cheaper
+
+After [the read path](read-path.md) was cut down, four fifths of a read was the kernel's, so the patch was
+tried again. It needed two edits to compile, and still cannot move a connection to another loop, as the shared
+cache now does. These runs were on 12 cores of a different machine from the quiet one, whose other cores were
+busy: 2 cores a node, 256 connections, 300,000 rows, 1.5 s each, alternately.
+
+| Thousands a second | epoll | io_uring |
+| --- | --- | --- |
+| Reads with 7% writes | 263, 297, 290, 279 | 199, 185, 186, 187 |
+| `RECENT` | 311, 398, 342, 341 | 272, 264, 252, 235 |
+| At a timestamp | 337, 377, 296, 321 | 265, 262, 257, 234 |
+
+Here io_uring lost every pair, with 12.0 µs of system time for a `RECENT` read against 9.3. That is the opposite
+of the quiet machine's result, and the cause was not found. It was not run on the quiet machine again.
+
 ### The decision
 
 epoll stays. io_uring had to be over 10% better on the main job to pay for its costs, and it

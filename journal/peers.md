@@ -4,7 +4,7 @@
 
 A comparison is easy to win by accident: a slow client library, a default that no operator would keep,
 or a wrong answer that nobody looked at. The figures are in `docs/comparison.md`. This is how the
-harness came to be as it is. Every number before the last section was taken while the machine was very
+harness came to be as it is. Every number up to the first published figures was taken while the machine was very
 busy (load average 60 to 140 on 32 cores), in runs of one or two seconds, so only large ratios mean
 anything.
 
@@ -64,3 +64,41 @@ the 14 targets.
 An otherwise idle machine changed the ratios as well as the rates. With 7% writes, Varve went from behind
 Kvrocks to 1.9 times it, and `LATEST` went from 36% of `RECENT` to 78%. Valkey's pipelined writes drew
 level with Varve's. The commit differed too (f8294d3), so the load may not be the whole cause.
+
+## The second published figures
+
+They were taken at f8294d3 on an otherwise idle machine, with 300,000 rows and runs of 1.2 s. Varve met 3 of
+the 14 targets. [read-path.md](read-path.md) and [write-path.md](write-path.md) tell what changed after that.
+The harness and the peers' settings did not.
+
+| A second: median (worst) of 3 | varve | valkey | kvrocks | postgresql | mongodb | etcd | ceiling |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Reads with 7% writes | 411k (410k) | 264k (262k) | 216k (197k) | 115k (107k) | 33.6k (32.8k) | 51.3k (43.3k) |  |
+| The same, LATEST | 309k (254k) |  |  |  |  |  |  |
+| Point reads, RECENT | 457k (456k) | 346k (340k) | 257k (226k) | 121k (120k) | 42.6k (41.2k) | 56.8k (48.3k) | 642k (621k) |
+| Point reads at a timestamp | 467k (450k) |  |  |  | 44.7k (44k) | 58.7k (52.7k) |  |
+| Point reads, LATEST | 355k (334k) |  |  |  |  |  |  |
+| Pipelined reads | 2.54M (2.20M) | 1.75M (1.56M) | 965k (800k) | 502k (392k) | 356k (343k) | 378k (374k) | 7.03M (6.53M) |
+| One scan | 1.40M (1.30M) | 503k (407k) | 249k (179k) | 668k (601k) | 443k (408k) | 310k (135k) |  |
+| One scan, keys only | 2.68M (2.11M) | 2.48M (2.33M) | 1.06M (933k) | 2.09M (1.94M) | 1.49M (1.23M) | 773k (683k) |  |
+| Durable writes | 72.7k (47.3k) | 37.4k (37.3k) | 21.7k (20.5k) | 15.9k (15.5k) | 8.88k (8.67k) | 22.2k (20.1k) |  |
+| Pipelined writes | 200k (174k) | 204k (190k) | 118k (72k) | 71.6k (68.7k) | 25.9k (23.5k) | 33.7k (21.4k) |  |
+
+## The rounds behind the current figures
+
+At ebd2d63, with 1 million rows and runs of 2 s. Thousands a second, in the order run.
+
+| | Varve | The rival that sets the target |
+| --- | --- | --- |
+| Reads with 7% writes | 446, 521, 425 | Valkey: 235, 280, 271 |
+| `RECENT` | 502, 555, 551 | Kvrocks: 235, 290, 260. Ceiling: 703, 634, 656 |
+| At a timestamp | 482, 539, 505 | The same |
+| `LATEST` | 478, 502, 523 | |
+| Pipelined reads | 2,862, 4,102, 3,643 | Valkey: 1,516, 1,660, 1,735 |
+| One scan | 1,726, 1,772, 1,745 | PostgreSQL: 589, 691, 607 |
+| Keys only | 4,349, 5,636, 5,860 | |
+| Durable writes | 79, 91, 100 | Valkey: 32, 39, 38 |
+| Pipelined writes | 298, 306, 317 | |
+
+Most systems were fastest in the second round and slowest in the first, so much of the spread is the
+machine's. The search picks a connection count from runs of 0.5 s, and 512 and 1,024 are within its noise.
