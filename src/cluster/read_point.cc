@@ -1,6 +1,7 @@
 #include "cluster/read_point.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -23,6 +24,17 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
                    lag / 1ms, kMaxLag / 1ms);
 }
 
+// Until a leader has spoken to this node, only a log that is growing tells the time. A fence alone
+// does not: the batch before it is as old as the failover was long.
+std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
+  if (view.freshness.clock) {
+    return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
+  }
+  const bool leader_has_written = view.last_cut->leadership.epoch == view.leadership->epoch;
+  if (view.Lag(now) > kMaxLag || !leader_has_written) return std::nullopt;
+  return view.applied_ts() + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
+}
+
 }  // namespace
 
 Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now) {
@@ -38,12 +50,11 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (view.Lag(now) <= kMaxLag || PLANTED_BUG("lag_ignored")) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo:
-      if (!freshness.clock && view.Lag(now) > kMaxLag) {
-        return WaitOrRefuse(request, view, freshness.fresh_at, now);
+      if (const std::optional<Timestamp> clock = ClockAtArrival(request, view, now)) {
+        ts = request.aged_ts = std::min(request.aged_ts, *clock - request.when.ago);
+        break;
       }
-      ts = view.EstimateTime(std::max(request.arrived, freshness.clock_at)).ts - request.when.ago;
-      ts = request.aged_ts = std::min(request.aged_ts, ts);
-      break;
+      return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAt:
       break;
   }

@@ -262,6 +262,24 @@ TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }
 
+TEST(RestartedNode, DoesNotTakeTheLastRecordBeforeAFailoverForNow) {
+  TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 2s}});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(1s);
+  const Timestamp killed_at = node.Put("k", "v");
+  node.Kill();
+  cluster.RunFor(1s);
+  node.options().may_lead = false;
+  node.Restart();
+  node.Isolate();
+  const When when{.kind = When::Kind::kAgo, .ago = 500ms};
+  TestClient client = node.Connect();
+  const Result<Timestamp> ts =
+      client.Call([when](Session& session) { return session.Resolve(when); }).get();
+  ASSERT_EQ(Outcome(ts), "OK");
+  EXPECT_GE(*ts, killed_at + 500ms);
+}
+
 TEST(BusyLeader, ThatStopsDeadWithRecordsInFlightIsReplacedSoonAfterItsLease) {
   TestCluster cluster;
   TestNode& follower = cluster.follower();
