@@ -1,8 +1,8 @@
 # Making the main job faster
 
-The goal was to hold the peak on one machine, and then twice the peak. **Neither was reached.** The
-reads' p99 at the peak fell about thirtyfold, but their worst second is still four times the limit. `docs/performance.md` has the
-current figures.
+The goal was to hold the peak on one machine, and then twice the peak. **Neither was reached** with 40
+million rows. `docs/performance.md` has the current figures. The work had two rounds: the first on small
+data, and [the second](#the-second-round-40-million-rows) on the real size.
 
 Waits are from a 32-core virtual machine that ran nothing else. Its host had other tenants, and each
 batch of trials had a fresh machine, so compare only within a table. Every row is one run. Profiles are
@@ -79,7 +79,7 @@ On the next machine the held setting gave worst seconds of 14.1 and 9.1. So that
 differences under a factor of three in these tables prove little. Four more ways of pinning threads gave
 14.5 to 36 there, and a pace of 600 µs gave 65.
 
-## Where the time goes now
+## Where the time went after the first round
 
 At the peak, about 25 of the 32 cores are busy: 10.4 in the followers' serving threads, 3.2 in their
 protocol threads, 1.8 in the leader and 7.7 in the generator. That is 30 µs of serving for each request.
@@ -96,10 +96,9 @@ for each 3.2 s that they run, and the generator alone is 1 to 3 ms late at its p
 here needs fewer cycles in the kernel for each request, or the generator on another machine.
 
 With 40 million rows the waits were hundreds of milliseconds, mostly in the generator. The host took more
-from that run than from any other, and it was timed from 20 s after the load. It was not profiled, so
-how much is due to the size is not known.
+from that run than from any other, and it was timed from 20 s after the load.
 
-## Wrong guesses
+## Wrong guesses of the first round
 
 - **That pinning would end the waits for a core.** It did for the pinned threads, but then a stall could
   not be escaped, and the other threads queued on the cores that were left.
@@ -107,4 +106,111 @@ how much is due to the size is not known.
 - **That the coroutines and locks of a cached read mattered.** The session's own code is 2% of the profile.
 - **That caching rows would beat caching blocks.** See `row-cache.md`.
 
-Link-time optimization, carrying hot blocks over a pickup and a faster bulk load were not tried.
+## The second round: 40 million rows
+
+At commit 7107831, 55 s at the peak had a read p99 of 762 ms, and the generator was 614 ms late. Each
+thread's time on a core and waiting for one came from `/proc`. A temporary patch logged every turn of an
+event loop that took over 1 ms, with its CPU time. That told long work from lost cores, and the profile
+could be cut down to those turns.
+
+| Cause | How it showed | Remedy |
+| --- | --- | --- |
+| A generator that fell behind stayed behind | `LATEST` reads, the busiest kind, waited five times as long as reads of the past, and nearly all of that was the generator's delay | A turn sends up to 1,024 requests of a kind, not 128. That is several for each connection, so a backlog shares system calls. |
+| The set of open files evicted the first entry of a hash table, so once blobs had filled it, the same tables were closed again and again | The store's threads used 2.5 cores and woke 57,000 times a second, though all data was in the page cache | It evicts the least recently used. The cause was found by reading. In the final run a whole follower uses 0.92 of a core, against 1.07. |
+| A page of a scan took one turn | Serving threads spent 2.0 s of each second in turns over 1 ms, and 0.3 s without scans and documents | Pages yield |
+| Probes | `latest-reads.md` | Lulls |
+
+With the generator overloaded on purpose (6 nodes, two threads for 123,000 requests a second), three
+alternate runs had a read p99 of 934, 283 and 496 ms with 128, and 35, 36 and 39 ms with 1,024. The bad
+seconds of the long run in `failover.md` have the same signs. The final five minutes had none like them.
+
+### The profile
+
+From 5 nodes at a quarter of the peak with 40 million rows, on a busy machine, late in the round. It is
+flat: no function of Varve's takes 2%. The machine has no hardware counters, but the time falls where
+each structure is first touched, which points to misses of the processor's cache.
+
+| A serving thread: about 30 µs a request | Share |
+| --- | --- |
+| `send`, which on loopback runs the receiver's TCP too | 32% |
+| `recv`, `epoll_wait`, sleeping and waking | 14% |
+| A cache miss: `preadv2` 8%, LZ4 and the checksum 4%, the store's and the cache's own work 6% | 18% |
+| Searching ingest, indexes and blocks | 9% |
+| Scans, writes' evidence, parsing, replies and the rest | 27% |
+
+The generator takes about 20 µs a request, two thirds of it in `send`, `recv` and `epoll_wait`. Checking
+is about 5%.
+
+### Placing the threads
+
+The peak on the idle machine, with 10 million rows and 256 MiB of cache, which miss about as often as the
+full job. Each figure is one run of 9 or 12 s. The two tables are from different machines, and only the
+second has yielding scans.
+
+| Generator threads, and placement | Read p99 | p99.9 | Worst second |
+| --- | --- | --- | --- |
+| 8, each sending to all nodes | 13.7 | 22 | 19 |
+| **8, each with two nodes of its own** | 7.0 | 11 | 9.7 |
+| 16, one for each node; the host withheld 6.7 and 0.9 cores | 60, 17 | 104, 38 | 90, 32 |
+| 16, each pinned to the core of its node's serving thread | 48 | 72 | 68 |
+| 16, each sharing two cores with its node | 8.6 | 31 | 32 |
+| 16, each pinned with its node's protocol thread; serving threads on the other cores | 7.2 | 43 | 21 |
+| The same, with Reno for BBR | 8.7 | 20 | 13 |
+| The same, with a pace of 200 µs | 8.6 | 42 | 16 |
+| The same, with 100 µs scheduler slices and bulk work at idle priority | 7.0 | 32 | 12 |
+| The same, without scans and documents | 4.4 | 7.1 | 5.7 |
+| 8; they and the serving threads each pinned alone, and the rest on 8 cores | 5.4 | 32 | 7.6 |
+
+| Generator threads, and placement | Read p99 | p99.9 | Worst second |
+| --- | --- | --- | --- |
+| 8 | 4.6, 4.0 | 7.4, 8.6 | 5.8, 4.5 |
+| **10**; the host withheld 1.7 cores in the first run | 7.4, 4.3 | 12, 10 | 9.1, 6.5 |
+| 12 | 4.7 | 8.8 | 5.3 |
+| 10, without huge pages | 5.9, 5.2 | 13, 14 | 11, 6.7 |
+| 8, pinned as in the last row above | 3.5, 3.5 | 13, 6.1 | 4.1, 4.5 |
+
+Each generator thread now keeps to its own nodes. That also won three alternate runs of three on 6 nodes,
+narrowly: 5.6, 4.2 and 4.7 ms against 5.9, 5.8 and 5.0. Ten threads stay, since eight are over 80% busy
+and have no room for a slow host.
+
+Pinning is not in the benchmark. Its best layout has the best p99, but a pinned thread lost its core for
+up to 97 ms at a time, for a reason that was not found, and the layout fits only 16 nodes on 32 cores.
+Sharing a core between a generator thread and its serving thread cut their CPU time by a fifth, but
+filled that core.
+
+### Tried on 6 nodes, and not kept
+
+On 12 cores of a busy machine, at 0.3 of the peak. Runs with no change had a read p99 of 4.2 to 5.6 ms.
+
+| Trial | Read p99 | |
+| --- | --- | --- |
+| Link-time optimization (ThinLTO) | 6.4, 3.9, 4.5 | No less CPU time |
+| No pacer on serving threads | 6.1, 5.3 | The median falls by 0.3 ms |
+| The generator's tick at 100 µs, with shorter paces | 6.3, 5.4 | The same |
+| Its tick at 400 µs | 5.3, 7.2 | |
+| Reno | 4.5, 4.4 | No gain on the idle machine |
+| The generator and the nodes on separate sets of cores | 5.7, 6.5 | |
+| Serving threads on a set of their own too | 10.0, 7.8 | |
+
+Carrying hot blocks over a pickup, caching documents and smaller blocks were not built. Nearly half of
+all requests miss the cache anyway, and all misses together are under a fifth of a serving thread's time.
+
+### Why each miss remains
+
+| Miss | Why |
+| --- | --- |
+| The peak, and 2 ms | 23 of 32 cores are busy, and each serving and generator thread is about 70% busy, so a request queues at both. The median wait is already 1.1 to 1.7 ms. All 15 protocol threads wake for the same records, and wait for a core 1.7 s in each second. Even the best pinned layout gave 3.5 ms. About half of the time is the kernel's, which io_uring did not cut (`event-loop.md`). |
+| Twice the peak | At the peak's cost for a request it needs 46 cores. Batching lowers that cost, but 1.5 times already leaves only 4 cores idle. |
+| A pickup's second | Not profiled. Likely, a flush or a compaction and 16 nodes warming at once take the few idle cores. The worst second of the run had no pickup, and began four in which the host withheld up to 1.7 cores. |
+| The leader's death: 1.27 s, not 1.2 | The wait includes the lease, its 5% margin, the election, and a backlog of 300,000 requests. How it divides at this size was not measured. |
+| The leader's death: a read of the past took 662 ms | Not found. Such a read may name a timestamp that another node has just served and its own has not applied. It then waits for the next leader, and so does its connection. |
+
+### Wrong guesses of the second round
+
+- **That a miss paid for thread hops by design.** It was already read in place, with `RWF_NOWAIT`, as
+  long as its file was open.
+- **That the generator's ledger was too large at 40 million keys.** Its lookups are about 3% of its time.
+- **That a thread for each node would be best.** Threads that are half idle sleep more, and on this
+  machine the sleeping and waking cost another core.
+- **That stalls of 10 ms on the busy machine were Varve's own work.** They were faults of huge pages that
+  the host had not yet backed.
