@@ -1,0 +1,34 @@
+# The audit
+
+## The problem
+
+The simulator and the fault run were written with the design in view, so they check what its authors
+thought of. The audit (`tests/audit`) was written from the customer's requirements and the user docs
+alone. Where the product and the docs disagree, it fails, whichever is wrong.
+
+## What it found
+
+It found no lost write, no wrong value and no crash. All of these had passed the other suites.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| `/readyz` stayed at 200 on a follower that refused every `LATEST` read | Readiness went by the lag, which a node that follows the log in the store keeps low | It goes by the time since a leader vouched for the node |
+| A follower cut off one way refused `LATEST` after 5.3 s, not 5 | It still heard lulls, and took each as the leader's word | A lull counts for at most 5 s after an answered probe |
+| `PIN -2s` got `TOOOLD` under a 3 s retention, in one run of over 20 | A node that restarted during a failover took its last batch for the present as soon as it read the fence | It waits for the new leader's first batch |
+| Writes got `LAGGING` and `UNAVAILABLE` where the docs named two other words | Some commands read before they write, and large values are uploaded first | The docs name them |
+| A node that starts while the store is down exits | Its probe of the store fails | The docs say so, and the systemd unit never stops restarting it |
+
+For the second, rewording the promise to "5 s after it last heard from the leader" was the other option.
+The answers were right either way. But such a node cannot write, so it should leave the load balancer on time.
+
+## Changes to its checks
+
+Each was read by someone who had not written it.
+
+- **One was wrong to make.** A speed-up for pipelines let `RECENT` reads fail with the writes around them, and
+  the docs and the check were both loosened to match. Review caught it. The speed-up now applies only to
+  `LATEST` reads, and the check is as it was.
+- **One was a false alarm.** A `GETDEL` of an absent key rightly succeeds just after the store stops, since it is
+  a read within the lease. The check now excuses only that case.
+- **One is looser than the docs.** It accepts `UNAVAILABLE` for any write that looks a key up while the store is
+  down, because it cannot tell from outside whether the key was cached.
