@@ -112,7 +112,7 @@ the peak.
 | Homes fetch only whole units, from the start | 0.3% in 130 s | 24,900 | 1,100 gets a second for 26 s, then 220 |
 
 The store could send all the data in 12 s as 1 MiB units. It was swamped only because busy nodes fell back to
-single blocks, each of which cost it an eighth as much CPU for a sixtieth of the bytes.
+single blocks, each of which cost it an eighth as much CPU for a thirtieth of the bytes.
 
 ## Reads at different timestamps took turns
 
@@ -125,14 +125,53 @@ Giving each read of a group its own snapshot would have changed the path that ev
 such reads fell from 1.05 s to 0.067 s. In the same cold run, past reads' p99 fell to 0.7 s and failures to
 0.02%, but `LATEST` reads then waited 5 s on four nodes: the machines were full either way.
 
+## A dead leader kept its slot locked
+
+One power cut at the peak left no leader for 14.8 s, where another had taken 1.1 s. Every follower's get of
+the next slot had timed out, while their other requests to the store were answered. The guess was that the
+leader had died halfway through sending that record, and that MinIO locks a name for the whole of a
+conditional create. With curl alone, stopped in the middle of such a create, a get of the name waited 29 s,
+and a get of another 2 ms. With `MINIO_IDLE_TIMEOUT=2s` it waited 1.2 s. Varve cannot go around the slot,
+since the record may yet appear, so the cure is that setting. With it, seven more power cuts each had a leader
+within 3.1 s. On loopback a killed process closes its connections, which is why no earlier test saw it.
+
+## Uploads of tables delay the log
+
+After a `STEPDOWN`, the new leader's flush and compaction sent 70 to 100 MB/s to the store, with 200
+retransmissions a second, and the log took no record for 2 s. Lanes keep requests apart in the node, but not
+on the link. A send buffer of 128 KiB for bulk uploads was tried, alternately, on six nodes at 25,000 writes a
+second.
+
+| | Without | With |
+| --- | --- | --- |
+| Writes' p99, ms | 164, 108 | 109, 598 |
+| The longest write, ms | 368, 174 | 194, 841 |
+
+Retransmissions and the dip in records were no smaller, so it was left out. Pacing uploads by the log's own
+latency is the next thing to try.
+
 ## Mistakes of the experiments
 
 - Three runs reported wrong answers because the next experiment had put a new, empty cluster at the same
   addresses during their final scan. None had counted any before that. For the last two, the first keys reported
   missing were then found in the old stores. The benchmark does not notice that a cluster's id has changed.
+- One driver reported 949 wrong answers in a `--rerun` at twice the peak. The 20 that it printed fit writes to its own
+  keys, committed within 7 ms during its opening scan, before it had sent any. The run before had just ended with 58,000
+  `UNKNOWN`s and a backlog of 15 s, so a dropped connection's writes most likely arrived late, as they may. Reports keep
+  no record of single writes, so this is not proven.
 - The first comparison with a slow follower sent it no reads, so it held no lease and showed nothing.
 - Sixteen drivers each kept 32 batches in flight and scanned every key. They now share one bound and scan their
   own, and one load serves many runs.
 - Ten drivers that load side by side drift apart, so their tables overlap and are compacted. With every node
   fetching each table too, that loaded 80,000 rows a second and was filling the store's disk. One driver and one
   node, on the store's machine, loaded 325,000.
+
+## What is left
+
+- Packets cost more than bytes here, and each tunnel had one core. A network without tunnels is needed to learn what
+  Varve itself can hold.
+- Every hit in the disk cache goes through a worker thread: 9,000 a second on each node at the peak, for half a core.
+- Pipelined reads that time out do so one after another. In one collapse the last was answered after 248 s.
+- The 6 s waits after a lost leader lasted 6.1 to 6.5 s each time, which is five of TCP's doubling timeouts. That is
+  only a guess.
+- Not tried: 400,000 documents, and MinIO on several machines.
