@@ -201,9 +201,25 @@ all requests miss the cache anyway, and all misses together are under a fifth of
 | --- | --- |
 | The peak, and 2 ms | 23 of 32 cores are busy, and each serving and generator thread is about 70% busy, so a request queues at both. The median wait is already 1.1 to 1.7 ms. All 15 protocol threads wake for the same records, and wait for a core 1.7 s in each second. Even the best pinned layout gave 3.5 ms. About half of the time is the kernel's, which io_uring did not cut (`event-loop.md`). |
 | Twice the peak | At the peak's cost for a request it needs 46 cores. Batching lowers that cost, but 1.5 times already leaves only 4 cores idle. |
-| A pickup's second | Not profiled. Likely, a flush or a compaction and 16 nodes warming at once take the few idle cores. The worst second of the run had no pickup, and began four in which the host withheld up to 1.7 cores. |
-| The leader's death: 1.27 s, not 1.2 | The wait includes the lease, its 5% margin, the election, and a backlog of 300,000 requests. How it divides at this size was not measured. |
+| A pickup's second | Flushing, compacting and warming add about one core to a machine whose threads already wait for cores. See the profile below, which is of 10 million rows. The worst second of the run had no pickup, and began four in which the host withheld up to 1.7 cores. |
+| The leader's death: 1.27 s, not 1.2 | The election is on time: in the three runs below, a node led 1.01 to 1.07 s after the first refused dial. The other 0.20 to 0.34 s is the dead process closing its sockets, the new leader's first record, and nodes that dial it and clear a backlog of 300,000 requests. |
 | The leader's death: a read of the past took 662 ms | Not found. Such a read may name a timestamp that another node has just served and its own has not applied. It then waits for the next leader, and so does its connection. |
+
+### The seconds of a checkpoint
+
+Three runs of commit edaef2f at the peak, with 10 million rows, sampled each thread's time on a core and its
+time waiting for one, for 69 s. The sampler took a third of a core. Each cell has the three runs in order. The
+host withheld about half a core from the first and nearly three from each of the others.
+
+| Seconds in which | How many | Median read p99, ms | Cores busy | Serving threads waiting, in cores |
+| --- | --- | --- | --- | --- |
+| Neither of these ran | 61, 57, 61 | 4.1, 35, 39 | 21.5, 22.2, 22.4 | 0.38, 1.53, 1.56 |
+| The leader flushed or compacted | 7, 11, 7 | 4.7, 48, 47 | 22.1, 22.8, 23.4 | 0.41, 1.77, 1.88 |
+| Warming took over a quarter of a core | 1, 1, 1 | 8.1, 40, 54 | 22.7, 23.3, 23.3 | 0.42, 1.86, 1.91 |
+
+Serving threads did at most 4% more work in those seconds, so cold blocks after a pickup are a small part of it.
+The tail follows the wait for a core, and the host moves that far more than a checkpoint does. Running the bulk
+threads at a lower priority is already done. Spreading the nodes' pickups over time was not tried.
 
 ### Wrong guesses of the second round
 
