@@ -16,7 +16,7 @@ SPARE = "spare"
 class Network:
     def __init__(self, nodes: list[str]) -> None:
         names = [STORE, SPARE, *nodes]
-        self.addresses = {name: f"10.77.{number}.2" for number, name in enumerate(names)}
+        self.addresses = {name: f"10.214.{number}.2" for number, name in enumerate(names)}
         self._rules: list[str] = []
         self._lock = threading.Lock()
         subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
