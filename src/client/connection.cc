@@ -38,11 +38,33 @@ void Connection::Dial() {
   }
   Stream::Handler& handler = *this;
   stream_ = std::make_unique<Stream>(handler, *address, credentials_.tls);
-  if (credentials_.password.empty()) return;
-  const std::array<std::string_view, 2> login{"AUTH", credentials_.password};
-  Send(login, [this](const Result<std::string_view>& reply) {
-    if (reply.Is(ErrorCode::kInvalid)) refusal_ = reply.error();
-  });
+  if (!credentials_.password.empty()) {
+    const std::array<std::string_view, 2> login{"AUTH", credentials_.password};
+    Send(login, [this](const Result<std::string_view>& reply) {
+      if (reply.Is(ErrorCode::kInvalid)) refusal_ = reply.error();
+    });
+  }
+  if (!credentials_.cluster_id.empty()) {
+    const std::array<std::string_view, 2> ask{"INFO", "varve"};
+    Send(ask, [this](const Result<std::string_view>& info) { CheckCluster(info); });
+  }
+}
+
+void Connection::CheckCluster(const Result<std::string_view>& info) {
+  if (!stream_) return;  // It was dropped first.
+  if (!info.ok()) {
+    // A node that turns the connection away runs nothing. Any other may run what follows.
+    refusal_ = Error{info.Is(ErrorCode::kInvalid) ? ErrorCode::kInvalid : ErrorCode::kUnknown,
+                     info.error().message};
+  } else if (info->find("varve_cluster_id:" + credentials_.cluster_id) == std::string_view::npos) {
+    refusal_ = MakeError(ErrorCode::kInvalid, "it now belongs to another cluster than {}",
+                         credentials_.cluster_id);
+  }
+}
+
+void Connection::OnOpen() {
+  open_ = true;
+  stream_->ResetOnClose();
 }
 
 // One slow poll for the connection costs far less than a timer for each request.

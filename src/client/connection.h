@@ -22,12 +22,14 @@ inline constexpr Duration kReplyTimeout = 6s;
 struct Credentials {
   std::string password;  // Empty if the cluster has none.
   TlsContextPtr tls;
+  std::string cluster_id;  // If not empty, no answer is taken from a node of another cluster.
 };
 
 // Pipelined requests to one node, answered in order. It dials and logs in when it is first used,
 // and again after a failure. An error reply becomes an Error with that word's code. If the
 // connection breaks or falls silent, each request on it fails: with kUnavailable if it never left,
-// and otherwise with kUnknown.
+// and otherwise with kUnknown. What the network has not yet taken is then dropped, so that a write
+// which was given up cannot arrive minutes later.
 //
 // It belongs to one event loop. Destroying it leaves its requests unanswered.
 class Connection : private Stream::Handler {
@@ -53,12 +55,13 @@ class Connection : private Stream::Handler {
   };
 
   void Dial();
+  void CheckCluster(const Result<std::string_view>& info);
   Task<> Watch();
   // Hands over the whole replies at the start of `bytes`, and gives their size.
   Result<size_t> Deliver(std::string_view bytes);
   void Drop(const Error& reason);
 
-  void OnOpen() override { open_ = true; }
+  void OnOpen() override;
   void OnData(std::string_view bytes) override;
   void OnClose(const Error& reason) override { Drop(reason); }
 

@@ -110,6 +110,11 @@ void Stream::Close() {
   DeferToTurnEnd();
 }
 
+void Stream::ResetOnClose() {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor().number(), SOL_SOCKET, SO_LINGER, &none, sizeof(none));
+}
+
 void Stream::Join(Descriptor socket) {
   Attach(std::move(socket), awaited());
   DeferToTurnEnd();

@@ -55,6 +55,9 @@ class Stream final : private Pollable {
   void Flush();
   // Stops reading, sends what is queued, and then closes and calls OnClose.
   void Close();
+  // Makes closing an open stream, or the end of the process, discard what the kernel has not yet
+  // delivered. It would otherwise go on trying for minutes.
+  void ResetOnClose();
 
   // Moves an open stream to another loop: Leave gives its socket, for Join to take there. Nothing
   // else may be called between the two.

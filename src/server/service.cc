@@ -96,6 +96,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
 
   Section varve(fields, "Varve");
   varve.Add("varve_version", VARVE_VERSION, "Varve's release");
+  varve.Add("varve_cluster_id", fmt::format("{:016x}", view->checkpoint->storage().cluster.value),
+            "The id that the cluster drew when it was made");
   varve.Add("varve_name", node.self().name, "This node's name");
   varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");

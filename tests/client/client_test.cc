@@ -105,6 +105,32 @@ TEST_F(ClientTest, BrokenConnectionLeavesARequestInDoubtAndLogsInAgain) {
   EXPECT_THAT(node.requests(), ElementsAre("AUTH secret", "INCR k", "AUTH secret", "NOW"));
 }
 
+TEST_F(ClientTest, AnswerFromAnotherClusterIsNeverTaken) {
+  const ScriptedNode node(
+      {"+varve_cluster_id:0a\r\n", ":1\r\n", kHangUp, "+varve_cluster_id:0b\r\n", ":2\r\n"});
+  Connection connection(node.address(), {.cluster_id = "0a"});
+  EXPECT_TRUE(Await(connection.Call({"NOW"})).ok());
+  EXPECT_TRUE(Await(connection.Call({"NOW"})).Is(ErrorCode::kUnknown));
+  EXPECT_THAT(Await(connection.Call({"NOW"})).error().message, HasSubstr("another cluster"));
+}
+
+TEST_F(ClientTest, WriteThatWasGivenUpIsNotLeftForTheKernelToDeliver) {
+  const Promise<Unit> accepted;
+  Descriptor unread;
+  const auto listener = *Listener::Open({"127.0.0.1", 0});
+  listener->Start([&](Descriptor socket) {
+    unread = std::move(socket);
+    accepted.Set({});
+  });
+  Connection connection(listener->address().ToString(), {});
+  auto reply = connection.Call({"PUT", "k", std::string(16 * kMiB, 'v')}, 100ms);
+  Await(accepted.future());
+  ASSERT_FALSE(Await(std::move(reply)).ok());
+
+  pollfd reset{.fd = unread.number()};
+  EXPECT_EQ(poll(&reset, 1, 10'000), 1);
+}
+
 TEST_F(ClientTest, RequestThatNeverLeftIsNotInDoubt) {
   const std::string address = ClosedAddress();
   Connection connection(address, {});
