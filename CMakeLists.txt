@@ -35,7 +35,7 @@ varve_library(leader varve_log)
 varve_library(cluster varve_leader)
 varve_library(server varve_cluster varve_net nlohmann_json::nlohmann_json)
 varve_library(client varve_net)
-varve_library(bench varve_client nlohmann_json::nlohmann_json)
+varve_library(bench varve_client nlohmann_json::nlohmann_json PkgConfig::zstd)
 varve_library(admin varve_leader varve_client csv)
 varve_library(cli varve_admin varve_server varve_bench CLI11::CLI11)
 

@@ -23,6 +23,10 @@ class Evidence {
   }
   void NoteRead(Timestamp ts) { Raise(closed_, ts); }
 
+  // Whether some write got no definite answer.
+  bool doubt() const { return doubt_; }
+  void NoteDoubt() { doubt_ = true; }
+
   void NoteWrong(std::string how) {
     const std::scoped_lock lock(mutex_);
     if (++wrong_answers_ <= kExamples) examples_.push_back(std::move(how));
@@ -45,6 +49,7 @@ class Evidence {
 
   std::atomic<Timestamp> acknowledged_;
   std::atomic<Timestamp> closed_;
+  std::atomic<bool> doubt_ = false;
   std::atomic<uint64_t> wrong_answers_ = 0;
   mutable std::mutex mutex_;
   std::vector<std::string> examples_;

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "bench/fault.h"
+#include "bench/late_writes.h"
 #include "bench/sweeps.h"
 #include "bench/traffic.h"
 #include "client/progress_bar.h"
@@ -36,11 +37,26 @@ Task<Result<Duration>> FetchSetting(client::Client& client, std::string name) {
   co_return ParseDuration(value);
 }
 
+// Learns the cluster's id, so that no other cluster's answers are judged, and which node to spare.
+Task<Status> Survey(Target& target, bool avoid_leader) {
+  client::Client client = ClientOf(target, 0);
+  CO_RETURN_IF_ERROR(co_await client.Call({"NOW"}));  // Waits for a leader.
+  CO_ASSIGN_OR_RETURN(const client::Info first, co_await FetchInfo(client.connection()));
+  target.credentials.cluster_id = first.Text("varve_cluster_id");
+  for (size_t node = 0; avoid_leader && node < target.addresses.size(); ++node) {
+    client::Connection connection(target.addresses[node], target.credentials);
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await FetchInfo(connection));
+    if (info.Text("varve_name") == first.Text("varve_leader")) target.spared = node;
+  }
+  if (!target.Serving().empty()) co_return kOk;
+  co_return Error{ErrorCode::kInvalid, "--avoid-leader needs a node that does not lead"};
+}
+
 // Says through the cluster that this driver's share is ready, and waits for the others.
 Task<Status> MeetOtherDrivers(client::Client& client, const Scenario& scenario,
                               Evidence& evidence) {
   const auto key_of = [](uint64_t driver) { return fmt::format("bench/driver/{}", driver); };
-  const std::string run = fmt::format("{}/{}", scenario.seed, scenario.rerun);
+  const std::string run = scenario.RunName();
   CO_ASSIGN_OR_RETURN(const Timestamp ts,
                       co_await client.Commit({"PUT", key_of(scenario.share.index), run}));
   evidence.NoteCommit(ts);
@@ -106,16 +122,24 @@ class Run {
 };
 
 Task<Status> Run::Prepare() {
+  CO_RETURN_IF_ERROR(co_await Survey(target_, scenario().avoid_leader));
   client::Client client = ClientOf(target_, 0);
   CO_ASSIGN_OR_RETURN(results_.retention, co_await FetchSetting(client, "retention"));
   CO_ASSIGN_OR_RETURN(results_.checkpoint_interval,
                       co_await FetchSetting(client, "checkpoint-interval"));
   CO_ASSIGN_OR_RETURN(results_.lease, co_await FetchSetting(client, "lease"));
+  // Nodes that have only just been started hold no earlier run's writes.
+  if (target_.own == nullptr) {
+    CO_RETURN_IF_ERROR(co_await OutwaitEarlierRuns(client, scenario(), narrator_));
+  }
+  const bool loads = scenario().rerun == 0;
+  if (loads) CO_RETURN_IF_ERROR(co_await MarkWriting(client, scenario()));
   const Instant start = Now();
   for (Ledger* ledger : {&rows_, &documents_}) {
-    CO_RETURN_IF_ERROR(co_await (scenario().rerun > 0 ? Adopt : Load)(crew_, target_, *ledger));
+    CO_RETURN_IF_ERROR(co_await (loads ? Load : Adopt)(crew_, target_, *ledger));
   }
   results_.load_took = Elapsed(start, Now());
+  if (!loads) CO_RETURN_IF_ERROR(co_await MarkWriting(client, scenario()));
   if (scenario().share.count > 1) narrator_.Say("Waiting for the other drivers.");
   CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario(), evidence_));
   CO_ASSIGN_OR_RETURN(loaded_.value, co_await client.CallForInteger({"NOW"}));
@@ -159,12 +183,14 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
 // sockets at both ends of a connection stay in few processors' caches.
 void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
                      std::vector<Crew::Job>& jobs) {
-  const size_t nodes = target_.addresses.size();
+  const std::vector<size_t> nodes = target_.Serving();
   const uint64_t all_threads = threads * scenario().share.count;
-  const size_t parts = std::lcm(threads, nodes);
+  const size_t parts = std::lcm(threads, nodes.size());
   for (size_t thread = 0; thread < threads; ++thread) {
     std::vector<size_t> own(parts / threads);
-    for (size_t i = 0; i < own.size(); ++i) own[i] = ((thread * own.size()) + i) * nodes / parts;
+    for (size_t i = 0; i < own.size(); ++i) {
+      own[i] = nodes[((thread * own.size()) + i) * nodes.size() / parts];
+    }
     const Traffic::Options options{
         .nodes = own,
         .reads_per_s = scenario().reads_per_s * share / static_cast<double>(all_threads),
@@ -185,8 +211,8 @@ Task<Status> Run::Drive(Ledger& ledger, Traffic::Options options) {
 }
 
 Task<Status> Run::Dispatch(size_t turn, std::vector<ScanRecord>& records) {
-  Dispatcher dispatcher(rows_, scenario(), schedule_, box_, narrator_);
-  records = co_await dispatcher.Run(target_, turn);
+  Dispatcher dispatcher(rows_, scenario(), target_, schedule_, box_, narrator_);
+  records = co_await dispatcher.Run(turn);
   co_return kOk;
 }
 
@@ -240,6 +266,9 @@ void Run::NoteBreakdown(std::string_view step, const Error& error) {
 }
 
 Task<Results> Run::Finish() {
+  client::Client client = ClientOf(target_, scenario().share.index);
+  // If this fails, the next run only waits longer.
+  std::ignore = co_await MarkStopped(client, scenario(), evidence_.doubt());
   for (Ledger* ledger : {&rows_, &documents_}) {
     const Status audited = co_await Audit(crew_, target_, *ledger);
     if (!audited.ok()) NoteBreakdown("the final check", audited.error());

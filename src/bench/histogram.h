@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 #include <vector>
 
 #include "base/types.h"
@@ -21,6 +22,12 @@ class Histogram {
   double PercentileMs(double fraction) const;
   // Among those that did not fail.
   double LongestMs() const { return static_cast<double>(longest_us_) / 1000; }
+
+  // All that it holds, for packing.
+  static auto FieldsOf(auto& histogram) {
+    return std::tie(histogram.buckets_, histogram.answers_, histogram.failures_,
+                    histogram.longest_us_);
+  }
 
  private:
   std::vector<uint64_t> buckets_;

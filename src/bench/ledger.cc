@@ -48,6 +48,7 @@ WriteId Ledger::Begin(uint64_t key, bool deletes) {
 }
 
 void Ledger::Settle(uint64_t key, WriteId write, const Result<Timestamp>& outcome) {
+  if (outcome.Is(ErrorCode::kUnknown)) evidence_.NoteDoubt();
   Objections objections;
   const std::scoped_lock lock(StripeOf(key).mutex);
   HistoryOf(key)->Settle(write, outcome, objections);

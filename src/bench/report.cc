@@ -163,6 +163,7 @@ Json ScenarioOf(const Results& results) {
           {"retention", FormatDuration(results.retention)},
           {"checkpoint_interval", FormatDuration(results.checkpoint_interval)},
           {"lease", FormatDuration(results.lease)},
+          {"avoid_leader", scenario.avoid_leader},
           {"driver", scenario.share.index},
           {"drivers", scenario.share.count}};
 }
@@ -261,9 +262,7 @@ void Results::Add(const Tallies& tallies) {
       for (const Kind kind : kAllKinds) {
         const Histogram& waits = tally.nodes[node][static_cast<size_t>(kind)];
         if (waits.failures() == 0 && waits.LongestMs() < Ms(kStallLimit)) continue;
-        Stall& stall = stalls[{number, node, kind}];
-        stall.longest_ms = std::max(stall.longest_ms, waits.LongestMs());
-        stall.failed += waits.failures();
+        stalls[{number, node, kind}].Merge({waits.LongestMs(), waits.failures()});
       }
     }
   }

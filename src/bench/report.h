@@ -1,6 +1,7 @@
 // What a run measured, and what that amounts to.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,6 +36,11 @@ struct Results {
 
   // Where a request failed or was very slow, by second, node and kind.
   struct Stall {
+    void Merge(const Stall& other) {
+      longest_ms = std::max(longest_ms, other.longest_ms);
+      failed += other.failed;
+    }
+
     double longest_ms = 0;
     uint64_t failed = 0;
   };

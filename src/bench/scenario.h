@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ enum class Fault : uint8_t { kNone, kKillLeader, kKillFollower, kPauseFollower, 
 // The load to offer. The defaults are Harrowgate's peak hour. Rates and counts are those of all
 // drivers together.
 struct Scenario {
+  // The same for all drivers of a run.
+  std::string RunName() const { return fmt::format("{}/{}/{}", seed, rerun, share.count); }
+
   uint64_t seed = 0;
   uint64_t rows = 40'000'000;
   uint64_t documents = 0;
@@ -25,6 +29,7 @@ struct Scenario {
   double document_share = 0.01;
   double hot_key_share = 0;
   uint64_t connections = 2'000;  // That read rows. Writes and documents have others.
+  bool avoid_leader = false;     // Whichever node leads at the start.
 
   uint64_t scans = 2;
   uint64_t scan_rows = 10'000'000;
@@ -47,7 +52,17 @@ struct Scenario {
 
 // The cluster to load.
 struct Target {
+  // The nodes that take requests.
+  std::vector<size_t> Serving() const {
+    std::vector<size_t> nodes;
+    for (size_t node = 0; node < addresses.size(); ++node) {
+      if (node != spared) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
   std::vector<std::string> addresses;
+  std::optional<size_t> spared;  // A node that is only watched.
   client::Credentials credentials;
   LocalCluster* own = nullptr;  // Null if the benchmark did not start it.
 };

@@ -90,7 +90,7 @@ Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledge
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take("LATEST"));
   CheckLatest(ledger, 0, ts, ledger.evidence().acknowledged());
   const auto sweep = std::make_shared<Sweep>("Checking", ledger, keys);
-  const size_t parts = std::max(crew.threads(), target.addresses.size() / ledger.share().count);
+  const size_t parts = std::max(crew.threads(), target.Serving().size() / ledger.share().count);
   const uint64_t part_keys = ((keys / ledger.batch_keys() / parts) + 1) * ledger.batch_keys();
   std::vector<Crew::Job> jobs;
   for (uint64_t first = 0; first < keys; first += part_keys) {
@@ -107,7 +107,8 @@ Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledge
 }  // namespace
 
 client::Client ClientOf(const Target& target, size_t turn) {
-  std::vector<std::string> addresses = target.addresses;
+  std::vector<std::string> addresses;
+  for (const size_t node : target.Serving()) addresses.push_back(target.addresses[node]);
   std::ranges::rotate(addresses, addresses.begin() + static_cast<int>(turn % addresses.size()));
   return {addresses, target.credentials};
 }

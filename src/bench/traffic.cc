@@ -1,5 +1,7 @@
 #include "bench/traffic.h"
 
+#include <algorithm>
+
 #include "base/async.h"
 
 namespace varve::bench {
@@ -32,6 +34,7 @@ Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, T
     : ledger_(ledger),
       box_(box),
       nodes_(options.nodes),
+      serving_(target.Serving()),
       mix_(ledger, options.mix, Executor::Current().Random()),
       avoided_(target.addresses.size()) {
   const uint64_t past_connections = (options.read_connections + 3) / 4;
@@ -54,8 +57,8 @@ void Traffic::Open(Kind kind, double per_s, uint64_t connections, const Target& 
     }
   }
   while (lane.spares.size() < lane.connections.size()) {
-    for (const std::string& address : target.addresses) {
-      lane.spares.emplace_back(address, target.credentials);
+    for (const size_t node : serving_) {
+      lane.spares.emplace_back(target.addresses[node], target.credentials);
     }
   }
   lane.turn = Executor::Current().Random() % lane.connections.size();
@@ -104,8 +107,8 @@ void Traffic::SendNext(Lane& lane) {
   ++unanswered_;
   Sent sent{.due = lane.due(), .node = nodes_[++lane.turn % nodes_.size()], .kind = lane.kind};
   client::Connection* connection = &lane.connections[lane.turn % lane.connections.size()];
-  for (size_t tried = 0; tried < avoided_.size() && avoided_[sent.node]; ++tried) {
-    sent.node = ++lane.spare_turn % avoided_.size();
+  for (size_t tried = 0; tried < serving_.size() && avoided_[sent.node]; ++tried) {
+    sent.node = serving_[++lane.spare_turn % serving_.size()];
     connection = &lane.spares[lane.spare_turn % lane.spares.size()];
   }
   if (lane.kind == Kind::kWrite) {
@@ -168,7 +171,8 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
 
 Task<> Traffic::Avoid(size_t node) {
   avoided_[node] = true;
-  client::Connection& probe = lanes_.back().spares[node];
+  client::Connection& probe =
+      lanes_.back().spares[std::ranges::find(serving_, node) - serving_.begin()];
   while (!(co_await probe.Call({"PING"})).ok()) co_await Sleep(200ms);
   avoided_[node] = false;
 }

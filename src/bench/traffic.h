@@ -39,7 +39,7 @@ class Traffic {
     Instant start;
     uint64_t sent = 0;
     std::deque<client::Connection> connections;
-    // To all nodes in turn, and dialled only once they take the requests of one that is avoided.
+    // To all serving nodes in turn, and dialled only to take the requests of one that is avoided.
     std::deque<client::Connection> spares;
     size_t turn = 0;
     size_t spare_turn = 0;
@@ -65,6 +65,7 @@ class Traffic {
   Ledger& ledger_;
   TallyBox& box_;
   const std::vector<size_t> nodes_;
+  const std::vector<size_t> serving_;
   Mix mix_;
   Schedule schedule_;
   Tallies tallies_;

@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <memory>
 
 #include "bench/harrowgate.h"
+#include "bench/merge.h"
 #include "bench/rig.h"
 #include "cli/client_options.h"
 #include "cli/options.h"
@@ -27,6 +29,7 @@ struct BenchOptions {
   bool fit_documents = true;
   double rate_factor = 1;
   bool json = false;
+  std::vector<std::string> reports;  // To merge, instead of running.
 };
 
 // The literal reading of 3 TB, at a tenth of the rates: every value is a document.
@@ -60,6 +63,39 @@ Task<Result<bench::Target>> FindCluster(ClientOptions options, bool only_given_n
   co_return target;
 }
 
+void Print(const bench::Json& summary, bool json) {
+  fmt::print("{}", json ? summary.dump(2, ' ', false, bench::Json::error_handler_t::replace) + "\n"
+                        : "\n" + bench::Describe(summary));
+}
+
+Result<bench::Results> ReadReport(const std::string& path) {
+  const auto report = bench::Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  const auto packed = report.find("measurements");
+  if (packed != report.end() && packed->is_string()) {
+    return bench::Unpack(packed->get<std::string>());
+  }
+  return Error{ErrorCode::kInvalid, "it is not the --json report of one of several drivers"};
+}
+
+Status MergeReports(const BenchOptions& options) {
+  std::vector<bench::Results> drivers;
+  for (const std::string& path : options.reports) {
+    Result<bench::Results> driver = ReadReport(path);
+    if (!driver.ok()) return MakeError(ErrorCode::kInvalid, "{}: {}", path, driver.error().message);
+    drivers.push_back(*std::move(driver));
+  }
+  const auto [first, last] = std::ranges::minmax_element(drivers, {}, &bench::Results::timed_from);
+  const std::string starts =
+      fmt::format("{}, which started within {} ms by their own clocks", drivers.size(),
+                  (last->timed_from - first->timed_from) / 1ms);
+  ASSIGN_OR_RETURN(const bench::Results results, bench::Merge(std::move(drivers)));
+  bench::Json summary = Summarize(results);
+  summary["scenario"]["driver"] = nullptr;
+  summary["setting"] = {{"drivers", starts}};
+  Print(summary, options.json);
+  return Judge(results);
+}
+
 Task<Status> Bench(BenchOptions options) {
   Scenario& scenario = options.scenario;
   if (options.fit_documents) scenario.documents = DocumentsThatFit(scenario, UINT64_MAX);
@@ -80,9 +116,8 @@ Task<Status> Bench(BenchOptions options) {
   bench::Json summary = Summarize(results);
   summary["setting"] = options.own_cluster ? rig.Describe(scenario)
                                            : bench::Json{{"driver", bench::DescribeMachine()}};
-  fmt::print("{}", options.json
-                       ? summary.dump(2, ' ', false, bench::Json::error_handler_t::replace) + "\n"
-                       : "\n" + bench::Describe(summary));
+  if (options.json && scenario.share.count > 1) summary["measurements"] = Pack(results);
+  Print(summary, options.json);
   co_return Judge(results);
 }
 
@@ -108,6 +143,8 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--hot-key-share", scenario.hot_key_share, 0, 1,
             "The part of them that is for one shipment");
   AddNumber(group, "--connections", scenario.connections, 1, 1e6, "Reading connections");
+  group.add_flag("--avoid-leader", scenario.avoid_leader,
+                 "Send all of it to the nodes that do not lead at the start");
   AddNumber(group, "--scans", scenario.scans, 0, 64, "Pinned scans that run at once");
   AddNumber(group, "--scan-rows", scenario.scan_rows, 1, Dataset::kMaxKeys, "Keys in each scan")
       ->default_str("rows/4");
@@ -219,11 +256,17 @@ Action DefineBench(CLI::App& command) {
                                         "Rows with documents, or only 75 KB values")
       ->check(CLI::IsMember({"peak", "whole-records"}));
   command.add_flag("--json", options->json, "Print the result as JSON, and the rest on stderr");
+  command
+      .add_option("--merge", options->reports,
+                  "Run nothing, and make one report of all drivers' --json reports")
+      ->check(CLI::Validator(CLI::ExistingFile).description(""))
+      ->type_name("FILE");
   AddLoadOptions(*command.add_option_group("The load"), *options);
   AddFaultOptions(*command.add_option_group("A fault part way"), options->scenario);
   AddRigOptions(*command.add_option_group(kOwnCluster), options->rig);
   AddRunningClusterOptions(*command.add_option_group("A running cluster"), *options);
   return [options, &command]() -> Status {
+    if (!options->reports.empty()) return MergeReports(*options);
     RETURN_IF_ERROR(Complete(command, *options));
     return RunTask(UntilStopped(Bench(*options), Error{ErrorCode::kInvalid, "interrupted"}));
   };

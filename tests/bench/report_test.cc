@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "bench/merge.h"
+
 namespace varve::bench {
 namespace {
 
@@ -122,6 +124,46 @@ TEST_F(Verdict, LateGeneratorMakesARunVoidUnlessAnAnswerWasWrong) {
   EXPECT_THAT(Ending(), HasSubstr("VOID\n  - the generator fell behind"));
   results_.wrong_answers = 2;
   EXPECT_THAT(Ending(), HasSubstr("NOT HELD\n  - 2 answers were wrong"));
+}
+
+// The second driver lists the nodes in the other order.
+class TwoDrivers : public Verdict {
+ protected:
+  TwoDrivers() {
+    results_.scenario.share.count = 2;
+    other_.scenario.share = {.index = 1, .count = 2};
+    other_.nodes = {results_.nodes[1], results_.nodes[0]};
+  }
+
+  Results other_;
+};
+
+TEST_F(TwoDrivers, MergeIntoWhatOneWouldHaveMeasured) {
+  const Results first = results_;
+  for (const size_t node1 : {0, 1}) {
+    Results& results = node1 == 0 ? other_ : results_;
+    Tallies tallies;
+    for (int ms = 1; ms < 200; ++ms) tallies[41].WaitsAt(node1, Kind::kPastRead).Add(ms * 1ms);
+    tallies[42].WaitsAt(node1, Kind::kWrite).AddFailure();
+    tallies[42].NoteFailure({ErrorCode::kUnknown, "lost"});
+    tallies[42].send_delay.Add(2ms);
+    results.Add(tallies);
+    results.struck_node = node1;
+    results.scans.push_back({.rows = 7, .behind = 10s});
+    results.wrong_answers = 1;
+    results.wrong_examples = {"stale"};
+  }
+  const Result<Results> merged = Merge({*Unpack(Pack(other_)), *Unpack(Pack(first))});
+  EXPECT_EQ(Summarize(*merged), Summarize(results_));
+}
+
+TEST_F(TwoDrivers, MustBothReportTheSameRun) {
+  EXPECT_FALSE(Merge({results_}).ok());
+  EXPECT_FALSE(Merge({results_, results_}).ok());
+  EXPECT_FALSE(Merge({results_, other_, other_}).ok());
+  EXPECT_FALSE(Unpack(Pack(other_).substr(0, 40)).ok());
+  other_.scenario.rerun = 1;
+  EXPECT_FALSE(Merge({results_, other_}).ok());
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ import json
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -88,7 +89,9 @@ def test_whole_records_moves_only_documents(tmp_path):
     assert summary["waits"]["documents"]["per_s"] == pytest.approx(120, abs=1)
 
 
-def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(start_cluster):
+def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(
+    start_cluster, tmp_path
+):
     cluster = start_cluster(checkpoint_interval="1h")
     shared = {"node": cluster.nodes[0].address, "drivers": 2, "seed": 7}
     with concurrent.futures.ThreadPoolExecutor() as pool:
@@ -98,6 +101,30 @@ def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(st
         assert "a node picked up no checkpoint" in summary["reasons"]
         assert summary["waits"]["reads"]["per_s"] == pytest.approx(495, abs=5)
         assert len(summary["nodes"]) == 3
+
+    reports = [tmp_path / f"report-{driver}.json" for driver in range(2)]
+    for report, summary in zip(reports, summaries, strict=True):
+        report.write_text(json.dumps(summary))
+    merged = json.loads(varve("bench", "harrowgate", "--json", "--merge", *reports).stdout)
+    assert merged["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
+    assert merged["answers_checked"] == sum(summary["answers_checked"] for summary in summaries)
+    assert len(merged["nodes"]) == 3
+    for files in (reports[:1], [reports[0], __file__]):
+        assert varve("bench", "harrowgate", "--merge", *files, check=False).returncode == 2
+
+
+def test_the_leader_can_be_spared_with_the_rates_unchanged(cluster):
+    leader = cluster.leader()
+    summary = bench(node=leader.address, avoid_leader=True)
+    assert summary["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
+    for node in summary["nodes"]:
+        assert node["cores"] > 0
+        assert (node["longest_wait_ms"] == 0) == (node["name"] == leader.name)
+
+
+def test_a_fast_scan_is_read_in_strands_that_miss_no_key(cluster):
+    summary = bench(node=cluster.nodes[0].address, writes=0, scan_rows=4999, scan_length="200ms")
+    assert {scan["rows"] for scan in summary["scans"] if scan["finished"]} == {4999}
 
 
 def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
@@ -112,6 +139,35 @@ def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
             assert len(summary["nodes"]) == 1
     other_seed = varve(*arguments(rerun=2, **{**shared, "seed": 8}), check=False)
     assert json.loads(other_seed.stdout)["wrong_answers"] > 0
+
+
+def test_a_rerun_outwaits_the_writes_that_a_killed_run_left_in_doubt(cluster, tmp_path):
+    node = cluster.nodes[0]
+    shared = {"node": node.address, "seed": 7, "length": "2s"}
+    with spawn([BINARY, *arguments(**{**shared, "length": "1h"})], tmp_path / "log") as killed:
+        wait_until(lambda: node.call("PINS"), "the scans to start")
+        killed.kill()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        rerun = pool.submit(bench, rerun=1, **shared)
+        time.sleep(1.5)
+        node.call("DEL", *(f"shipment/{key:09}" for key in range(20)))  # As if it arrived late.
+        rerun.result()
+    assert "Waiting" not in varve(*arguments(rerun=2, **shared)).stderr
+
+
+def test_a_new_cluster_at_the_same_address_is_a_breakdown_not_wrong_answers(start_cluster):
+    old, new = start_cluster(nodes=1).nodes[0], start_cluster(nodes=1).nodes[0]
+    new.interrupt()
+    command = [BINARY, *arguments(node=old.address)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
+        wait_until(lambda: old.call("PINS"), "the scans to start")
+        old.kill()
+        old.options = {**new.options, "listen": old.address}
+        old.start()
+        summary = json.loads(run.communicate(timeout=5 * PATIENCE)[0])
+    assert run.returncode == 1
+    assert summary["wrong_answers"] == 0
+    assert "another cluster" in summary["breakdowns"][0]
 
 
 def test_a_rerun_starts_its_own_cluster_on_the_last_runs_store(tmp_path, new_store):
