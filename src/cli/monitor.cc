@@ -29,6 +29,7 @@ HttpRoutes Monitor::Routes() {
       {"/metrics", [this] { return Metrics(); }},
       {"/livez", [this] { return Live(); }},
       {"/readyz", [this] { return Ready(); }},
+      {"/readyz/follower", [this] { return ReadyFollower(); }},
   };
 }
 
@@ -61,5 +62,7 @@ Task<HttpReply> Monitor::Metrics() {
 Task<HttpReply> Monitor::Live() { co_return Verdict(co_await process_.CheckLive()); }
 
 Task<HttpReply> Monitor::Ready() { co_return Verdict(process_.CheckReady()); }
+
+Task<HttpReply> Monitor::ReadyFollower() { co_return Verdict(process_.CheckReadyFollower()); }
 
 }  // namespace varve

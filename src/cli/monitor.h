@@ -25,6 +25,7 @@ class Monitor {
   Task<HttpReply> Metrics();
   Task<HttpReply> Live();
   Task<HttpReply> Ready();
+  Task<HttpReply> ReadyFollower();
   Task<> Survey();
 
   NodeProcess& process_;

@@ -121,6 +121,12 @@ Status NodeProcess::CheckReady() const {
   return kOk;
 }
 
+Status NodeProcess::CheckReadyFollower() const {
+  RETURN_IF_ERROR(CheckReady());
+  if (node_->view()->leading) return Error{ErrorCode::kUnavailable, "leading"};
+  return kOk;
+}
+
 std::vector<InfoField> NodeProcess::Info() const {
   return server_ ? server_->Info() : std::vector<InfoField>();
 }

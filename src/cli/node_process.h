@@ -30,6 +30,8 @@ class NodeProcess {
   Task<Status> CheckLive();
   // Fails, saying why, unless the node can serve LATEST and is not draining.
   Status CheckReady() const;
+  // Fails also while the node leads.
+  Status CheckReadyFollower() const;
 
   // Both are empty until Start succeeds.
   std::vector<InfoField> Info() const;

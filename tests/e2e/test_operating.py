@@ -83,6 +83,17 @@ def test_a_cluster_with_no_leader_is_alive_but_not_ready(start_cluster):
     wait_until(lambda: fetch(follower.url + "/readyz")[0] == 200)
 
 
+def test_only_followers_pass_the_probe_for_followers(start_cluster):
+    cluster = start_cluster(1)
+    first, second = cluster.nodes[0], cluster.add_node()
+    assert fetch(first.url + "/readyz/follower") == (503, "leading\n")
+    assert fetch(second.url + "/readyz/follower") == (200, "ok\n")
+    wait_for_members(first, 2)
+    first.call("STEPDOWN")
+    wait_until(lambda: fetch(second.url + "/readyz/follower") == (503, "leading\n"))
+    wait_until(lambda: fetch(first.url + "/readyz/follower") == (200, "ok\n"))
+
+
 def test_a_starting_node_answers_probes_and_signals(start_cluster):
     node = start_cluster(0).add_node(wait=False, store_delay="10m")
     wait_until(lambda: fetch(node.url + "/readyz") == (503, "starting\n"))
