@@ -29,7 +29,6 @@ class TieredCache : public Cache {
     if (!units) return;
     disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
     if (options.peers.executor == nullptr) return;
-    stocker_ = options.peers.executor;
     server_.emplace(options.peers,
                     [this](Question question) { return Answer(std::move(question)); });
   }
@@ -55,6 +54,10 @@ class TieredCache : public Cache {
     if (disk_) disk_->Keep({ObjectKind::kTable, table, bytes.size(), 0, bytes.size()}, bytes);
   }
 
+  void Announce(ObjectId table, uint64_t size) override {
+    peers_.TellAll({Want::kNewTable, {ObjectKind::kTable, table, size}});
+  }
+
   Task<> Prefetch(std::vector<Piece> tables) override {
     if (disk_) co_await disk_->Prefetch(std::move(tables));
   }
@@ -63,11 +66,9 @@ class TieredCache : public Cache {
     if (disk_) disk_->ExpectTables(std::move(tables));
   }
 
-  void SetMembers(std::vector<std::string> addresses) override {
-    peers_.SetMembers(std::move(addresses));
-    if (Executor* executor = stocker_.exchange(nullptr)) {
-      executor->Post([this, executor] { executor->tasks().Spawn(disk_->Stock()); });
-    }
+  void SetMembers(std::vector<std::string> addresses, std::string_view leader) override {
+    peers_.SetMembers(std::move(addresses), leader);
+    if (server_ && !stocked_.exchange(true)) peers_.Spawn(disk_->Stock());
   }
 
   void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }
@@ -83,6 +84,10 @@ class TieredCache : public Cache {
   Task<Result<Bytes>> Answer(Question question) {
     if (question.want == Want::kMeet) co_return peers_.Welcome(question.name);
     if (question.want == Want::kRecord) co_return co_await records_.Fetch(question.name);
+    if (question.want == Want::kNewTable) {
+      disk_->PrefetchNew(question.piece.object, question.piece.object_size);
+      co_return Error{ErrorCode::kUnavailable, {}};
+    }
     co_return co_await disk_->Serve(question.want, question.piece);
   }
 
@@ -117,7 +122,7 @@ class TieredCache : public Cache {
   RecordCache records_{store_, memory_, peers_};
   std::unique_ptr<UnitTier> disk_;  // May be null.
   std::optional<PieceServer> server_;
-  std::atomic<Executor*> stocker_ = nullptr;  // Until the disk is stocked.
+  std::atomic<bool> stocked_ = false;
 };
 
 }  // namespace

@@ -74,15 +74,20 @@ class Cache {
   // For stored bytes that failed their check: drops the cached copies, and reads the store's.
   virtual Task<Result<Bytes>> Refetch(Piece piece) = 0;
 
-  // The next six do nothing without a disk cache.
+  // The next seven do nothing without a disk cache.
   // Takes a table that this node has just written, so that it need not fetch it back.
   virtual void Keep(ObjectId table, const Bytes& bytes) = 0;
-  // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get.
+  // Tells the peers that the store now has that table, so that they can copy it at leisure before
+  // a checkpoint names it.
+  virtual void Announce(ObjectId table, uint64_t size) = 0;
+  // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get,
+  // and goes on if the caller gives up.
   virtual Task<> Prefetch(std::vector<Piece> tables) = 0;
   // All the live tables. Their size decides how large that share is.
   virtual void ExpectTables(std::vector<Piece> tables) = 0;
-  // The peer addresses of the live nodes. After the first call it prefetches all the live tables.
-  virtual void SetMembers(std::vector<std::string> addresses) = 0;
+  // The peer addresses of the live nodes, and of the leader. After the first call it prefetches all
+  // the live tables.
+  virtual void SetMembers(std::vector<std::string> addresses, std::string_view leader) = 0;
   // Until the first SetMembers, it learns of peers from the node at this address.
   virtual void MeetAt(std::string address) = 0;
   // A durable record of the log, unchecked, shared with those peers. It gives nothing after

@@ -1,6 +1,9 @@
 #pragma once
 
-#include <atomic>
+#include <array>
+#include <map>
+#include <mutex>
+#include <optional>
 #include <vector>
 
 #include "cache/copy_pace.h"
@@ -8,30 +11,69 @@
 
 namespace varve {
 
-// Brings whole units of tables to this node's disk, where no reader waits for them. Any executor
-// may call.
+// Brings whole units of tables to this node's disk, where no reader waits for them. It skips those
+// that it cannot get. Any executor may call.
+//
+// A copy asks for one slice at a time, and many share the pace, so that no home sends a burst. With
+// a long backlog a few copies rush: each asks for its next slice as soon as it has the last. That
+// fills an idle link, and adds only those few slices to the queue of a busy one.
 class Copier {
  public:
-  Copier(UnitStore& units, Peers& peers, Home& home) : units_(units), peers_(peers), home_(home) {}
+  // Why a unit is wanted, the most urgent first.
+  enum class Need : uint8_t { kPickup, kMissed, kAnnounced, kStock };
 
-  // Starts to copy a unit from its home, unless there is enough to do.
-  void CopySoon(const Piece& unit);
-  // Brings these units, a few at a time. It skips those that it cannot get.
+  Copier(UnitStore& units, Peers& peers, Home& home, CopyPace& pace)
+      : units_(units), peers_(peers), home_(home), pace_(pace) {}
+
+  void Add(const std::vector<Piece>& units, Need need);
+  // For a pickup. The copies go on if it gives up.
   Task<> BringAll(std::vector<Piece> units);
+  // Takes the unit off the queue.
+  void Forget(const Piece& unit);
 
-  CopyPace& pace() { return pace_; }
+  uint64_t backlog_bytes() const;
 
  private:
-  Task<Unit> BringFrom(std::vector<Piece>& units);
-  Task<> Copy(Piece unit);
-  Task<Result<Bytes>> CopyAlone(Piece unit);
+  // The whole cluster waits for the units whose home this is, so they come first. The last part
+  // gives each node an order of its own, so that they do not all turn to one peer.
+  struct Rank {
+    bool elsewhere = false;
+    Need need = Need::kStock;
+    uint64_t batch = 0;
+    double affinity = 0;
+
+    friend auto operator<=>(const Rank&, const Rank&) = default;
+  };
+  using Queue = std::multimap<Rank, Piece>;
+  struct Job {
+    std::optional<Queue::iterator> queued;  // Empty once it has begun.
+    std::vector<Promise<Unit>> waiters;
+  };
+  enum class Way : uint8_t { kFill, kPaced, kRushed };
+
+  // These need the lock.
+  void Dequeue(Job& job);
+  void Finish(const Piece& unit);
+  void StartJobs();
+  std::optional<Way> WayFor(const Rank& rank) const;
+  size_t running(Way way) const { return running_[static_cast<size_t>(way)]; }
+
+  Task<> Run(Piece unit, Way way);
+  Task<> Copy(Piece unit, Way way);
+  Task<bool> DiskAccepts(Piece unit);
 
   UnitStore& units_;
   Peers& peers_;
   Home& home_;
-  CopyPace pace_;
-  Flights copies_;
-  std::atomic<int> copying_ = 0;
+  CopyPace& pace_;
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<PieceKey, Job, PieceKey::Hash> jobs_;
+  Queue queue_;
+  uint64_t batches_ = 0;
+  uint64_t queued_bytes_ = 0;
+  uint64_t queued_home_bytes_ = 0;
+  std::array<size_t, 3> running_{};
 };
 
 }  // namespace varve

@@ -3,41 +3,30 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/types.h"
+#include "base/async.h"
 
 namespace varve {
 
-// Spaces copies of units out while the blocks that readers ask of peers come late. Both cross the
-// same network, and a reader is waiting only for the block. Any thread may call.
+// Spaces out the slices in which units come to a node when no reader waits for them. A whole unit
+// would hold a link for milliseconds, with clients' packets queued behind it. Any executor may
+// call.
 class CopyPace {
  public:
-  void RecordBlock(Instant now, Duration wait) {
-    const std::lock_guard lock(mutex_);
-    quickest_ = std::min(quickest_, wait);
-    recorded_at_ = now;
-    // It settles where a third are late.
-    const Duration step = wait > 2 * quickest_ + kAllowedQueue ? 1000us : -500us;
-    gap_ = std::clamp<Duration>(gap_ + step, 0s, kLongestGap);
-  }
+  // About what the main job's flushes and compactions write.
+  static constexpr uint64_t kBytesPerSecond = 24 * kMiB;
 
-  // When the caller may start one copy.
-  Instant Reserve(Instant now) {
+  // Ready when the caller may ask for that many bytes.
+  Future<Unit> Turn(uint64_t bytes) {
+    const Instant now = Now();
     const std::lock_guard lock(mutex_);
-    if (now > recorded_at_ + kForgetAfter) gap_ = 0s;
-    return last_start_ = std::max(now, last_start_ + gap_);
+    const Instant start = std::max(now, free_at_);
+    free_at_ = start + Duration(1s) * static_cast<int64_t>(bytes) / int64_t{kBytesPerSecond};
+    return start > now ? SleepUntil(start) : Future<Unit>::Ready({});
   }
 
  private:
-  static constexpr Duration kAllowedQueue = 10ms;
-  // Only copies make the blocks fewer, and only if they outrun a busy cluster's new tables.
-  static constexpr Duration kLongestGap = 30ms;
-  static constexpr Duration kForgetAfter = 1s;
-
   std::mutex mutex_;
-  Duration quickest_ = Duration::max();
-  Duration gap_{};
-  Instant recorded_at_ = kLongAgo;
-  Instant last_start_ = kLongAgo;
+  Instant free_at_ = kLongAgo;
 };
 
 }  // namespace varve

@@ -14,19 +14,23 @@ namespace {
 constexpr uint64_t kSoonFetchedBytes = 2 * kGiB;
 constexpr size_t kLongestQueue = 4096;
 constexpr int kMostPassing = 2;
+// Larger than a slice from a peer, since a store charges for each get.
+constexpr uint64_t kSliceBytes = 128 * kKiB;
 constexpr Duration kStalledAfter = 750ms;
 
 }  // namespace
 
 Task<Result<Bytes>> Home::Fetch(UnitPart part) {
   const Piece& unit = part.unit;
-  const auto get_alone = [&] { return gets_.Join(PieceKey(part.piece()), Bring(part)); };
+  const auto get_alone = [&] { return gets_.Join(PieceKey(part.piece()), GetAlone(part)); };
   if (unit.kind == ObjectKind::kBlob) co_return co_await get_alone();
 
   // A table's unit is far more than was asked for. If a full disk fetched one at every miss, data
   // that does not fit would swamp the store. So it must have missed a short while ago too.
   const bool full = units_.bytes() + 2 * unit.size > units_.budget();
   const bool worth_it = !full || share_.HomeFits() || misses_.Repeats(unit);
+  ++waiting_;
+  const absl::Cleanup waited = [this] { --waiting_; };
   const auto fill = fills_.Join(unit, worth_it ? QueueLimit(unit) : 0);
   if (!fill) co_return co_await get_alone();
   if (backlogged() && passing_ < kMostPassing) {
@@ -42,10 +46,11 @@ Task<Result<Bytes>> Home::Fetch(UnitPart part) {
   co_return Bytes::Copy(whole->view().substr(part.wanted.offset, part.wanted.size));
 }
 
-Task<Result<Bytes>> Home::Fill(Piece unit) {
-  const auto fill = fills_.Join(unit, QueueLimit(unit));
+Task<Result<Bytes>> Home::Fill(UnitPart part) {
+  const auto fill = fills_.Join(part.unit, QueueLimit(part.unit));
   if (!fill) co_return Error{ErrorCode::kOverloaded, "too many units are on their way"};
-  co_return co_await *fill;
+  CO_ASSIGN_OR_RETURN(const Bytes whole, co_await *fill);
+  co_return whole.Slice(part.wanted.offset, part.wanted.size);
 }
 
 Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
@@ -78,11 +83,31 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   const Span whole{0, unit.size};
   // It may have landed since the caller looked.
   if (std::optional<Bytes> held = co_await units_.Read(unit, whole, false)) co_return *held;
-  co_return co_await Bring({unit, whole});
+  std::vector<Bytes> slices;
+  for (uint64_t done = 0; done < unit.size; done += slices.back().size()) {
+    Span next{done, unit.size - done};
+    if (waiting_ == 0 && !cold_) {
+      next.size = std::min(next.size, kSliceBytes);
+      co_await pace_.Turn(next.size);
+    }
+    CO_ASSIGN_OR_RETURN(Bytes slice, co_await Bring({unit, next}, waiting_ > 0));
+    slices.push_back(std::move(slice));
+  }
+  const Bytes bytes = Joined(slices, unit.size);
+  units_.Add(unit, bytes);
+  co_return bytes;
 }
 
-Task<Result<Bytes>> Home::Bring(UnitPart part) {
-  PeerAnswer bytes = co_await peers_.Ask(peers_.Place(part.unit), {Want::kHeld, part.piece()});
+Task<Result<Bytes>> Home::GetAlone(UnitPart part) {
+  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await Bring(part, /*for_reader=*/true));
+  if (part.wanted.size == part.unit.size) units_.Add(part.unit, bytes);
+  co_return bytes;
+}
+
+Task<Result<Bytes>> Home::Bring(UnitPart part, bool for_reader) {
+  const Ring& ring = peers_.ring();
+  const Placement former = for_reader ? ring.PlaceFormerly(part.unit) : ring.Place(part.unit);
+  PeerAnswer bytes = co_await peers_.Ask(former, {Want::kHeld, part.piece()});
   if (bytes) {
     PROBE("cache.former_home_had_it");
   } else {
@@ -90,7 +115,6 @@ Task<Result<Bytes>> Home::Bring(UnitPart part) {
     stalled_ = false;
   }
   brought_at_ = Now();
-  if (part.wanted.size == part.unit.size) units_.Add(part.unit, *bytes);
   co_return *std::move(bytes);
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "cache/copy_pace.h"
 #include "cache/fill_queue.h"
 #include "cache/flights.h"
 #include "cache/recent_misses.h"
@@ -15,26 +16,32 @@ namespace varve {
 // for what they hold, so no request goes round in a circle. Any executor may call.
 class Home {
  public:
-  Home(Store& store, UnitStore& units, Peers& peers, const Share& share, RecentMisses& misses)
-      : store_(store), units_(units), peers_(peers), share_(share), misses_(misses) {}
+  Home(Store& store, UnitStore& units, Peers& peers, const Share& share, RecentMisses& misses,
+       CopyPace& pace)
+      : store_(store), units_(units), peers_(peers), share_(share), misses_(misses), pace_(pace) {}
 
   // For a reader who missed the disk. It keeps the whole unit if that is worth it now.
   Task<Result<Bytes>> Fetch(UnitPart part);
-  // Brings a table's unit to the disk. Fails with kOverloaded if it cannot take it on now.
-  Task<Result<Bytes>> Fill(Piece unit);
+  // Brings a table's unit to the disk, and gives the part. Fails with kOverloaded if it cannot take
+  // it on now.
+  Task<Result<Bytes>> Fill(UnitPart part);
   // Runs one of those for a peer, who can go to the store itself. So it fails soon if nothing is
   // arriving here, and from then on at once, until the store answers again.
   Task<Result<Bytes>> ForPeer(Piece piece, Task<Result<Bytes>> fetch);
 
-  // Whether units are waiting for their turn.
-  bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
+  // Units come in paced slices, unless a reader waits for one or the home is cold.
+  void SetCold(bool cold) { cold_ = cold; }
 
  private:
+  // Whether units are waiting for their turn.
+  bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
   // How many units may be on their way, for this one to join them.
   size_t QueueLimit(const Piece& unit) const;
   Task<Result<Bytes>> FillAlone(Piece unit);
-  // From the unit's former home, or else the store. It keeps what is a whole unit.
-  Task<Result<Bytes>> Bring(UnitPart part);
+  // It keeps what is a whole unit.
+  Task<Result<Bytes>> GetAlone(UnitPart part);
+  // From the unit's former home, or else the store. Only a reader may trouble the leader.
+  Task<Result<Bytes>> Bring(UnitPart part, bool for_reader);
   Task<> TryStore(Piece piece);
 
   Store& store_;
@@ -42,8 +49,11 @@ class Home {
   Peers& peers_;
   const Share& share_;
   RecentMisses& misses_;
+  CopyPace& pace_;
   FillQueue fills_{[this](Piece unit) { return FillAlone(unit); }};
   Flights gets_;
+  std::atomic<int> waiting_ = 0;  // Readers who wait for a unit.
+  std::atomic<bool> cold_ = false;
   std::atomic<int> passing_ = 0;  // Readers who get their own block, past a backlog.
   std::atomic<Instant> brought_at_ = kLongAgo;
   std::atomic<bool> stalled_ = false;

@@ -24,7 +24,7 @@ class Share {
   // Whether all the units whose home this is are known to fit, and within `limit` too.
   bool HomeFits(uint64_t limit = UINT64_MAX) const {
     const uint64_t bytes = table_bytes_;
-    return bytes > 0 && bytes / peers_.nodes() <= std::min(room_, limit);
+    return bytes > 0 && bytes / peers_.ring().homes() <= std::min(room_, limit);
   }
 
  private:

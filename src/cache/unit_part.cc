@@ -24,4 +24,12 @@ std::vector<UnitPart> PartsOf(const Piece& piece, uint64_t table_unit_bytes) {
   return parts;
 }
 
+Bytes Joined(const std::vector<Bytes>& parts, uint64_t size) {
+  if (parts.size() == 1) return parts.front();
+  std::string joined;
+  joined.reserve(size);
+  for (const Bytes& part : parts) joined.append(part.view());
+  return Bytes(std::move(joined));
+}
+
 }  // namespace varve

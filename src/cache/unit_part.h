@@ -21,4 +21,7 @@ struct UnitPart {
 // cannot be cached has no parts.
 std::vector<UnitPart> PartsOf(const Piece& piece, uint64_t table_unit_bytes);
 
+// The parts' bytes, one after another.
+Bytes Joined(const std::vector<Bytes>& parts, uint64_t size);
+
 }  // namespace varve

@@ -15,14 +15,7 @@ Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered
 constexpr Duration kDiskPatience = 250ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
-
-Bytes Joined(const std::vector<Bytes>& parts, uint64_t size) {
-  if (parts.size() == 1) return parts.front();
-  std::string joined;
-  joined.reserve(size);
-  for (const Bytes& part : parts) joined.append(part.view());
-  return Bytes(std::move(joined));
-}
+constexpr uint64_t kLargestAnnounced = 1 * kGiB;
 
 }  // namespace
 
@@ -52,11 +45,9 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   Placement placement = peers_.Place(part.unit);
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
-    const Instant asked_at = Now();
     const Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kPiece, part.piece()});
-    if (table && share_.Includes(placement)) copier_.CopySoon(part.unit);
+    if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
     if (const PeerAnswer bytes = co_await answer) {
-      if (table) copier_.pace().RecordBlock(Now(), Elapsed(asked_at, Now()));
       // Large values never all fit, so only a hot one is worth a second place.
       if (!table && misses_.Repeats(part.unit)) units_->Add(part.unit, *bytes);
       co_return *bytes;
@@ -125,8 +116,8 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
   if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
   if (Now() >= deadline) co_return nothing;
   if (want == Want::kPiece) co_return co_await home_.ForPeer(part.piece(), home_.Fetch(part));
-  if (want == Want::kUnit && wanted.size == unit.size) {
-    co_return co_await home_.ForPeer(unit, home_.Fill(unit));
+  if (want == Want::kUnit && unit.kind == ObjectKind::kTable) {
+    co_return co_await home_.ForPeer(part.piece(), home_.Fill(part));
   }
   co_return nothing;
 }
@@ -137,6 +128,12 @@ void UnitTier::Keep(const Piece& table, const Bytes& bytes) {
     if (units_->Accepts(unit))
       units_->Add(unit, Bytes::Copy(bytes.view().substr(unit.offset, unit.size)));
   }
+}
+
+void UnitTier::PrefetchNew(ObjectId table, uint64_t size) {
+  // A node that is far behind leaves it to the pickup. That also bounds what a peer can queue.
+  if (size > kLargestAnnounced || copier_.backlog_bytes() > kLargestAnnounced) return;
+  copier_.Add(UnitsToKeep({{ObjectKind::kTable, table, size, 0, size}}), Copier::Need::kAnnounced);
 }
 
 Task<> UnitTier::Prefetch(std::vector<Piece> tables) {
@@ -156,7 +153,7 @@ Task<> UnitTier::Stock() {
   std::unique_lock lock(mutex_);
   std::vector<Piece> tables = live_tables_;
   lock.unlock();
-  co_await Prefetch(std::move(tables));
+  copier_.Add(UnitsToKeep(tables), Copier::Need::kStock);
 }
 
 std::vector<Piece> UnitTier::UnitsToKeep(const std::vector<Piece>& tables) const {

@@ -25,6 +25,8 @@ class UnitTier {
   Task<Result<Bytes>> Serve(Want want, Piece piece);
 
   void Keep(const Piece& table, const Bytes& bytes);
+  // For a table that a peer has announced.
+  void PrefetchNew(ObjectId table, uint64_t size);
   Task<> Prefetch(std::vector<Piece> tables);
   void ExpectTables(std::vector<Piece> tables);
   // Once, when the node knows its peers: brings its share of the tables, with no time limit.
@@ -44,8 +46,9 @@ class UnitTier {
   Peers& peers_;
   RecentMisses misses_{units_->budget() / table_unit_bytes_};
   Share share_{peers_, units_->budget()};
-  Home home_{store_, *units_, peers_, share_, misses_};
-  Copier copier_{*units_, peers_, home_};
+  CopyPace pace_;
+  Home home_{store_, *units_, peers_, share_, misses_, pace_};
+  Copier copier_{*units_, peers_, home_, pace_};
   std::mutex mutex_;
   std::vector<Piece> live_tables_;
 };

@@ -20,7 +20,8 @@ void NodeShared::SetMembers(std::vector<Member> members) {
   std::vector<std::string> addresses;
   addresses.reserve(members.size());
   for (const Member& member : members) addresses.push_back(member.peer_address);
-  environment.storage.cache->SetMembers(std::move(addresses));
+  environment.storage.cache->SetMembers(std::move(addresses),
+                                        views.Load()->leadership->peer_address);
   const std::lock_guard lock(mutex_);
   members_ = std::move(members);
 }

@@ -14,8 +14,9 @@ namespace {
 
 constexpr size_t kParallelTables = 8;
 constexpr Duration kTimeForMemory = 1s;
-// Most of the time that the leader keeps the older checkpoint (G2).
-constexpr Duration kTimeForDisk = 8s;
+// Ingest grows meanwhile. And a pickup may wait for the one before it, so two must fit in the time
+// that the leader keeps the older checkpoint (G2).
+constexpr Duration kTimeForDisk = 4s;
 constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 
 // Newest first, since reads look there first.

@@ -50,13 +50,16 @@ class SharedCacheTest : public testing::Test {
       host.disk = disk.get();
       host.cache = Cache::Over(*host.store, kCluster,
                                {.memory_bytes = 0,
-                                .disk_unit_bytes = kUnit,
+                                .disk_unit_bytes = unit_bytes_,
                                 .peers = {host.transport.get(), &host.process->executor(), name}},
                                std::move(disk));
       host.cache->ExpectTables(tables);
     }
-    for (const Host& host : hosts_) host.cache->SetMembers(names_);
+    for (const Host& host : hosts_) host.cache->SetMembers(names_, {});
     box_.RunFor(2s);
+  }
+  void SetLeader(size_t leader) {
+    for (const Host& host : hosts_) host.cache->SetMembers(names_, names_[leader]);
   }
   void ExpectTable() {
     for (const Host& host : hosts_) host.cache->ExpectTables({table_});
@@ -90,6 +93,7 @@ class SharedCacheTest : public testing::Test {
   std::vector<std::string> names_;
   std::deque<Host> hosts_;
   uint64_t gets_ = 0;
+  uint64_t unit_bytes_ = kUnit;
 };
 
 TEST_F(SharedCacheTest, ColdNodesThatReadAtOnceCostOneGetForEachUnitAndValue) {
@@ -168,6 +172,50 @@ TEST_F(SharedCacheTest, PrefetchFillsEveryDiskFromOneCopyAndTheWriterKeepsItsOwn
   box_.RunFor(1s);
   EXPECT_LT(NewGets(), kUnits);
   for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table_.size);
+}
+
+TEST_F(SharedCacheTest, AnnouncedTableIsCopiedAtThePaceAndTheStoreServesItOnce) {
+  unit_bytes_ = kMiB;
+  AddHosts(4);
+  SetLeader(0);
+  const Piece table = WholeObject(3, CopyPace::kBytesPerSecond);
+  const Bytes bytes = ContentOf(table);
+  box_.objects().Write(NameOf(table), bytes);
+  hosts_[0].cache->Keep(table.object, bytes);
+  hosts_[0].cache->Announce(table.object, table.size);
+  box_.RunFor(500ms);
+  EXPECT_LE(hosts_[1].cache->disk_bytes(), table.size / 2);
+  box_.RunFor(1s);
+  for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table.size);
+  EXPECT_LE(NewGets(), table.size / (128 * kKiB));
+  EXPECT_EQ(*box_.Run(hosts_[1].cache->ReadStored(table, Lane::kBulk)), bytes);
+  EXPECT_EQ(NewGets(), 0);
+}
+
+TEST_F(SharedCacheTest, CopiesGoOnAfterAPickupGivesUp) {
+  AddHosts(2);
+  hosts_[0].process->executor().Post(
+      [&] { TaskScope().Spawn(hosts_[0].cache->Prefetch({table_})); });
+  box_.RunFor(1s);
+  EXPECT_EQ(hosts_[0].cache->disk_bytes(), table_.size);
+}
+
+TEST_F(SharedCacheTest, LeaderIsNobodysHome) {
+  AddHosts(4);
+  SetLeader(0);
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    for (uint64_t value = 0; value < 10; ++value) Read(host, Part(blob_, host * 100 + value, 10));
+  }
+  EXPECT_EQ(hosts_[0].cache->disk_bytes(), 0);
+}
+
+TEST_F(SharedCacheTest, ChangeOfLeaderCostsNoGet) {
+  AddHosts(6);
+  for (size_t leader = 0; leader < 2; ++leader) {
+    SetLeader(leader);
+    for (uint64_t value = 0; value < 100; ++value) Read(2 + leader, Part(blob_, value * 10, 10));
+    EXPECT_LE(NewGets(), leader == 0 ? 100 : 10) << "only where both ranked first and second";
+  }
 }
 
 TEST_F(SharedCacheTest, ScanUsesWhatPeersHoldAndFillsNothing) {
@@ -270,7 +318,8 @@ class StrangePeerTest : public SharedCacheTest {
 TEST_F(StrangePeerTest, ImpossiblePiecesGetNothingAndCostNoGet) {
   EXPECT_TRUE(Tolerates({Request(Part(table_, 0, 0)), Request(Part(table_, table_.size, 1)),
                          Request(Part(table_, UINT64_MAX, 2)), Request(Part(table_, kUnit - 1, 2)),
-                         Request(table_), Request(BlockOf(table_, 0), Want::kUnit)}));
+                         Request(table_), Request(BlockOf(blob_, 0), Want::kUnit),
+                         Request(Part(WholeObject(3, UINT64_MAX), 0, 0), Want::kNewTable)}));
   EXPECT_EQ(NewGets(), 0);
 }
 
@@ -299,7 +348,7 @@ TEST_F(StrangePeerTest, RepliesOfTheWrongSizeCostNoAnswer) {
                   },
                   [] {}});
   });
-  hosts_[0].cache->SetMembers({"n0", "test"});
+  hosts_[0].cache->SetMembers({"n0", "test"}, {});
   ReadTable(0);
   EXPECT_GT(asked, 0);
 }
@@ -318,23 +367,6 @@ TEST_F(StrangePeerTest, ReplyOverItsLimitCostsTheLink) {
   hosts_[0].cache->MeetAt("test");
   box_.RunFor(50ms);
   EXPECT_TRUE(dropped);
-}
-
-TEST(CopyPace, SlowsWhileBlocksAreLateAndOnlyThen) {
-  CopyPace pace;
-  Instant now;
-  const auto gap_after = [&](Duration wait) {
-    now += 500ms;
-    for (int block = 0; block < 1000; ++block) pace.RecordBlock(now, wait);
-    const Instant first = pace.Reserve(now);
-    return pace.Reserve(now) - first;
-  };
-  EXPECT_EQ(gap_after(30ms), 0s) << "the peers are merely distant";
-  EXPECT_EQ(gap_after(200ms), 30ms);
-  EXPECT_EQ(gap_after(40ms), 0s);
-  EXPECT_EQ(gap_after(200ms), 30ms);
-  now += 2s;
-  EXPECT_EQ(pace.Reserve(now), pace.Reserve(now)) << "no reader is waiting";
 }
 
 TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {

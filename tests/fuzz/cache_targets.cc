@@ -155,7 +155,7 @@ void UseCache(CacheRig& rig) {
   for (int64_t slot = 0; slot < kRecords; ++slot) {
     std::ignore = rig.Run(cache.FindRecord(SampleRecordName(slot)));
   }
-  cache.SetMembers({rig.address(), "peer"});
+  cache.SetMembers({rig.address(), "peer"}, {});
   for (const Piece& piece : {Table(), Part(Blob(), 0, 9), Part(Blob(), 9, 9), Blob()}) {
     const Result<Bytes> stored = rig.Run(cache.ReadStored(piece, Lane::kClient));
     INVARIANT(stored.ok() && stored->size() == piece.size, "stored bytes have the piece's size");

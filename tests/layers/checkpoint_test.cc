@@ -128,7 +128,7 @@ TEST(Warm, GivesUpOnAStalledStore) {
   EXPECT_LT(Now() - start, 2s);
 }
 
-TEST(Warm, GivesADiskCacheMostOfTheTimeThatTheOlderCheckpointIsKept) {
+TEST(Warm, GivesADiskCacheNearlyHalfTheTimeThatTheOlderCheckpointIsKept) {
   TestLayers test;
   const auto cache = CacheWithDisk(test.storage());
   test.storage().cache = cache.get();
@@ -138,8 +138,8 @@ TEST(Warm, GivesADiskCacheMostOfTheTimeThatTheOlderCheckpointIsKept) {
 
   const Instant start = Now();
   test.box().Run(view->checkpoint->Warm(*empty->checkpoint));
-  EXPECT_GT(Now() - start, 5s);
-  EXPECT_LT(Now() - start, 10s);
+  EXPECT_GT(Now() - start, 3s);
+  EXPECT_LT(Now() - start, 5s);
 }
 
 }  // namespace

@@ -9,14 +9,15 @@
 namespace varve {
 
 enum class Want : uint8_t {
-  kPing,     // An empty answer, at once.
-  kHeld,     // The piece, if it is on the peer's disk.
-  kPiece,    // The piece, which the peer fetches if need be. A reader is waiting.
-  kUnit,     // A whole unit to copy, which the peer fetches unless it is too busy.
-  kDiscard,  // The piece failed its check, so the peer must drop its unit.
-  kRecord,   // The record of the log with that name, which the peer fetches if need be.
-  kMeet,     // The addresses that the peer knows. It adds the asker's, which is the name.
-  kLast = kMeet,
+  kPing,      // An empty answer, at once.
+  kHeld,      // The piece, if it is on the peer's disk.
+  kPiece,     // The piece, which the peer fetches if need be. A reader is waiting.
+  kUnit,      // A slice of a unit to copy, which the peer fetches unless it is too busy.
+  kDiscard,   // The piece failed its check, so the peer must drop its unit.
+  kRecord,    // The record of the log with that name, which the peer fetches if need be.
+  kMeet,      // The addresses that the peer knows. It adds the asker's, which is the name.
+  kNewTable,  // The table that the empty piece is of is in the store, and will soon be live.
+  kLast = kNewTable,
 };
 
 inline constexpr Duration kLongestPatience = 4s;

@@ -38,7 +38,8 @@ void PeerClient::Ask(const Question& question, const Promise<PeerAnswer>& answer
 }
 
 void PeerClient::Send(const Question& question, const Promise<PeerAnswer>& answer) {
-  std::unique_ptr<Link>& link = links_[question.most_bytes() < kLargeReplyBytes ? 0 : 1];
+  const bool bulk = question.want == Want::kUnit || question.most_bytes() >= kLargeReplyBytes;
+  std::unique_ptr<Link>& link = links_[bulk ? 1 : 0];
   if (!link) {
     link = transport_.Dial(address_, PeerService::kCache);
     link->Start({.on_message = [this](const Bytes& message) { OnReply(message); },

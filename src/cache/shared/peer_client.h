@@ -44,7 +44,8 @@ class PeerClient {
   Ring& ring_;
   const std::string address_;
   bool up_ = false;
-  // Each is dialled at its first use. Large replies have the second, so blocks never wait for them.
+  // Each is dialled at its first use. Copies and large replies have the second, so that blocks
+  // never wait for them.
   std::array<std::unique_ptr<Link>, 2> links_;
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

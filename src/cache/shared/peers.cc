@@ -12,9 +12,10 @@ constexpr size_t kMostMet = 1024;
 
 }  // namespace
 
-void Peers::SetMembers(std::vector<std::string> addresses) {
+void Peers::SetMembers(std::vector<std::string> addresses, std::string_view leader) {
   if (access_.executor == nullptr) return;
   meeting_ = false;
+  ring_.SetLeader(leader);
   access_.executor->Post([this, addresses = std::move(addresses)] {
     for (auto& [address, known] : known_)
       known.forget_at = known.forget_at.value_or(Now() + kLinger);
@@ -25,8 +26,7 @@ void Peers::SetMembers(std::vector<std::string> addresses) {
 void Peers::MeetAt(std::string address) {
   if (access_.executor == nullptr) return;
   meeting_ = true;
-  access_.executor->Post(
-      [this, address = std::move(address)] { access_.executor->tasks().Spawn(Meet(address)); });
+  Spawn(Meet(std::move(address)));
 }
 
 Task<> Peers::Meet(std::string address) {
@@ -58,6 +58,19 @@ Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
     found->second.client->Ask(question, answer);
   });
   return answer.future().OrAt(deadline, std::nullopt);
+}
+
+void Peers::TellAll(Question question) {
+  if (access_.executor == nullptr) return;
+  access_.executor->Post([this, question = std::move(question)] {
+    for (const auto& [address, known] : known_) known.client->Ask(question, {});
+  });
+}
+
+void Peers::Spawn(Task<> task) const {
+  Executor& executor = access_.executor != nullptr ? *access_.executor : Executor::Current();
+  executor.Post(
+      [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
 }
 
 void Peers::Admit(const std::vector<std::string>& addresses, bool members) {

@@ -16,17 +16,22 @@ class Peers {
  public:
   explicit Peers(PeerAccess access) : access_(std::move(access)), ring_(access_.address) {}
 
-  void SetMembers(std::vector<std::string> addresses);
+  void SetMembers(std::vector<std::string> addresses, std::string_view leader);
   // Learns of peers from the node at `address`, until SetMembers is called or it has been a while.
   void MeetAt(std::string address);
   bool meeting() const { return meeting_; }
   // The answer to Want::kMeet. On the cache's executor.
   Bytes Welcome(const std::string& address);
 
-  size_t nodes() const { return ring_.nodes(); }
+  const Ring& ring() const { return ring_; }
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
   // Asks the placement's peer, if it has one. The answer comes within its patience.
   Future<PeerAnswer> Ask(const Placement& placement, Question question);
+  // Asks every peer, and waits for none.
+  void TellAll(Question question);
+
+  // Runs the task soon, on the cache's executor, or on the caller's if there is none.
+  void Spawn(Task<> task) const;
 
  private:
   struct Known {

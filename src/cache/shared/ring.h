@@ -26,9 +26,15 @@ class Ring {
   explicit Ring(std::string_view self);
 
   void SetPresent(const std::string& peer, bool present);
-  Placement Place(const Piece& unit) const;
-  // This one too.
-  size_t nodes() const;
+  // The leader's link carries the log. So where there are nodes enough, it is nobody's home, and
+  // its share falls to those that rank second. The address may be this node's own, or empty.
+  void SetLeader(std::string_view address);
+
+  Placement Place(const Piece& unit) const { return Place(unit, /*spare_leader=*/true); }
+  // As Place, except that for a unit of the leader's share it names the leader, which was its home.
+  Placement PlaceFormerly(const Piece& unit) const;
+  // How many nodes are homes.
+  size_t homes() const;
 
  private:
   struct Peer {
@@ -36,9 +42,14 @@ class Ring {
     std::string address;
   };
 
+  Placement Place(const Piece& unit, bool spare_leader) const;
+  // The seed of the node that is spared, if any. It needs the lock.
+  std::optional<uint64_t> Spared() const;
+
   const uint64_t own_seed_;
   mutable std::mutex mutex_;
   std::vector<Peer> peers_;
+  std::optional<uint64_t> leader_seed_;
 };
 
 }  // namespace varve

@@ -17,8 +17,15 @@ Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
     table_bytes_ += bytes.size();
     storage_.cache->Keep(id, bytes);
   }
-  in_flight_.push_back(Start(scope_, CreateExactly(*storage_.store, ObjectName(kind, id),
-                                                   std::move(bytes), Lane::kBulk, kPatience)));
+  in_flight_.push_back(Start(scope_, Upload(kind, id, std::move(bytes))));
+  co_return kOk;
+}
+
+Task<Status> Uploader::Upload(ObjectKind kind, ObjectId id, Bytes bytes) {
+  const uint64_t size = bytes.size();
+  CO_RETURN_IF_ERROR(co_await CreateExactly(*storage_.store, ObjectName(kind, id), std::move(bytes),
+                                            Lane::kBulk, kPatience));
+  if (kind == ObjectKind::kTable) storage_.cache->Announce(id, size);
   co_return kOk;
 }
 

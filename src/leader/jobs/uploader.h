@@ -24,6 +24,7 @@ class Uploader {
   uint64_t table_bytes() const { return table_bytes_; }
 
  private:
+  Task<Status> Upload(ObjectKind kind, ObjectId id, Bytes bytes);
   Task<Status> WaitUntilLeft(size_t uploads);
 
   Storage storage_;
