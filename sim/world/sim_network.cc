@@ -125,6 +125,11 @@ void SimNetwork::ForgetClosedEnds() {
 
 void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> message) {
   if (to->closed) return;
+  if (message && !damaging_.empty() && damaging_.erase({to->peer_address, to->address}) > 0) {
+    std::string bytes(message->view());
+    bytes.back() ^= 1;
+    message = Bytes(std::move(bytes));
+  }
   if (message) to->unread_bytes += message->size();
   const Duration latency =
       world_.random().Between(conditions_.least_latency, conditions_.most_latency);

@@ -38,6 +38,9 @@ class SimNetwork {
   void Unblock(const std::vector<std::pair<std::string, std::string>>& blocks);
   void Heal();
 
+  // Changes the last byte of the next message that `from` sends to `to`.
+  void DamageNext(const std::string& from, const std::string& to) { damaging_.emplace(from, to); }
+
   // Resets the links that this address has now. What was on its way is lost.
   void BreakLinks(const std::string& address);
 
@@ -60,6 +63,7 @@ class SimNetwork {
   NetworkConditions conditions_;
   std::map<std::string, Listener*> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_;
+  std::set<std::pair<std::string, std::string>> damaging_;
   std::list<std::shared_ptr<End>> ends_;
   size_t ends_kept_ = 0;
 };

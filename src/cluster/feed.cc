@@ -40,8 +40,6 @@ void Feed::OnLull(const Lull& lull, const Bytes& message) {
 
 Status Feed::Take(const Push& push) {
   const Slot slot = push.position.slot;
-  newest_ = std::max(newest_, slot);
-  if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
   if (node_.replica.full()) {
     PROBE("feed.push_dropped");
     dropped_ = true;
@@ -51,6 +49,9 @@ Status Feed::Take(const Push& push) {
                                                  push.position, push.object));
     node_.replica.tailer().Offer(std::move(record));
   }
+  // Not before the check, or a damaged record would never be asked for again.
+  newest_ = std::max(newest_, slot);
+  if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
   handlers_.on_push();
   return kOk;
 }

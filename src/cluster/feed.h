@@ -54,7 +54,7 @@ class Feed {
   NodeContext& node_;
   Handlers handlers_;
   Relay children_;
-  Slot newest_;  // Of all pushes.
+  Slot newest_;  // Of all pushes but damaged ones.
   bool dropped_ = false;
 
   std::string relay_address_;

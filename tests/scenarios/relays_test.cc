@@ -93,6 +93,11 @@ TEST_F(Relays, ADeadRelayCostsNoWait) {
   ExpectChildrenServeWithin(25ms);
 }
 
+TEST_F(Relays, ARecordThatARelayDamagedIsAskedOfTheLeader) {
+  cluster_.network().DamageNext(relay_.name(), children_[0]->name());
+  ExpectChildrenServeWithin(25ms);
+}
+
 TEST_F(Relays, APausedRelayCostsAMomentAndIsReplaced) {
   relay_.Freeze();
   ExpectChildrenServeWithin(100ms);
