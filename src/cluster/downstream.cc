@@ -232,6 +232,9 @@ Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
     if (best == nullptr || peer.heard_at > best->heard_at) best = &peer;
   }
   if (best != nullptr && best->member) return best->member->name;
+  if (!settled()) {
+    return Error{ErrorCode::kNoLeader, "the leader is new, and has not yet heard from every node"};
+  }
   if (name.empty()) return Error{ErrorCode::kInvalid, "no other live node may lead"};
   return MakeError(ErrorCode::kInvalid, "no live node named {} may lead; NODES lists the live ones",
                    Quoted(name));

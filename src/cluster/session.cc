@@ -91,6 +91,15 @@ Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
   co_return result;
 }
 
+// A new leader refuses until it has heard from a successor.
+Task<Result<Receipt>> AskForHandover(WritePipeline& writes, std::string successor) {
+  const Instant deadline = Now() + kRequestTimeout;
+  for (Backoff backoff(5ms, 200ms);; co_await backoff.Wait()) {
+    Result<Receipt> receipt = co_await writes.Submit(HandOver{successor});
+    if (!receipt.Is(ErrorCode::kNoLeader) || Now() >= deadline) co_return receipt;
+  }
+}
+
 }  // namespace
 
 Task<Result<Snapshot>> Session::Open(When when, Instant began) {
@@ -268,7 +277,7 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
 Task<Status> Session::StepDown(std::string successor) {
   co_await writes_.Drain();
   const Leadership before = *gateway_.TakeView()->leadership;
-  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await Submit(HandOver{successor}));
+  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await AskForHandover(writes_, successor));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {

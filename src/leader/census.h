@@ -24,7 +24,8 @@ class Census {
   // The oldest of every node's.
   virtual Holds holds() const = 0;
   virtual std::vector<Timestamp> wall_times() const = 0;
-  // The named node if it may lead, or for an empty name any other node that may.
+  // The named node if it may lead, or for an empty name any other node that may. Fails with
+  // kNoLeader if there is none so far, but the census is not settled.
   virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;
 };
 

@@ -248,6 +248,29 @@ TEST(Handover, ThereAndBackDisturbsNeitherAnIdleClientNorAnOpenScan) {
   EXPECT_EQ(idle.Get(Shipment(2)), "sailed under " + a.name());
 }
 
+TEST(Handover, StraightAfterAnotherWaitsForTheNewLeaderToHearFromASuccessor) {
+  for (const bool named : {false, true}) {
+    TestCluster cluster({.nodes = 2});
+    TestNode& first = cluster.leader();
+    TestNode& second = cluster.follower();
+    Pause fence("election.fenced", second.name());
+    auto there = first.SubmitAsync(HandOver{second.name()});
+    fence.WaitUntilReached();
+    cluster.Block(first, second);
+    fence.Release();
+    cluster.WaitUntil([&] { return second.view()->leading; }, "the first handover");
+
+    TestClient client = second.Connect();
+    const std::string successor = named ? first.name() : "";
+    auto back = client.Call([=](Session& session) { return session.StepDown(successor); });
+    cluster.RunFor(300ms);
+    cluster.Heal();
+    EXPECT_EQ(Outcome(back.get()), "OK");
+    EXPECT_EQ(&cluster.leader(), &first);
+    EXPECT_EQ(Outcome(first.StepDown("nobody")), "ERR");
+  }
+}
+
 TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
   TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 10s}});
   TestNode& old = cluster.leader();
