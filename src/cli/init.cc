@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "cli/options.h"
+#include "cli/store_wait.h"
 #include "cli/subcommands.h"
 #include "log/identity.h"
 #include "net/event_loop.h"
@@ -15,10 +16,13 @@ struct InitOptions {
   StoreOptions store{.create_directory = true};
   Settings settings;
   bool if_needed = false;
+  bool wait = false;
 };
 
 Task<Status> Init(Store& store, InitOptions options) {
-  const Result<Identity> found = co_await LoadIdentity(store);
+  const auto load = [&store] { return LoadIdentity(store); };
+  const Result<Identity> found =
+      co_await (options.wait ? OutwaitOutage<Identity>(store, load) : load());
   if (found.ok() && options.if_needed) {
     fmt::print("{} already holds a cluster, which keeps its settings.\n", options.store.url);
     co_return kOk;
@@ -43,6 +47,7 @@ Action DefineInit(CLI::App& command) {
   AddSettingOptions(command, options->settings);
   command.add_flag("--if-needed", options->if_needed,
                    "Succeed, and change nothing, if the store already holds a cluster");
+  command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));

@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "cli/store_wait.h"
 
 namespace varve {
 namespace {
@@ -16,10 +17,17 @@ constexpr size_t kCompressors = 4;
 
 constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
+constexpr Duration kTurnAwayInterval = 50ms;
 
 Task<Unit> RetireNode(Node& node) {
   co_await node.Retire();
   co_return kOk;
+}
+
+// Clients of a node that is slow to start are better off elsewhere. And a write that had waited at
+// the port for minutes could outlast its token (W6).
+Task<> TurnAwayClients(Listener& listener) {
+  for (co_await Sleep(kRequestTimeout);; co_await Sleep(kTurnAwayInterval)) listener.DropBacklog();
 }
 
 template <typename T>
@@ -43,8 +51,7 @@ NodeProcess::NodeProcess(ServeOptions options)
   for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
 }
 
-Task<Result<Identity>> NodeProcess::ConnectToStore() {
-  CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
+Task<Result<Identity>> NodeProcess::CheckStore() {
   const Result<Identity> identity = co_await LoadIdentity(*store_);
   if (identity.Is(ErrorCode::kNotFound)) {
     co_return MakeError(ErrorCode::kInvalid,
@@ -57,7 +64,11 @@ Task<Result<Identity>> NodeProcess::ConnectToStore() {
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
-  CO_ASSIGN_OR_RETURN(const Identity identity, co_await ConnectToStore());
+  TaskScope until_serving;
+  until_serving.Spawn(TurnAwayClients(*ports.client));
+  CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
+  CO_ASSIGN_OR_RETURN(const Identity identity,
+                      co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
   const Tuning tuning{.fan_out = options_.fan_out,
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
@@ -78,8 +89,10 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                                                .compressors = AddressesOf<Executor>(compressors_)},
                                ports.self, tuning);
   });
-  CO_RETURN_IF_ERROR(co_await RunOn(protocol_, [this] { return node_->Start(); }));
+  CO_RETURN_IF_ERROR(co_await OutwaitOutage<Unit>(
+      *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
 
+  until_serving.Cancel();
   server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),
                                      std::move(ports.client), options_.server);
   spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,

@@ -19,7 +19,7 @@ class NodeProcess {
  public:
   explicit NodeProcess(ServeOptions options);
 
-  // Succeeds once clients are served. It may be cancelled.
+  // Succeeds once clients are served, however long the store is down. It may be cancelled.
   Task<Status> Start(NodePorts ports);
   // Hands over leadership, answers what clients have sent, and closes their connections.
   Task<> Drain();
@@ -38,7 +38,7 @@ class NodeProcess {
   std::vector<Member> Members() const;
 
  private:
-  Task<Result<Identity>> ConnectToStore();
+  Task<Result<Identity>> CheckStore();
 
   const ServeOptions options_;
   EventLoop protocol_;

@@ -30,7 +30,7 @@ Node::Node(NodeEnvironment environment, Member self, Tuning tuning)
 Node::~Node() = default;
 
 Task<Status> Node::Start() {
-  context_ = std::make_unique<NodeContext>(*shared_);
+  if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
   const Instant deadline = Now() + kStartPatience;
   // The newest root's manifest may be collected before we have read it.
   for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {

@@ -26,7 +26,7 @@ class Node {
   ~Node();
 
   // On the protocol executor. Succeeds once the node has a View, which gateways need. Fails if the
-  // newest checkpoint cannot be loaded.
+  // newest checkpoint cannot be loaded, and may then be called again.
   Task<Status> Start();
   // On the protocol executor. Stops standing for election, and if this node leads, hands over and
   // waits a bounded time for the successor. The node goes on serving as a follower.

@@ -33,6 +33,12 @@ void Listener::Start(Handler handler) {
   Attach(std::move(socket_), EPOLLIN);
 }
 
+void Listener::DropBacklog() {
+  for (int i = 0; i < kBacklog; ++i) {
+    if (!Descriptor(accept4(socket_.number(), nullptr, nullptr, SOCK_CLOEXEC)).valid()) return;
+  }
+}
+
 void Listener::OnReady(uint32_t /*events*/) {
   for (int i = 0; i < kAcceptsPerTurn; ++i) {
     Descriptor socket(

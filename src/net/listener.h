@@ -24,6 +24,9 @@ class Listener final : private Pollable {
   // Starts accepting on the current loop, which the listener belongs to from then on.
   void Start(Handler handler);
 
+  // Closes the connections that are waiting to be accepted. Only before Start.
+  void DropBacklog();
+
   // Whether connections are waiting to be accepted. Only after Start.
   bool HasBacklog() const { return descriptor().Readable(); }
 

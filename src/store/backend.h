@@ -45,6 +45,7 @@ class Backend {
   virtual void List(std::string prefix, std::string after, Lane lane,
                     Reply<std::vector<ObjectInfo>> reply) = 0;
   virtual void Delete(std::vector<std::string> names, Reply<Unit> reply) = 0;
+  virtual bool outage() const { return false; }
 };
 
 }  // namespace varve

@@ -47,6 +47,8 @@ class BackedStore : public Store {
     return Send<Unit>(&Backend::Delete, std::move(names));
   }
 
+  bool outage() const override { return backend_->outage(); }
+
  private:
   template <typename T, typename Operation, typename... Args>
   Future<Result<T>> Send(Operation operation, Args... args) {

@@ -55,6 +55,10 @@ class Store {
 
   // Deleting a missing object succeeds. A power cut may undo a delete.
   virtual Future<Status> Delete(std::vector<std::string> names) = 0;
+
+  // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
+  // starting or too busy. A refusal, as of a wrong key, is no outage.
+  virtual bool outage() const { return false; }
 };
 
 }  // namespace varve

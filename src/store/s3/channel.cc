@@ -66,6 +66,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
   for (int attempt = 1;; ++attempt) {
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
+    failing_ = answer.passing();
     if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;
     // A signature is good for 15 minutes, and a node's clock may be further out than that.
     if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {

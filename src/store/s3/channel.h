@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -31,6 +32,8 @@ class S3Channel {
 
   Executor& executor() { return loop_; }
   const S3Settings& settings() const { return settings_; }
+  // Whether the last attempt to end had a passing failure. Any thread may call.
+  bool failing() const { return failing_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
@@ -63,6 +66,7 @@ class S3Channel {
   std::deque<Waiter> waiting_;
   std::array<Hedging, 2> hedging_;  // For gets, and for creates.
   Duration clock_error_{};          // How far the store's clock is ahead of ours.
+  std::atomic<bool> failing_ = false;
   HttpLoop loop_;
 };
 

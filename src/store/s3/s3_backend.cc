@@ -178,6 +178,8 @@ class S3Backend : public Backend {
     Run(bulk_, std::move(reply), DeleteObjects, std::move(names));
   }
 
+  bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
+
  private:
   S3Channel& ChannelOf(Lane lane) {
     if (lane == Lane::kLog) return log_;
