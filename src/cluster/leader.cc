@@ -37,20 +37,20 @@ Leader::Leader(NodeContext& node)
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
-      checkpointer_(node.shared.views,
-                    {.flush = node.shared.environment.flush,
-                     .compaction = node.shared.environment.compaction,
-                     .compressors = node.shared.environment.compressors,
-                     .hurry_bytes_per_second = node.shared.tuning.hurry_bytes_per_second,
-                     .announce =
-                         [this](const CheckpointPtr& checkpoint) {
-                           node_.replica.Prepare(checkpoint);
-                           sequencer_.Announce(checkpoint->manifest().ref);
-                         },
-                     .on_committed =
-                         [this](CheckpointPtr checkpoint) {
-                           collector_.Add(std::move(checkpoint), node_.replica.applied_slot());
-                         }}) {
+      checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
+                                        .compaction = node.shared.environment.compaction,
+                                        .compressors = node.shared.environment.compressors,
+                                        .tuning = &node.shared.tuning,
+                                        .announce =
+                                            [this](const CheckpointPtr& checkpoint) {
+                                              node_.replica.Prepare(checkpoint);
+                                              sequencer_.Announce(checkpoint->manifest().ref);
+                                            },
+                                        .on_committed =
+                                            [this](CheckpointPtr checkpoint) {
+                                              collector_.Add(std::move(checkpoint),
+                                                             node_.replica.applied_slot());
+                                            }}) {
   node_.replica.SetLeading(true);
   tasks_.Spawn(WatchReach());
 }

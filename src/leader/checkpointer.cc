@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "leader/jobs/upload_need.h"
 
 namespace varve {
 namespace {
@@ -14,6 +15,8 @@ Counter published("checkpoints_published", "Checkpoints that this node has commi
 Counter failures("checkpoint_failures",
                  "Flushes, compactions and manifests that failed, and were tried again");
 
+constexpr Duration kPaceInterval = 100ms;
+
 Backoff RetryPauses() { return {50ms, 5s}; }
 
 // How fast the newest sealed generation filled.
@@ -21,6 +24,13 @@ double FillBytesPerSecond(const View& view) {
   const Generation& sealed = *view.generations.end()[-2];
   return static_cast<double>(sealed.bytes()) /
          ((view.last_cut->time.ts - sealed.after_ts()) / 1.0s);
+}
+
+// How fast the large values of a flush were written.
+double BlobBytesPerSecond(const TreeEdit& flush, Duration span) {
+  int64_t bytes = 0;
+  for (const BlobEdit& blob : flush.blobs) bytes += blob.live_change;
+  return static_cast<double>(bytes) / (span / 1.0s);
 }
 
 void Report(std::string_view what, const Error& error) {
@@ -60,12 +70,15 @@ Task<> Checkpointer::FlushLoop() {
     }
     ViewPtr view = views_.Load();
     const std::shared_ptr<const Cut> cut = view->last_cut;
-    hurried_ = FillBytesPerSecond(*view) > static_cast<double>(options_.hurry_bytes_per_second);
+    fill_bytes_per_second_ = FillBytesPerSecond(*view);
     Work flush = [cut,
                   sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
                      Job job) { return Flush(std::move(job), sealed, *cut); };
     view.reset();
-    if (const Status done = co_await RunJob(*options_.flush, std::move(flush), cut); done.ok()) {
+    flushing_since_ = Now();
+    const Status done = co_await RunJob(*options_.flush, std::move(flush), cut);
+    flushing_since_.reset();
+    if (done.ok()) {
       backoff = RetryPauses();
     } else {
       Report("a flush", done.error());
@@ -76,7 +89,11 @@ Task<> Checkpointer::FlushLoop() {
 
 Task<> Checkpointer::CompactLoop() {
   for (Backoff backoff = RetryPauses();;) {
-    while (!NeedsCompaction(*base_)) co_await changed_.Wait();
+    while (!NeedsCompaction(*base_)) {
+      compacting_since_.reset();
+      co_await changed_.Wait();
+    }
+    if (!compacting_since_ || compaction_failing_) compacting_since_ = Now();
     const Status done = co_await RunJob(*options_.compaction, Compact, nullptr);
     // A damaged table may stop compaction for good, but must not stop writes.
     compaction_failing_ = !done.ok();
@@ -93,10 +110,13 @@ Task<> Checkpointer::CompactLoop() {
 Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
   const auto ticket = open_tickets_.insert(views_.Load()->applied_ts());
   Job job{base_, *ticket, cancelled_};
-  if (hurried_) {
+  if (!cut) job.upload_lane = Lane::kCompaction;
+  if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
     PROBE("checkpoint.job_hurried");
     job.compressors = options_.compressors;
   }
+  TaskScope pacing;
+  pacing.Spawn(PaceUploads());
   const Result<TreeEdit> edit = co_await RunOn(
       executor, [work = std::move(work), job = std::move(job)] { return work(job); });
   if (edit.ok()) {
@@ -105,12 +125,30 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   }
   open_tickets_.erase(ticket);
   CO_RETURN_IF_ERROR(edit);
+  if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
 
   publishing_ = true;
   co_await Publish(NextManifest(*edit, cut.get()));
   publishing_ = false;
   changed_.Notify();
   co_return kOk;
+}
+
+Task<> Checkpointer::PaceUploads() {
+  for (;; co_await Sleep(kPaceInterval)) {
+    const ViewPtr view = views_.Load();
+    const Storage& storage = base_->storage();
+    const Tree& tree = base_->manifest().tree;
+    const Backlog backlog{
+        .inflow_bytes_per_second = std::max(fill_bytes_per_second_, blob_bytes_per_second_),
+        .ingest_bytes = view->ingest_bytes(),
+        .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
+                           view->state->settings.checkpoint_interval,
+        .runs_share = static_cast<double>(std::max(tree.row_runs.size(), tree.token_runs.size())) /
+                      static_cast<double>(storage.tuning.runs),
+        .compacting = Elapsed(compacting_since_.value_or(Now()), Now())};
+    storage.store->PaceBulk(UploadNeed(backlog, *options_.tuning));
+  }
 }
 
 Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const {

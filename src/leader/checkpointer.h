@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "layers/view_cell.h"
 #include "leader/jobs.h"
+#include "leader/tuning.h"
 
 namespace varve {
 
@@ -21,7 +22,7 @@ class Checkpointer {
     Executor* compaction = nullptr;
     // Jobs use these too while generations fill faster than `hurry_bytes_per_second`.
     std::vector<Executor*> compressors;
-    size_t hurry_bytes_per_second = 0;
+    const Tuning* tuning = nullptr;
     // Has the log commit a checkpoint whose manifest is durable.
     std::function<void(CheckpointPtr)> announce;
     // Told of the checkpoint that the epoch began with, and of each later one once it is committed.
@@ -42,6 +43,8 @@ class Checkpointer {
   Task<> CompactLoop();
   // Runs a job and commits its result, with a new cut if one is given.
   Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
+  // Keeps telling the store how fast the running jobs need to upload, until it is cancelled.
+  Task<> PaceUploads();
   Manifest NextManifest(const TreeEdit& edit, const Cut* cut) const;
   Task<> Publish(Manifest manifest);
 
@@ -49,7 +52,11 @@ class Checkpointer {
   Options options_;
   CheckpointPtr base_;
   std::multiset<Timestamp> open_tickets_;
-  bool hurried_ = false;
+  // As of the newest flush.
+  double fill_bytes_per_second_ = 0;
+  double blob_bytes_per_second_ = 0;
+  std::optional<Instant> flushing_since_;
+  std::optional<Instant> compacting_since_;
   bool publishing_ = false;
   bool compaction_failing_ = false;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);

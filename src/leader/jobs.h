@@ -24,6 +24,7 @@ struct Job {
   std::shared_ptr<const std::atomic<bool>> cancelled;
   // Other executors, to share the compression of its tables.
   std::vector<Executor*> compressors;
+  Lane upload_lane = Lane::kBulk;
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.

@@ -48,6 +48,7 @@ class BackedStore : public Store {
   }
 
   bool outage() const override { return backend_->outage(); }
+  void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:
   template <typename T, typename Operation, typename... Args>

@@ -14,7 +14,9 @@ namespace varve {
 enum class Lane : uint8_t {
   kLog,     // Records, fences and roots: the lease depends on them.
   kClient,  // A client is waiting.
-  kBulk,    // Checkpoints, compaction and collection. Writes are paced to spare the log's syncs.
+  kBulk,    // Checkpoints, compaction and collection. Writes are paced to spare the log.
+  // Only for creates. It is part of kBulk, but gives way to the rest when writes are held back.
+  kCompaction,
 };
 
 struct GetOptions {
@@ -59,6 +61,9 @@ class Store {
   // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
   // starting or too busy. A refusal, as of a wrong key, is no outage.
   virtual bool outage() const { return false; }
+
+  // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
+  virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 
 }  // namespace varve

@@ -31,7 +31,7 @@ class Rewriter {
   // `blobs` says which are draining.
   Rewriter(Job job, const std::vector<BlobInfo>& blobs)
       : job_(std::move(job)),
-        uploader_(job_.base->storage(), job_.ticket),
+        uploader_(job_.base->storage(), job_.ticket, job_.upload_lane),
         mover_(uploader_, ledger_, blobs) {}
 
   // Fails with kUnavailable once the job is cancelled.

@@ -11,7 +11,8 @@ namespace varve {
 // Stores a job's tables and blobs, a few at a time, while the job builds the next.
 class Uploader {
  public:
-  Uploader(const Storage& storage, Timestamp ticket) : storage_(storage), ticket_(ticket) {}
+  Uploader(const Storage& storage, Timestamp ticket, Lane lane)
+      : storage_(storage), ticket_(ticket), lane_(lane) {}
 
   const Storage& storage() const { return storage_; }
   ObjectId NewId() const { return {ticket_, Executor::Current().Random()}; }
@@ -29,6 +30,7 @@ class Uploader {
 
   Storage storage_;
   Timestamp ticket_;
+  Lane lane_;
   uint64_t table_bytes_ = 0;
   std::deque<Future<Status>> in_flight_;
   TaskScope scope_;

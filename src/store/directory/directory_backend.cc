@@ -15,6 +15,7 @@ class DirectoryBackend : public Backend {
   explicit DirectoryBackend(File root) : directory_(std::move(root)) { TidyAfter(0s); }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
+    if (lane == Lane::kCompaction) lane = Lane::kBulk;
     Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
       return directory_.Create(name, bytes.view(), lane);
     });

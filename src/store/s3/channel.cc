@@ -61,12 +61,14 @@ void S3Channel::LetWaitersIn() {
 }
 
 Task<S3Answer> S3Channel::Retry(const S3Request& request) {
-  const Instant deadline = Now() + kLongestRetrying;
+  Instant deadline = Now() + kLongestRetrying;
   Backoff backoff(25ms, 1s);
   for (int attempt = 1;; ++attempt) {
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
+    // A paced upload is slow by choice.
+    if (request.pace && attempt == 1) deadline = Now() + kLongestRetrying;
     if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;
     // A signature is good for 15 minutes, and a node's clock may be further out than that.
     if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {

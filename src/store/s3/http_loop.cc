@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/async.h"
 #include "base/future.h"
 
 namespace varve {
@@ -15,13 +16,21 @@ constexpr size_t kMaxResponseBytes = 1 * kGiB;
 // One request, which is under way while this lives.
 class Transfer {
  public:
-  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file) : multi_(multi) {
+  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file)
+      : multi_(multi), request_(request) {
     for (const std::string& header : request.headers) AddHeader(header.c_str());
     AddHeader("Expect:");  // Waiting for "100 Continue" would cost each create a round trip.
     Set(CURLOPT_HTTPHEADER, headers_);
     Set(CURLOPT_URL, request.url.c_str());
     Set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
-    if (request.method != "GET") {
+    if (request.pace) {
+      Set(CURLOPT_POST, 1L);
+      Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+      Set(CURLOPT_READFUNCTION, &Transfer::Supply);
+      Set(CURLOPT_READDATA, this);
+      Set(CURLOPT_SEEKFUNCTION, &Transfer::Rewind);
+      Set(CURLOPT_SEEKDATA, this);
+    } else if (request.method != "GET") {
       Set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
       Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
@@ -67,7 +76,34 @@ class Transfer {
     response_.Set(std::move(response));
   }
 
+  // Lets a paced body out, a piece at a time. It runs until it is cancelled.
+  Task<> Pace() {
+    while (true) {
+      co_await starved_.Wait();
+      allowed_ = co_await request_.pace(request_.body.size() - sent_);
+      curl_easy_pause(easy_, CURLPAUSE_CONT);
+    }
+  }
+
  private:
+  static size_t Supply(char* buffer, size_t /*one*/, size_t size, Transfer* transfer) {
+    const std::string_view left = transfer->request_.body.view().substr(transfer->sent_);
+    if (transfer->allowed_ == 0 && !left.empty()) {
+      transfer->starved_.Notify();
+      return CURL_READFUNC_PAUSE;
+    }
+    const size_t copied = left.copy(buffer, std::min(size, transfer->allowed_));
+    transfer->sent_ += copied;
+    transfer->allowed_ -= copied;
+    return copied;
+  }
+
+  // libcurl starts again if a pooled connection turns out to be dead.
+  static int Rewind(Transfer* transfer, curl_off_t offset, int /*from_start*/) {
+    transfer->sent_ = offset;
+    return CURL_SEEKFUNC_OK;
+  }
+
   static size_t Receive(char* data, size_t /*one*/, size_t size, Transfer* transfer) {
     std::string& body = transfer->body_;
     curl_off_t length = 0;
@@ -94,9 +130,13 @@ class Transfer {
   void AddHeader(const char* header) { headers_ = curl_slist_append(headers_, header); }
 
   CURLM* multi_;
+  const HttpRequest& request_;
   CURL* easy_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_{};
+  size_t sent_ = 0;
+  size_t allowed_ = 0;
+  Signal starved_;
   std::string body_;
   Promise<Result<HttpResponse>> response_;
 };
@@ -131,7 +171,9 @@ void HttpLoop::Stop() {
 }
 
 Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
-  Transfer transfer(multi_, request, ca_file_);  // NOLINT(misc-const-correctness): curl writes it.
+  Transfer transfer(multi_, request, ca_file_);
+  TaskScope pacing;
+  if (request.pace) pacing.Spawn(transfer.Pace());
   co_return co_await transfer.response();
 }
 

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <random>
@@ -12,14 +13,19 @@
 #include "base/bytes.h"
 #include "base/executor.h"
 #include "base/result.h"
+#include "base/task.h"
 
 namespace varve {
+
+// Waits until more of a body may be sent, and says how many of the bytes that are left.
+using BodyPace = std::function<Task<size_t>(size_t left)>;
 
 struct HttpRequest {
   std::string method;
   std::string url;
   std::vector<std::string> headers;  // Each "name: value".
   Bytes body;
+  BodyPace pace;  // Optional.
 };
 
 struct HttpResponse {

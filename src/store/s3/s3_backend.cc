@@ -7,6 +7,7 @@
 #include <pugixml.hpp>
 
 #include "store/s3/channel.h"
+#include "store/s3/upload_turns.h"
 
 namespace varve {
 namespace {
@@ -38,12 +39,13 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   co_return Bytes::Copy(body.view().substr(std::min(options.offset, body.size()), options.size));
 }
 
-Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes) {
+Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPace pace) {
   const S3Request request{
       .method = "PUT",
       .key = channel.settings().prefix + name,
       .headers = {{"if-none-match", "*"}, {"content-type", "application/octet-stream"}},
-      .body = bytes};
+      .body = bytes,
+      .pace = std::move(pace)};
   const S3Answer answer = co_await channel.Call(request);
   if (answer.ok()) co_return kOk;
   // Older MinIO says 304 when the bytes are the same.
@@ -56,6 +58,13 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes) {
     if (found.ok() && *found == bytes) co_return kOk;
   }
   co_return MakeError(ErrorCode::kExists, "{} already exists", name);
+}
+
+Task<Status> PutRecord(S3Channel& channel, std::string name, Bytes bytes, UploadRate* rate) {
+  const auto ticket = rate->OnLogCreate(Now(), bytes.size());
+  const Status created = co_await PutObject(channel, std::move(name), std::move(bytes), nullptr);
+  rate->OnLogAnswer(Now(), ticket, created.ok());
+  co_return created;
 }
 
 // Returns the token of the next page, which is empty after the last.
@@ -155,9 +164,17 @@ class S3Backend : public Backend {
         bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
-    // Hashing a blob takes long enough to hold up the gets on the same thread.
-    Run(lane == Lane::kClient ? uploads_ : ChannelOf(lane), std::move(reply), PutObject,
-        std::move(name), std::move(bytes));
+    if (lane == Lane::kLog) {
+      Run(log_, std::move(reply), PutRecord, std::move(name), std::move(bytes), &bulk_rate_);
+    } else if (lane == Lane::kClient) {
+      // Hashing a blob takes long enough to hold up the gets on the same thread.
+      Run(uploads_, std::move(reply), PutObject, std::move(name), std::move(bytes), nullptr);
+    } else {
+      const BodyPace pace = [this, lane](size_t left) {
+        return bulk_turns_.Take(left, /*gives_way=*/lane == Lane::kCompaction);
+      };
+      Run(bulk_, std::move(reply), PutObject, std::move(name), std::move(bytes), pace);
+    }
   }
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
@@ -179,6 +196,7 @@ class S3Backend : public Backend {
   }
 
   bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
+  void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
  private:
   S3Channel& ChannelOf(Lane lane) {
@@ -196,6 +214,8 @@ class S3Backend : public Backend {
         [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
   }
 
+  UploadRate bulk_rate_;
+  UploadTurns bulk_turns_{bulk_rate_};
   S3Channel log_;
   S3Channel client_;
   S3Channel pieces_;

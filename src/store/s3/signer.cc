@@ -86,7 +86,7 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
                   absl::StrJoin(headers, "\n", absl::PairFormatter(":")), names, body_hash);
   headers["authorization"] = Authorization(settings, time, canonical, names);
 
-  HttpRequest http{.method = request.method, .body = request.body};
+  HttpRequest http{.method = request.method, .body = request.body, .pace = request.pace};
   http.url = fmt::format("{}://{}{}{}{}", settings.scheme, settings.host, path,
                          query.empty() ? "" : "?", query);
   for (const auto& [name, value] : headers) {

@@ -15,6 +15,7 @@ struct S3Request {
   std::map<std::string, std::string> query;
   std::map<std::string, std::string> headers;  // Names in lower case.
   Bytes body;
+  BodyPace pace;  // Optional.
 };
 
 HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);

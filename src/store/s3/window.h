@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 
 #include "base/types.h"
+#include "store/s3/quickest.h"
 
 namespace varve {
 
@@ -21,12 +21,8 @@ class Window {
 
   // `full` says whether the window was holding requests back.
   void Record(Instant now, Duration to_first_byte, bool full) {
-    if (now >= period_began_ + kPeriod) {
-      period_began_ = now;
-      quickest_ = {to_first_byte, quickest_[0]};
-    }
-    quickest_[0] = std::min(quickest_[0], to_first_byte);
-    if (to_first_byte > kSpread * std::min(quickest_[0], quickest_[1]) + kAllowedQueue) {
+    quickest_.Record(now, to_first_byte);
+    if (to_first_byte > kSpread * quickest_.time() + kAllowedQueue) {
       size_ = std::max(size_ - 0.5, least_);
     } else if (full) {
       size_ = std::min(size_ + 0.25, most_);
@@ -37,14 +33,11 @@ class Window {
   // Most of an idle store's answers come within this multiple of its quickest.
   static constexpr int kSpread = 3;
   static constexpr Duration kAllowedQueue = 20ms;
-  // The quickest answer is forgotten after one or two of these, since a store may become slower.
-  static constexpr Duration kPeriod = 60s;
 
   double least_;
   double most_;
   double size_;
-  Instant period_began_ = kLongAgo;
-  std::array<Duration, 2> quickest_{Duration::max(), Duration::max()};  // This period's, the last.
+  Quickest quickest_;
 };
 
 }  // namespace varve
