@@ -53,7 +53,8 @@ Task<> Connection::Overlap(TaskScope& scope, Task<> task) {
 }
 
 Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {
-  Session session(gateway);
+  MemoryBudget memory(SIZE_MAX);
+  Session session(gateway, memory);
   TaskScope scope;
   scope.Spawn(ServeRequests(*socket, session));
   co_await socket->hung_up.future();
@@ -62,6 +63,7 @@ Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {
 Task<> Connection::ServeRequests(Socket& socket, Session& session) {
   TaskScope writes;
   while (true) {
+    if (socket.requests.empty()) session.patience().Reset();
     while (socket.requests.empty()) co_await socket.readable.Wait();
     session.MarkArrival();
     for (Request& request : std::exchange(socket.requests, {})) co_await request(session, writes);

@@ -23,6 +23,8 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.hurry_bytes_per_second, 1, 1 * kMiB);
   tuning.compress_records = random.Chance(0.5);
   Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
+  Shake(random, tuning.queue_time, 10us, 50ms);
+  Shake(random, tuning.window_spare_bytes, 1, 4 * kKiB);
   Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
   Shake(random, tuning.fan_out, 1, 3);
   Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);

@@ -29,7 +29,7 @@ void NodeShared::SetMembers(std::vector<Member> members) {
 NodeContext::NodeContext(NodeShared& shared)
     : shared(shared),
       roots(*shared.environment.storage.store, shared.environment.storage.cluster),
-      forwarder(shared.views, shared.tuning.queue_bytes),
+      forwarder(shared.views, shared.tuning),
       replica(shared.environment, shared.tuning, shared.views, roots,
               {.on_verdicts =
                    [this](const std::vector<Verdict>& verdicts) { forwarder.OnVerdicts(verdicts); },

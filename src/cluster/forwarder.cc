@@ -1,9 +1,12 @@
 #include "cluster/forwarder.h"
 
+#include "base/counter.h"
 #include "base/hooks.h"
 
 namespace varve {
 namespace {
+
+Counter shed_writes("shed_writes", "Writes refused early because the cluster was overloaded");
 
 // The leader's deadline is this much earlier, so that its refusal is back before ours.
 constexpr Duration kVerdictTime = 600ms;
@@ -16,42 +19,82 @@ Error Unknown(std::string_view why) {
                    "{}; the write may or may not commit. Send it again with its TOKEN", why);
 }
 
+Error Overloaded(std::string_view why) {
+  return MakeError(ErrorCode::kOverloaded, "{}; nothing was applied. Send it again later", why);
+}
+
 }  // namespace
 
-Forwarder::Forwarder(const ViewCell& views, size_t limit_bytes)
-    : views_(views), limit_bytes_(limit_bytes), origin_(Executor::Current().Random()) {
+Forwarder::Forwarder(const ViewCell& views, const Tuning& tuning)
+    : views_(views),
+      limit_bytes_(tuning.queue_bytes),
+      origin_(Executor::Current().Random()),
+      window_(tuning) {
   tasks_.Spawn(ExpireLoop());
 }
 
 void Forwarder::Submit(std::vector<Submission> submissions) {
   const uint64_t first_sequence = last_sequence_ + 1;
+  const Instant now = Now();
   for (Submission& submission : submissions) {
-    if (bytes_ >= limit_bytes_) {
+    if (held_bytes_ + pending_bytes_ >= limit_bytes_) {
       PROBE("forwarder.full");
-      submission.answer.Set(
-          Error{ErrorCode::kOverloaded,
-                "this node's queue of writes is full; nothing was applied. Send it again later"});
+      submission.answer.Set(Overloaded("this node's queue of writes is full"));
       continue;
     }
-    submission.proposal.id = {origin_, ++last_sequence_};
     const size_t bytes = submission.proposal.bytes();
-    bytes_ += bytes;
-    pending_.emplace_hint(pending_.end(), last_sequence_, Pending{std::move(submission), bytes});
+    Pending pending{.submission = std::move(submission), .bytes = bytes, .submitted_at = now};
+    if (std::holds_alternative<Commit>(pending.submission.proposal.command)) {
+      held_bytes_ += bytes;
+      held_.push_back(std::move(pending));
+    } else {
+      Number(std::move(pending));
+    }
   }
-  Send(pending_.lower_bound(first_sequence));
+  SendFrom(first_sequence);
   submitted_.Notify();
 }
 
 void Forwarder::Connect(Channel channel) {
   channel_ = std::move(channel);
-  Send(pending_.begin());
+  connected_at_ = Now();
+  window_.OnNewLink();
+  SendFrom(0);
 }
 
-void Forwarder::Send(PendingMap::iterator first) {
+void Forwarder::Number(Pending pending) {
+  pending.submission.proposal.id = {origin_, ++last_sequence_};
+  pending_bytes_ += pending.bytes;
+  pending.bytes_ahead = pending_bytes_;
+  pending_.emplace_hint(pending_.end(), last_sequence_, std::move(pending));
+}
+
+void Forwarder::FillWindow() {
+  const Instant now = Now();
+  for (; !held_.empty(); held_.pop_front()) {
+    Pending& next = held_.front();
+    if (now + kVerdictTime >= next.submission.deadline) {
+      Refuse(next, TooLate(next));
+    } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
+      shed_writes.Add();
+      Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
+    } else if (pending_bytes_ < window_.bytes()) {
+      held_bytes_ -= next.bytes;
+      Number(std::move(next));
+    } else {
+      PROBE("forwarder.window_full");
+      return;
+    }
+  }
+}
+
+void Forwarder::SendFrom(uint64_t sequence) {
   if (!channel_) return;
+  FillWindow();
   const ViewPtr view = views_.Load();
   const Instant now = Now();
-  for (auto next = first; next != pending_.end();) {
+  const Timestamp now_ts = view->EstimateTime(now).ts;
+  for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < kMessageBytes; ++next) {
       Pending& pending = next->second;
@@ -60,7 +103,9 @@ void Forwarder::Send(PendingMap::iterator first) {
       if (left <= 0s && !pending.sent) continue;
       if (pending.sent) PROBE("forwarder.resent_in_epoch");
       pending.sent = true;
-      pending.submission.proposal.deadline = view->EstimateTime(now).ts + left;
+      pending.sent_at = now;
+      pending.sent_ts = now_ts;
+      pending.submission.proposal.deadline = now_ts + left;
       forward.proposals.push_back(pending.submission.proposal);
       bytes += pending.bytes;
     }
@@ -69,12 +114,25 @@ void Forwarder::Send(PendingMap::iterator first) {
 }
 
 void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
+  if (pending_.empty()) return;
+  const Instant now = Now();
+  const Timestamp closed = views_.Load()->applied_ts();
   for (const Verdict& verdict : verdicts) {
     if (verdict.id.origin != origin_) continue;
     const auto pending = pending_.find(verdict.id.sequence);
     if (pending == pending_.end()) continue;
+    if (const Pending& decided = pending->second;
+        std::holds_alternative<Commit>(decided.submission.proposal.command)) {
+      window_.OnVerdict(
+          {.bytes_ahead = decided.bytes_ahead,
+           .held = Elapsed(decided.submitted_at, decided.sent_at),
+           .to_judge = (verdict.refusal ? closed : verdict.receipt.ts) - decided.sent_ts,
+           .to_verdict = Elapsed(decided.sent_at, now)},
+          now);
+    }
     Answer(pending, verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
   }
+  if (!held_.empty()) SendFrom(last_sequence_ + 1);
 }
 
 void Forwarder::OnFence() {
@@ -99,13 +157,28 @@ void Forwarder::OnSkip() {
 Forwarder::PendingMap::iterator Forwarder::Answer(PendingMap::iterator pending,
                                                   Result<Receipt> answer) {
   pending->second.submission.answer.Set(std::move(answer));
-  bytes_ -= pending->second.bytes;
+  pending_bytes_ -= pending->second.bytes;
   return pending_.erase(pending);
+}
+
+void Forwarder::Refuse(const Pending& held, Error error) {
+  held.submission.answer.Set(std::move(error));
+  held_bytes_ -= held.bytes;
+}
+
+Error Forwarder::TooLate(const Pending& unsent) const {
+  if (channel_ && connected_at_ <= unsent.submitted_at) {
+    return Overloaded("the leader was too busy to be sent the write in time");
+  }
+  return views_.Load()->damage.value_or(
+      Error{ErrorCode::kNoLeader,
+            "this node could not reach a leader in time; nothing was applied. Send it again, to "
+            "any node"});
 }
 
 Task<> Forwarder::ExpireLoop() {
   for (;;) {
-    while (pending_.empty()) co_await submitted_.Wait();
+    while (pending_.empty() && held_.empty()) co_await submitted_.Wait();
     co_await Sleep(kExpiryInterval);
     const Instant now = Now();
     for (auto next = pending_.begin(); next != pending_.end();) {
@@ -114,12 +187,14 @@ Task<> Forwarder::ExpireLoop() {
       } else if (next->second.sent) {
         next = Answer(next, Unknown("the leader's verdict did not arrive in time"));
       } else {
-        next = Answer(next, views_.Load()->damage.value_or(
-                                Error{ErrorCode::kNoLeader,
-                                      "this node could not reach a leader in time; nothing was "
-                                      "applied. Send it again, to any node"}));
+        next = Answer(next, TooLate(next->second));
       }
     }
+    std::erase_if(held_, [&](const Pending& held) {
+      if (now >= held.submission.deadline) Refuse(held, TooLate(held));
+      return now >= held.submission.deadline;
+    });
+    SendFrom(last_sequence_ + 1);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -7,6 +8,7 @@
 
 #include "base/async.h"
 #include "cluster/messages.h"
+#include "cluster/write_window.h"
 #include "layers/view_cell.h"
 
 namespace varve {
@@ -15,21 +17,24 @@ namespace varve {
 struct Submission {
   Proposal proposal;
   Instant deadline;
+  // It may be refused early while the cluster is overloaded. See PipelineDepth.
+  bool surplus = false;
   Promise<Result<Receipt>> answer;
 };
 
 // Carries this node's commands to the leader, which may be this node, and learns their verdicts
 // from the log (W4). It sends a command to a new epoch only after the fence that ended the old one.
+// Commits wait in order for room in the window. Other commands pass them, so pins can be renewed.
 class Forwarder {
  public:
   using Channel = std::function<void(Forward)>;
 
-  Forwarder(const ViewCell& views, size_t limit_bytes);
+  Forwarder(const ViewCell& views, const Tuning& tuning);
 
   void Submit(std::vector<Submission> submissions);
 
-  // Sends every undecided command, and from now on each new one. The channel keeps order, and leads
-  // to the newest View's epoch.
+  // Sends the undecided commands, and from now on new ones. The channel keeps order, and leads to
+  // the newest View's epoch.
   void Connect(Channel channel);
   void Disconnect() { channel_ = nullptr; }
 
@@ -43,10 +48,21 @@ class Forwarder {
     size_t bytes = 0;
     // In this epoch. If so, only the log can tell whether it commits.
     bool sent = false;
+    Instant submitted_at;
+    // Of its last sending.
+    Instant sent_at;
+    Timestamp sent_ts;
+    size_t bytes_ahead = 0;
   };
   using PendingMap = std::map<uint64_t, Pending>;
 
-  void Send(PendingMap::iterator first);
+  void Number(Pending pending);
+  // Sends the commands from this sequence on, and then the held commits that the window has room
+  // for.
+  void SendFrom(uint64_t sequence);
+  void FillWindow();
+  void Refuse(const Pending& held, Error error);
+  Error TooLate(const Pending& unsent) const;
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);
   Task<> ExpireLoop();
 
@@ -54,9 +70,13 @@ class Forwarder {
   size_t limit_bytes_;
   uint64_t origin_;
   uint64_t last_sequence_ = 0;
+  std::deque<Pending> held_;  // They have no sequence yet.
+  size_t held_bytes_ = 0;
   PendingMap pending_;
-  size_t bytes_ = 0;
+  size_t pending_bytes_ = 0;
+  WriteWindow window_;
   Channel channel_;
+  Instant connected_at_;
   Signal submitted_;
   TaskScope tasks_;
 };

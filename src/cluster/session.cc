@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 
+#include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include "base/codec.h"
@@ -21,6 +22,24 @@ constexpr Duration kTogetherPatience = 1s;
 constexpr Duration kPickupPatience = 1s;
 constexpr Duration kCheckpointPatience = 10min;
 constexpr Duration kHandoverPatience = 15s;
+
+template <typename T>
+Task<Result<T>> NotTried() {
+  co_return Error{ErrorCode::kUnavailable,
+                  "the reads before it on this connection timed out, so this one was not tried"};
+}
+
+// Fails unless memory has at least the first `least` keys.
+Task<Result<Entries>> GetAtHand(const Snapshot& snapshot, std::span<const std::string> keys,
+                                ValueRange part, size_t least) {
+  Entries result{snapshot.ts()};
+  while (result.entries.size() < least) {
+    if (snapshot.GetFromMemory(keys.subspan(result.entries.size()), part, result.entries) == 0) {
+      co_return co_await NotTried<Entries>();
+    }
+  }
+  co_return result;
+}
 
 Task<Result<Entries>> GetWithOthers(Gateway& gateway, const Snapshot& snapshot,
                                     std::string_view key) {
@@ -75,12 +94,14 @@ Task<Result<Entries>> FetchTogether(const Snapshot& snapshot, std::span<const st
 }
 
 Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
-                                  std::span<const std::string> keys) {
+                                  std::span<const std::string> keys, Duration patience) {
   Entries result{snapshot.ts()};
   result.entries.reserve(keys.size());
   if (snapshot.GetFromMemory(keys, {}, result.entries) < keys.size() && keys.size() > 1) {
     // A later key's trouble must not become the first one's.
-    const auto deadline = [limit = Now() + kTogetherPatience] { return limit; };
+    const auto deadline = [limit = Now() + std::min(kTogetherPatience, patience / 2)] {
+      return limit;
+    };
     Result<Entries> together =
         co_await gateway.watchdog().Within(deadline, FetchTogether(snapshot, keys));
     if (together.ok() && !together->entries.empty()) co_return together;
@@ -102,9 +123,9 @@ Task<Result<Receipt>> AskForHandover(WritePipeline& writes, std::string successo
 
 }  // namespace
 
-Task<Result<Snapshot>> Session::Open(When when, Instant began) {
+Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience) {
   NodeShared& node = gateway_.shared();
-  const Instant deadline = began + kRequestTimeout;
+  const Instant deadline = began + patience;
   ReadRequest request{when, when.kind == When::Kind::kAgo ? began : arrived_.value_or(began),
                       node.started_at};
   for (;;) {
@@ -128,7 +149,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began) {
       co_return MakeError(ErrorCode::kLagging,
                           "this node could not catch up within {} ms; it has applied timestamp {}. "
                           "Try another node",
-                          kRequestTimeout / 1ms, view->applied_ts());
+                          patience / 1ms, view->applied_ts());
     }
     view.reset();
     if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
@@ -144,15 +165,20 @@ template <typename T, typename Function>
 Task<Result<T>> Session::Read(When when, Function read) {
   if (!writes_.idle() && when.kind != When::Kind::kAt) co_await writes_.Drain();
   const Instant began = Now();
+  const Duration patience = patience_.At(began);
+  absl::Cleanup failed = [&] { patience_.OnFailure(began, Now()); };
   for (;;) {
     CheckpointId tried;
     Error error;
     {
-      CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await Open(when, began));
+      MemoryBudget::Share fetching(memory_);
+      CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, patience));
+      snapshot.ChargeTo(fetching);
       const auto deadline = [&] {
-        return began + std::max(kRequestTimeout, TransferTime(snapshot.transfer_bytes()));
+        return began + std::max(patience, TransferTime(snapshot.transfer_bytes()));
       };
-      Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot));
+      Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot, patience));
+      if (result.ok()) std::move(failed).Cancel();
       if (!result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kCorrupt)) co_return result;
       tried = snapshot.view().checkpoint->id();
       error = result.error();
@@ -173,22 +199,27 @@ Task<Result<T>> Session::Read(When when, Function read) {
 
 Task<Result<Timestamp>> Session::Resolve(When when) {
   return Read<Timestamp>(
-      when, [](const Snapshot& snapshot) -> Task<Result<Timestamp>> { co_return snapshot.ts(); });
+      when, [](const Snapshot& snapshot, Duration /*patience*/) -> Task<Result<Timestamp>> {
+        co_return snapshot.ts();
+      });
 }
 
 Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, ValueRange part) {
-  return Read<Entries>(when, [keys = std::move(keys), part](const Snapshot& snapshot) {
-    return GetAll(snapshot, keys, part);
-  });
+  return Read<Entries>(when,
+                       [keys = std::move(keys), part](const Snapshot& snapshot, Duration patience) {
+                         return patience > 0s ? GetAll(snapshot, keys, part)
+                                              : GetAtHand(snapshot, keys, part, keys.size());
+                       });
 }
 
 // A lone key waits for other connections' keys. The later ones of a pipeline do not, since each
 // would take a turn, and its reply a system call.
 Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> keys) {
   const bool lone = std::exchange(first_since_arrival_, false) && keys.size() == 1;
-  return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot) {
+  return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot, Duration patience) {
+    if (patience == 0s) return GetAtHand(snapshot, keys, {}, 1);
     return lone ? GetWithOthers(gateway_, snapshot, keys.front())
-                : GetFirstFew(gateway_, snapshot, keys);
+                : GetFirstFew(gateway_, snapshot, keys, patience);
   });
 }
 
@@ -200,15 +231,16 @@ Task<> Session::Warm(Timestamp ts, std::string key) {
 }
 
 Task<Result<Page>> Session::Range(When when, RangeQuery query) {
-  return Read<Page>(
-      when, [query = std::move(query)](const Snapshot& snapshot) { return snapshot.Range(query); });
+  return Read<Page>(when, [query = std::move(query)](const Snapshot& snapshot, Duration patience) {
+    return patience > 0s ? snapshot.Range(query) : NotTried<Page>();
+  });
 }
 
 Task<Result<std::vector<HistoryEntry>>> Session::History(std::string key, size_t limit) {
-  return Read<std::vector<HistoryEntry>>(When::Latest(),
-                                         [key = std::move(key), limit](const Snapshot& snapshot) {
-                                           return snapshot.History(key, limit);
-                                         });
+  return Read<std::vector<HistoryEntry>>(
+      When::Latest(), [key = std::move(key), limit](const Snapshot& snapshot, Duration patience) {
+        return patience > 0s ? snapshot.History(key, limit) : NotTried<std::vector<HistoryEntry>>();
+      });
 }
 
 Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
@@ -240,7 +272,8 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
 
 Task<Result<std::vector<PinStatus>>> Session::Pins() {
   return Read<std::vector<PinStatus>>(
-      When::Latest(), [](const Snapshot& snapshot) -> Task<Result<std::vector<PinStatus>>> {
+      When::Latest(),
+      [](const Snapshot& snapshot, Duration /*patience*/) -> Task<Result<std::vector<PinStatus>>> {
         const View& view = snapshot.view();
         const Timestamp now = view.EstimateTime(Now()).steady();
         std::vector<PinStatus> pins;
@@ -254,9 +287,11 @@ Task<Result<std::vector<PinStatus>>> Session::Pins() {
 }
 
 Task<Result<Settings>> Session::GetSettings() {
-  return Read<Settings>(When::Latest(), [](const Snapshot& snapshot) -> Task<Result<Settings>> {
-    co_return snapshot.view().state->settings;
-  });
+  return Read<Settings>(
+      When::Latest(),
+      [](const Snapshot& snapshot, Duration /*patience*/) -> Task<Result<Settings>> {
+        co_return snapshot.view().state->settings;
+      });
 }
 
 Task<Result<CheckpointId>> Session::Checkpoint() {

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "cluster/gateway.h"
+#include "cluster/read_patience.h"
 #include "cluster/read_point.h"
 #include "cluster/write_pipeline.h"
 #include "layers/snapshot.h"
@@ -41,7 +42,9 @@ struct PinStatus {
 // may still commit.
 class Session {
  public:
-  explicit Session(Gateway& gateway) : gateway_(gateway), writes_(gateway) {}
+  // Values count against `memory` while they are being fetched.
+  Session(Gateway& gateway, MemoryBudget& memory)
+      : gateway_(gateway), memory_(memory), writes_(gateway) {}
 
   // Says that every request that will be made before the next such call has now reached this
   // process. Pipelined LATEST reads then share one round trip to the leader. Without this call, a
@@ -50,6 +53,9 @@ class Session {
     arrived_ = Now();
     first_since_arrival_ = true;
   }
+
+  // Reset it whenever every request that has reached this machine is answered.
+  ReadPatience& patience() { return patience_; }
 
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
@@ -75,13 +81,16 @@ class Session {
 
  private:
   // Waits for a View that may answer a read at `when`, whose turn came at `began`.
-  Task<Result<Snapshot>> Open(When when, Instant began);
+  Task<Result<Snapshot>> Open(When when, Instant began, Duration patience);
   // Runs `read` on a snapshot at `when`. If an object has gone, tries again on a newer checkpoint.
+  // `read` is also given its patience, and must start no fetch if that is zero.
   template <typename T, typename Function>
   Task<Result<T>> Read(When when, Function read);
 
   Gateway& gateway_;
+  MemoryBudget& memory_;
   WritePipeline writes_;
+  ReadPatience patience_;
   std::optional<Instant> arrived_;
   bool first_since_arrival_ = false;
 };

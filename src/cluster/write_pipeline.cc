@@ -39,24 +39,27 @@ Task<> WritePipeline::Drain() {
 }
 
 Task<Result<Receipt>> WritePipeline::Write(Command command) {
-  ++unanswered_;
-  const absl::Cleanup answered = [this] {
-    if (--unanswered_ == 0) drained_.Notify();
+  const Instant now = Now();
+  const absl::Cleanup answered = [this, place = unanswered_.Add(now)] {
+    unanswered_.Remove(place);
+    if (idle()) drained_.Notify();
   };
   Turn& turn = turns_.emplace_back();
   NodeShared& node = gateway_.shared();
   Submission submission{.proposal = {.session = session_, .command = std::move(command)}};
   Proposal& proposal = submission.proposal;
   // Its turn comes only after the writes before it.
-  const Instant now = Now();
-  const Instant turn_deadline =
-      unanswered_ > 1 ? std::max(last_deadline_, now + kRequestTimeout) : now + kRequestTimeout;
+  const Instant turn_deadline = unanswered_.size() > 1
+                                    ? std::max(last_deadline_, now + kRequestTimeout)
+                                    : now + kRequestTimeout;
   submission.deadline = last_deadline_ =
       std::min(turn_deadline + TransferTime(proposal.bytes()), now + kTransferTimeout);
 
   std::optional<OpenTickets::Hold> ticket;
   Status prepared = kOk;
   if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
+    // An empty commit stands in for reads.
+    submission.surplus = unanswered_.surplus() && !commit->ops.empty();
     if (!commit->token.empty()) proposal.fingerprint = Fingerprint(*commit);
     const size_t threshold = SeparationThreshold(proposal, node);
     if (std::ranges::any_of(commit->ops,

@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "cluster/forwarder.h"
 #include "cluster/gateway.h"
+#include "cluster/pipeline_depth.h"
 
 namespace varve {
 
@@ -17,7 +18,7 @@ class WritePipeline {
 
   Future<Result<Receipt>> Submit(Command command);
 
-  bool idle() const { return unanswered_ == 0; }
+  bool idle() const { return unanswered_.size() == 0; }
   // Waits until every command has its answer.
   Task<> Drain();
 
@@ -35,7 +36,7 @@ class WritePipeline {
   uint64_t session_;
   std::list<Turn> turns_;
   Instant last_deadline_ = kLongAgo;
-  size_t unanswered_ = 0;
+  PipelineDepth unanswered_;
   Signal drained_;
   TaskScope tasks_;
 };

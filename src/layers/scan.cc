@@ -144,6 +144,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     cursor->NextKey();
   }
   transfer_bytes_ += rows.bytes();
+  CO_RETURN_IF_ERROR(Charge());
   page.keys = rows.memory();
   CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage));
   co_return page;
@@ -178,6 +179,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     if (turn.Spend(row.payload.size())) co_await Yield();
   }
 
+  CO_RETURN_IF_ERROR(Charge());
   CO_ASSIGN_OR_RETURN(auto values, co_await rows.Finish(view_->checkpoint->storage()));
   for (size_t i = 0; i < history.size(); ++i) {
     if (history[i].value) history[i].value = std::move(values[i].value);

@@ -63,6 +63,7 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
   Entry entry{.version = row->ts, .value_size = pointer.value_size};
   if (part.size > 0 && part.offset < pointer.value_size) {
     transfer_bytes_ += std::min(part.size, pointer.value_size - part.offset);
+    CO_RETURN_IF_ERROR(Charge());
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
                                                             part.offset, part.size));
   }

@@ -27,6 +27,10 @@ struct Tuning {
 
   // Bounds each queue of writes and of records. One message may always pass.
   size_t queue_bytes = 64 * kMiB;
+  // How long a node lets its commits queue on the way to the judge, and how many bytes of them it
+  // may send on top of that, which evens out the nodes' shares.
+  Duration queue_time = 50ms;
+  size_t window_spare_bytes = 32 * kKiB;
   // Recent records that the leader keeps for followers that reconnect.
   size_t backlog_bytes = 32 * kMiB;
   // The most followers that the leader pushes records to. They relay them to the rest.

@@ -135,6 +135,9 @@ void Connection::Pump(std::string_view fresh) {
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
   if (client.reply.size() > 0) stream_.Write(client.reply.bytes());
   if (finished_) tasks_.Spawn(Finish());
+  if (ReadPatience& patience = client.session.patience(); patience.worn() && caught_up()) {
+    patience.Reset();
+  }
   Settle();
   pumping_ = false;
 }
@@ -187,6 +190,11 @@ bool Connection::replies_backed_up() const {
   const Client& client = interpreter_.client();
   return stream_.queued_bytes() + client.reply.size() >=
          (client.needs_login() ? kMaxUnsentBeforeLogin : kMaxUnsentBytes);
+}
+
+bool Connection::caught_up() const {
+  return parsed_ == Outcome::kIncomplete && input_.empty() && interpreter_.idle() &&
+         !interpreter_.has_reads() && !stream_.HasUnreadInput();
 }
 
 // A drain lets a request or a transaction that has begun come to its end.

@@ -48,6 +48,7 @@ class Connection final : private Stream::Handler {
   Task<> Finish();
 
   bool replies_backed_up() const;
+  bool caught_up() const;
   bool past_last_request() const;
   bool IsStale();
   void WatchBacklog();

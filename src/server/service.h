@@ -4,10 +4,10 @@
 #include <chrono>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "cache/cache.h"
 #include "cluster/node.h"
 #include "server/info.h"
-#include "server/memory_budget.h"
 #include "server/options.h"
 #include "server/scan_table.h"
 

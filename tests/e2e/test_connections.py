@@ -189,6 +189,22 @@ def test_large_values_are_overloaded_until_a_stalled_holder_is_closed(start_node
     assert db("SET", "k", bytes(5 * MIB)) == "OK"
 
 
+def test_values_that_there_is_no_room_for_are_not_fetched(start_node, connect):
+    node = start_node(client_buffers="16MiB", store_delay="300ms", cache_disk=0)
+    values = {f"k{number}": random.Random(number).randbytes(5 * MIB) for number in range(12)}
+    readers = {key: connect(node) for key in values}
+    for key, reader in readers.items():
+        assert reader("SET", key, values[key]) == "OK"
+    before = node.info()["varve_store_read_bytes"]
+    for key, reader in readers.items():
+        reader.send(frame("GET", key))
+    replies = {key: reader.read() for key, reader in readers.items()}
+    refused = [reply.word for key, reply in replies.items() if reply != values[key]]
+    assert set(refused) == {"OVERLOADED"}
+    assert node.info()["varve_store_read_bytes"] - before < len(values) * 5 * MIB
+    wait_until(lambda: node.info()["varve_buffer_bytes"] == 0)
+
+
 def test_the_largest_holder_is_closed_when_memory_runs_out(start_node, connect):
     node = start_node(client_buffers="8MiB")
     modest, greedy = connect(node), connect(node)

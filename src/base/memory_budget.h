@@ -7,14 +7,15 @@
 #include "base/result.h"
 #include "base/types.h"
 
-namespace varve::resp {
+namespace varve {
 
 // What all of a node's connections hold together. As it fills, they first stop working ahead, then
 // large requests and replies are refused, and at last the largest holders are closed. Any thread
 // may use it.
 class MemoryBudget {
  public:
-  // One connection's part. It moves in coarse steps, so small requests never touch the total.
+  // One connection's part, or one read's. It moves in coarse steps, so small requests never touch
+  // the total.
   class Share {
    public:
     explicit Share(MemoryBudget& budget) : budget_(budget) {}
@@ -28,6 +29,15 @@ class MemoryBudget {
       if (bytes == bytes_) return;
       budget_.used_.fetch_add(bytes - bytes_, std::memory_order_relaxed);
       bytes_ = bytes;
+    }
+
+    // Like Set, unless there is no room for so large a reply.
+    Status Raise(size_t bytes) {
+      const size_t before = bytes_;
+      Set(bytes);
+      if (bytes <= kSmallBytes || budget_.used() <= budget_.most_admitted()) return kOk;
+      Set(before);
+      return budget_.Refusal();
     }
 
    private:
@@ -49,8 +59,7 @@ class MemoryBudget {
 
   // The largest request or reply to take on now.
   size_t room() const {
-    const size_t most = limit_ / 4 * 3;
-    return std::max(kSmallBytes, most - std::min(most, used()));
+    return std::max(kSmallBytes, most_admitted() - std::min(most_admitted(), used()));
   }
 
   Error Refusal() const {
@@ -66,8 +75,10 @@ class MemoryBudget {
   }
 
  private:
+  size_t most_admitted() const { return limit_ / 4 * 3; }
+
   size_t limit_;
   alignas(64) std::atomic<size_t> used_ = 0;
 };
 
-}  // namespace varve::resp
+}  // namespace varve

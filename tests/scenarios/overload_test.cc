@@ -1,0 +1,193 @@
+// Clients that keep sending whatever becomes of their earlier requests.
+#include <list>
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "tests/scenarios/test_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+constexpr Duration kTick = 10ms;
+
+void SetStoreLatency(TestCluster& cluster, Duration latency) {
+  cluster.store().conditions().least_latency = cluster.store().conditions().most_latency = latency;
+}
+
+Commit Row(int number) {
+  return Write(OpKind::kPut, fmt::format("k{}", number % 100), std::string(1000, 'v'));
+}
+
+// Sends writes at a set rate, over 20 connections to each follower.
+class Crowd {
+ public:
+  struct Tally {
+    std::map<std::string, int> outcomes;
+    Duration longest{};
+  };
+
+  explicit Crowd(TestCluster& cluster) : cluster_(cluster) {
+    for (size_t i = 0; i < 40; ++i) clients_.push_back(cluster.follower(i % 2).Connect());
+  }
+
+  // Gives the answers that came meanwhile.
+  Tally Offer(int per_second, Duration length) {
+    Tally tally;
+    for (const Duration end = now_ + length; now_ < end; now_ += kTick) {
+      for (int i = 0; i < per_second * kTick / 1s; ++i, ++sent_) {
+        waiting_.emplace_back(now_, clients_[sent_ % clients_.size()].SubmitAsync(Row(sent_)));
+      }
+      cluster_.RunFor(kTick);
+      waiting_.remove_if([&](auto& write) {
+        if (!write.second.ready()) return false;
+        ++tally.outcomes[Outcome(write.second.get())];
+        tally.longest = std::max(tally.longest, now_ - write.first);
+        return true;
+      });
+    }
+    return tally;
+  }
+
+ private:
+  TestCluster& cluster_;
+  std::deque<TestClient> clients_;
+  std::list<std::pair<Duration, Pending<Result<Receipt>>>> waiting_;
+  Duration now_{};
+  int sent_ = 0;
+};
+
+// Its log takes about 700 rows a second.
+class Overload : public testing::Test {
+ protected:
+  Overload() { SetStoreLatency(cluster_, 40ms); }
+
+  TestCluster cluster_{{.node = {.tuning = {.record_bytes = 8 * kKiB}}}};
+  Crowd crowd_{cluster_};
+};
+
+TEST_F(Overload, TheExcessIsRefusedEarlyAndTheRestCommits) {
+  crowd_.Offer(1500, 5s);
+  Crowd::Tally tally = crowd_.Offer(1500, 5s);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK"), Key("OVERLOADED")));
+  EXPECT_GT(tally.outcomes["OK"], 5 * 600);
+  EXPECT_LT(tally.longest, 1s);
+
+  crowd_.Offer(400, 1s);
+  tally = crowd_.Offer(400, 2s);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
+  EXPECT_LT(tally.longest, 100ms);
+  crowd_.Offer(0, 1s);
+  cluster_.ExpectMatchesOracle();
+}
+
+TEST_F(Overload, PinsAndWritersThatWaitForTheirAnswersAreNotRefused) {
+  crowd_.Offer(1500, 5s);
+  TestClient patient = cluster_.follower().Connect();
+  for (int round = 0; round < 4; ++round) {
+    std::vector<Pending<Result<Receipt>>> answers;
+    answers.reserve(51);
+    for (int i = 0; i < 50; ++i) answers.push_back(patient.SubmitAsync(Row(i)));
+    answers.push_back(cluster_.follower().SubmitAsync(
+        AddPin{.ts = cluster_.follower().view()->applied_ts(), .lifetime = 1min}));
+    EXPECT_GT(crowd_.Offer(1500, 1s).outcomes["OVERLOADED"], 0);
+    for (auto& answer : answers) ASSERT_EQ(Outcome(answer.get()), "OK");
+  }
+}
+
+TEST_F(Overload, ADeepPipelineIsOnlySlowed) {
+  TestClient client = cluster_.follower().Connect();
+  std::list<Pending<Result<Receipt>>> answers;
+  for (int i = 0; i < 6000; ++i) {
+    answers.push_back(client.SubmitAsync(Row(i)));
+    if (answers.size() < 1000) continue;
+    ASSERT_EQ(Outcome(answers.front().get()), "OK");
+    answers.pop_front();
+  }
+  EXPECT_GT(cluster_.probe("forwarder.window_full"), 0);
+}
+
+TEST_F(Overload, TheBacklogOfAFailoverIsServed) {
+  crowd_.Offer(500, 1s);
+  cluster_.leader().Freeze();
+  EXPECT_THAT(crowd_.Offer(500, 10s).outcomes, ElementsAre(Key("OK")));
+}
+
+TEST_F(Overload, TheBacklogOfAStalledStoreIsServed) {
+  crowd_.Offer(500, 1s);
+  cluster_.store().SetStalled(true);
+  Crowd::Tally tally = crowd_.Offer(500, 2s);
+  cluster_.store().SetStalled(false);
+  tally.outcomes.merge(crowd_.Offer(500, 10s).outcomes);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
+}
+
+TEST_F(Overload, TheBacklogOfTwoSlowSecondsIsServed) {
+  crowd_.Offer(500, 1s);
+  SetStoreLatency(cluster_, 120ms);
+  Crowd::Tally tally = crowd_.Offer(500, 2s);
+  SetStoreLatency(cluster_, 40ms);
+  tally.outcomes.merge(crowd_.Offer(500, 10s).outcomes);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
+}
+
+TEST(DistantStore, IsNotOverload) {
+  TestCluster cluster;
+  Crowd crowd(cluster);
+  crowd.Offer(1000, 1s);
+  SetStoreLatency(cluster, 400ms);
+  const Crowd::Tally tally = crowd.Offer(1000, 6s);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
+  EXPECT_LT(tally.longest, 1s);
+}
+
+// A node with nothing cached, and a pipeline of reads to it.
+class ReadBacklog : public testing::Test {
+ protected:
+  static constexpr int kRows = 40;
+
+  ReadBacklog() {
+    for (int i = 0; i < kRows; ++i) cluster_.Put(std::to_string(i), value_);
+    cluster_.Cycle();
+  }
+
+  std::vector<Pending<std::string>> Send(TestClient& client) {
+    std::vector<Pending<std::string>> answers;
+    answers.reserve(kRows);
+    for (int i = 0; i < kRows; ++i) answers.push_back(client.GetAsync(std::to_string(i)));
+    return answers;
+  }
+
+  const std::string value_ = std::string(100'000, 'v');
+  TestCluster cluster_;
+};
+
+TEST_F(ReadBacklog, FailsTogetherAndTheNextReadGetsItsFullTime) {
+  TestClient client = cluster_.AddNode().Connect();
+  cluster_.Put("in memory", "here");
+  SimStore::Trap stuck(cluster_.store(), {StoreOp::kGet, "blobs/"}, Fate::kHold);
+  auto answers = Send(client);
+  auto at_hand = client.GetAsync("in memory");
+  cluster_.RunFor(kRequestTimeout + 1500ms);
+  ASSERT_TRUE(at_hand.ready());
+  EXPECT_EQ(at_hand.get(), "here");
+  for (auto& answer : answers) EXPECT_EQ(answer.get(), "UNAVAILABLE");
+
+  auto next = client.GetAsync("7");
+  cluster_.RunFor(3s);
+  stuck.Release();
+  EXPECT_EQ(next.get(), value_);
+}
+
+TEST_F(ReadBacklog, IsNotFailedForItsLength) {
+  TestClient client = cluster_.AddNode().Connect();
+  SetStoreLatency(cluster_, 400ms);
+  for (auto& answer : Send(client)) EXPECT_EQ(answer.get(), value_);
+}
+
+}  // namespace
+}  // namespace varve::sim
