@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -53,6 +55,16 @@ Result<File> File::Open(const std::string& name, int flags) const {
   if (fd >= 0) return File(fd, std::move(path));
   if (errno != ENOENT || (flags & O_CREAT) != 0) return SystemError("open", path);
   return MakeError(ErrorCode::kNotFound, "{} is missing", path);
+}
+
+std::optional<File> File::OpenIfCached(const std::string& name) const {
+  // A time of access would be a write to the journal.
+  const open_how how{.flags = O_RDONLY | O_CLOEXEC | O_NOATIME | O_NONBLOCK,
+                     .resolve = RESOLVE_CACHED};
+  const auto fd = static_cast<int>(syscall(SYS_openat2, fd_, name.c_str(), &how, sizeof(how)));
+  if (fd < 0) return std::nullopt;
+  posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM);
+  return File(fd, name);
 }
 
 Status File::MakeDirectory(const std::string& name) const {

@@ -35,6 +35,8 @@ class File {
   // Opens a path under this directory with open(2)'s flags. Fails with kNotFound if it is missing,
   // unless the flags would create it.
   Result<File> Open(const std::string& name, int flags) const;
+  // Never blocks: opens a file for reads at random places, if the kernel has its name in memory.
+  std::optional<File> OpenIfCached(const std::string& name) const;
   // Succeeds if it exists. Not durable until this directory is synced.
   Status MakeDirectory(const std::string& name) const;
   // In no order, and without the names that start with a dot. Call once.

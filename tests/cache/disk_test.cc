@@ -1,4 +1,5 @@
 #include "base/async.h"
+#include "cache/disk/disk_cache.h"
 #include "tests/cache/pieces.h"
 #include "tests/store/harness.h"
 
@@ -110,6 +111,17 @@ Task<int> LoadAtOnce(Cache& cache, Piece table, uint64_t blocks) {
   int loaded = 0;
   for (const auto& load : loads) loaded += (co_await load).ok();
   co_return loaded;
+}
+
+TEST_F(DiskCacheTest, PageCacheIsReadWithoutAWorkerThoughTheFileIsNotOpen) {
+  Fill(8);
+  Restart();
+  const auto file = File::OpenDirectory(directory_ / "cache/units", false)
+                        ->OpenIfCached(Files().front().filename());
+  if (!file || !file->ReadIfResident(0, 1)) GTEST_SKIP() << "this file system cannot";
+  const uint64_t waits = CounterTotal("cache_disk_waits");
+  EXPECT_EQ(LoadUnits(0, 8), 0);
+  EXPECT_EQ(CounterTotal("cache_disk_waits"), waits);
 }
 
 TEST_F(DiskCacheTest, MissesInOneUnitShareAGet) {

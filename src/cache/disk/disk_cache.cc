@@ -4,8 +4,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/counter.h"
+
 namespace varve {
 namespace {
+
+Counter waits("cache_disk_waits", "Reads of the disk cache that had to go to a worker thread.");
 
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 // Bounds the index's memory, which is about 200 bytes a unit.
@@ -56,6 +60,7 @@ Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, boo
     return Answer::Ready(Bytes::Copy(unwritten.view().substr(wanted.offset, wanted.size)));
   }
   if (auto bytes = directory_.ReadIfResident(unit, wanted)) return Answer::Ready(std::move(bytes));
+  waits.Add();
   const Promise<std::optional<Bytes>> promise;
   readers_.Post([this, unit, wanted, promise] {
     std::optional<Bytes> bytes = directory_.Read(unit, wanted);

@@ -50,7 +50,13 @@ std::optional<Bytes> UnitDirectory::Read(const Piece& unit, Span wanted) {
 std::optional<Bytes> UnitDirectory::ReadIfResident(const Piece& unit, Span wanted) {
   const std::string name = UnitName(cluster_, unit);
   const Span span = PagesOf(unit, wanted);
-  const std::optional<Bytes> pages = open_files_.ReadIfResident(name, span.offset, span.size);
+  const std::shared_lock no_removal(removing_, std::try_to_lock);
+  if (!no_removal) return std::nullopt;
+  std::optional<Bytes> pages = open_files_.ReadIfResident(name, span.offset, span.size);
+  // A large cache has far more files than may be kept open.
+  if (const std::optional<File> file = pages ? std::nullopt : directory()->OpenIfCached(name)) {
+    pages = file->ReadIfResident(span.offset, span.size);
+  }
   return pages ? FromPages(name, pages->view(), wanted) : std::nullopt;
 }
 
@@ -62,8 +68,12 @@ Status UnitDirectory::Write(const Piece& unit, std::string_view bytes) {
 
 void UnitDirectory::Remove(const Piece& unit) {
   const std::string name = UnitName(cluster_, unit);
+  // Whoever lets go of a deleted file last waits for the disk. So this holds it until readers that
+  // must not block have done with it.
+  const Result<File> held = directory()->Open(name, O_PATH);
   unlinkat(directory()->fd(), name.c_str(), 0);
   open_files_.Forget(name);
+  const std::lock_guard readers_done(removing_);
 }
 
 std::shared_ptr<const File> UnitDirectory::directory() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,7 @@ class UnitDirectory {
 
   // Nothing if the file is missing or damaged.
   std::optional<Bytes> Read(const Piece& unit, Span wanted);
-  // Never blocks: also gives nothing unless the file is open and the range is in the page cache.
+  // Never blocks: also gives nothing unless the kernel has the file and the range in memory.
   std::optional<Bytes> ReadIfResident(const Piece& unit, Span wanted);
 
   Status Write(const Piece& unit, std::string_view bytes);
@@ -40,6 +41,7 @@ class UnitDirectory {
   const std::string path_;
   const ClusterId cluster_;
   OpenFiles open_files_;
+  std::shared_mutex removing_;
   mutable std::mutex mutex_;
   std::shared_ptr<const File> directory_;
 };
