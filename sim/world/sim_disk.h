@@ -36,6 +36,13 @@ class SimDisk : public UnitStore {
     if (const auto found = Find(unit); found != units_.end()) Erase(found);
   }
 
+  std::vector<Piece> List() const override {
+    std::vector<Piece> units;
+    for (const auto& [key, bytes] : units_)
+      units.push_back({key.kind, key.object, 0, key.offset, key.size});
+    return units;
+  }
+
   uint64_t bytes() const override { return bytes_; }
   uint64_t budget() const override { return budget_; }
 

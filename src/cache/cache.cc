@@ -63,7 +63,7 @@ class TieredCache : public Cache {
   }
 
   void ExpectTables(std::vector<Piece> tables) override {
-    if (disk_) disk_->ExpectTables(std::move(tables));
+    if (disk_) disk_->ExpectTables(tables);
   }
 
   void SetMembers(std::vector<std::string> addresses, std::string_view leader) override {

@@ -83,7 +83,8 @@ class Cache {
   // Brings this node's share of whole tables to its disk, gently. It skips what it cannot get,
   // and goes on if the caller gives up.
   virtual Task<> Prefetch(std::vector<Piece> tables) = 0;
-  // All the live tables. Their size decides how large that share is.
+  // All the live tables. Their size decides how large that share is, and others soon leave the
+  // disk.
   virtual void ExpectTables(std::vector<Piece> tables) = 0;
   // The peer addresses of the live nodes, and of the leader. After the first call it prefetches all
   // the live tables.

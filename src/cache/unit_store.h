@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "cache/cache.h"
 
@@ -30,7 +31,11 @@ class UnitStore {
   virtual void Add(const Piece& unit, Bytes bytes) = 0;
   virtual void Discard(const Piece& unit) = 0;
 
+  // Slow. The units have no object_size.
+  virtual std::vector<Piece> List() const = 0;
+
   virtual uint64_t bytes() const = 0;
+  // It may change.
   virtual uint64_t budget() const = 0;
 };
 

@@ -15,6 +15,8 @@ Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered
 constexpr Duration kDiskPatience = 250ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
+// As long as the leader waits for nodes that still read an older checkpoint (G2).
+constexpr Duration kDropAfter = 10s;
 constexpr uint64_t kLargestAnnounced = 1 * kGiB;
 
 }  // namespace
@@ -140,20 +142,32 @@ Task<> UnitTier::Prefetch(std::vector<Piece> tables) {
   return copier_.BringAll(UnitsToKeep(tables));
 }
 
-void UnitTier::ExpectTables(std::vector<Piece> tables) {
+void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
   uint64_t bytes = 0;
   for (const Piece& table : tables) bytes += table.size;
   share_.SetTableBytes(bytes);
-  const std::lock_guard lock(mutex_);
-  live_tables_ = std::move(tables);
+  std::vector<Piece> replaced;
+  for (const Piece& table : live_tables_.Replace(tables)) {
+    for (const UnitPart& part : PartsOf(table, table_unit_bytes_)) replaced.push_back(part.unit);
+  }
+  if (!replaced.empty()) peers_.Spawn(DropLater(std::move(replaced)));
 }
 
 Task<> UnitTier::Stock() {
   co_await Sleep(kStockAfter);
-  std::unique_lock lock(mutex_);
-  std::vector<Piece> tables = live_tables_;
-  lock.unlock();
-  copier_.Add(UnitsToKeep(tables), Copier::Need::kStock);
+  copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
+  co_await DropLater(std::move(inherited_));
+}
+
+// Replaced tables were read until just now, so eviction would keep them and drop their successors.
+Task<> UnitTier::DropLater(std::vector<Piece> units) {
+  co_await Sleep(kDropAfter);
+  for (const Piece& unit : units) {
+    if (unit.kind != ObjectKind::kTable || live_tables_.Contains(unit.object)) continue;
+    copier_.Forget(unit);
+    units_->Discard(unit);
+    co_await Yield();
+  }
 }
 
 std::vector<Piece> UnitTier::UnitsToKeep(const std::vector<Piece>& tables) const {

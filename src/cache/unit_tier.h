@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "cache/copier.h"
+#include "cache/live_tables.h"
 
 namespace varve {
 
@@ -28,8 +28,9 @@ class UnitTier {
   // For a table that a peer has announced.
   void PrefetchNew(ObjectId table, uint64_t size);
   Task<> Prefetch(std::vector<Piece> tables);
-  void ExpectTables(std::vector<Piece> tables);
-  // Once, when the node knows its peers: brings its share of the tables, with no time limit.
+  void ExpectTables(const std::vector<Piece>& tables);
+  // Once, when the node knows its peers: brings its share of the tables, with no time limit, and
+  // drops those that were replaced while it was away.
   Task<> Stock();
 
   uint64_t bytes() const { return units_->bytes(); }
@@ -37,6 +38,8 @@ class UnitTier {
  private:
   Task<Result<Bytes>> Fetch(UnitPart part);
   Task<PeerAnswer> FindAnywhere(UnitPart part);
+  // Drops the units among these whose tables are not live by then.
+  Task<> DropLater(std::vector<Piece> units);
   // Those that belong on this node's disk.
   std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
 
@@ -45,12 +48,12 @@ class UnitTier {
   const uint64_t table_unit_bytes_;
   Peers& peers_;
   RecentMisses misses_{units_->budget() / table_unit_bytes_};
-  Share share_{peers_, units_->budget()};
+  Share share_{peers_, *units_};
   CopyPace pace_;
   Home home_{store_, *units_, peers_, share_, misses_, pace_};
   Copier copier_{*units_, peers_, home_, pace_};
-  std::mutex mutex_;
-  std::vector<Piece> live_tables_;
+  LiveTables live_tables_;
+  std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.
 };
 
 }  // namespace varve

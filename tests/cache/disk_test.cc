@@ -212,6 +212,12 @@ TEST_F(DiskCacheTest, FullDiskOnlyCausesMisses) {
   EXPECT_TRUE(Eventually([&] { return LoadUnits(0, 8) == 0 && FileBytes() > 8 * kUnit; }));
 }
 
+TEST_F(DiskCacheTest, BudgetIsNoMoreThanTheFileSystemHasRoomFor) {
+  const uint64_t capacity = fs::space(directory_.path()).capacity;
+  const auto disk = DiskCache::Open(kCluster, {0, 2 * capacity, directory_ / "other"});
+  EXPECT_LT((*disk)->budget(), capacity);
+}
+
 TEST_F(DiskCacheTest, FilesStayWithinTheBudgetEvenWhenItIsLowered) {
   for (uint64_t unit = 0; unit < 128; ++unit) {
     for (int repeat = 0; repeat < 3; ++repeat) LoadUnits(unit, unit + 1);

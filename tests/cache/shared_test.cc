@@ -200,6 +200,17 @@ TEST_F(SharedCacheTest, CopiesGoOnAfterAPickupGivesUp) {
   EXPECT_EQ(hosts_[0].cache->disk_bytes(), table_.size);
 }
 
+TEST_F(SharedCacheTest, ReplacedTableLeavesTheDisksOnceNobodyCanBeReadingIt) {
+  const Piece kept = WholeObject(3, kUnit);
+  box_.objects().Write(NameOf(kept), ContentOf(kept));
+  AddHosts(2, kGiB, {table_, kept});
+  for (const Host& host : hosts_) host.cache->ExpectTables({kept});
+  box_.RunFor(9s);
+  for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table_.size + kept.size);
+  box_.RunFor(2s);
+  for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), kept.size);
+}
+
 TEST_F(SharedCacheTest, LeaderIsNobodysHome) {
   AddHosts(4);
   SetLeader(0);

@@ -14,6 +14,7 @@ Counter waits("cache_disk_waits", "Reads of the disk cache that had to go to a w
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 // Bounds the index's memory, which is about 200 bytes a unit.
 constexpr uint64_t kMaxUnits = 1 << 20;
+constexpr uint64_t kMostLeftFree = 256 * kMiB;
 constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
 
 uint64_t ExpectedUnits(const CacheOptions& options) {
@@ -33,12 +34,14 @@ Result<std::unique_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
     const std::lock_guard lock(cache->mutex_);
     if (cache->Insert(unit) == nullptr) cache->directory_.Remove(unit);
   }
+  cache->FitBudget();
   cache->TidyLater();
   return cache;
 }
 
 DiskCache::DiskCache(ClusterId cluster, const CacheOptions& options)
-    : budget_(options.disk_bytes),
+    : limit_(options.disk_bytes),
+      budget_(limit_),
       directory_(options.directory, cluster),
       policy_(ExpectedUnits(options)) {}
 
@@ -96,6 +99,14 @@ void DiskCache::Discard(const Piece& unit) {
   writer_.Post([this, unit] { directory_.Remove(unit); });
 }
 
+std::vector<Piece> DiskCache::List() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Piece> units;
+  units.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) units.push_back(entry.unit);
+  return units;
+}
+
 uint64_t DiskCache::bytes() const {
   const std::lock_guard lock(mutex_);
   return policy_.charge();
@@ -105,13 +116,14 @@ uint64_t DiskCache::bytes() const {
 uint64_t DiskCache::Charge(const Piece& unit) const {
   const uint64_t blocks =
       (PagesOf(unit, {0, unit.size}).size + kDiskBlockBytes - 1) / kDiskBlockBytes;
-  return std::max((blocks + 1) * kDiskBlockBytes, budget_ / kMaxUnits);
+  return std::max((blocks + 1) * kDiskBlockBytes, limit_ / kMaxUnits);
 }
 
 DiskCache::Entry* DiskCache::Insert(const Piece& unit) {
   const PieceKey key(unit);
-  if (unit.size > kMaxUnitBytes || Charge(unit) > budget_ || entries_.contains(key)) return nullptr;
-  EvictDownTo(budget_ - Charge(unit));
+  const uint64_t budget = budget_;
+  if (unit.size > kMaxUnitBytes || Charge(unit) > budget || entries_.contains(key)) return nullptr;
+  EvictDownTo(budget - Charge(unit));
   Entry& entry = entries_[key];
   entry.unit = unit;
   policy_.Add(entry, key.hash, Charge(unit));
@@ -154,8 +166,21 @@ Status DiskCache::ClaimAgain() {
   return kOk;
 }
 
+// Otherwise a disk that fills before the limit would keep its old units for ever, and take no new.
+void DiskCache::FitBudget() {
+  const std::optional<uint64_t> free = directory_.FreeBytes();
+  const uint64_t taken = unwritten_bytes_ + std::min(limit_ / 16, kMostLeftFree);
+  const uint64_t room = free ? std::max(bytes() + *free, taken) - taken : limit_;
+  if (room < limit_ && !std::exchange(warned_of_room_, true)) {
+    spdlog::warn("the disk cache has room for only {} of the {} MiB that --cache-disk allows",
+                 room / kMiB, limit_ / kMiB);
+  }
+  budget_ = std::min(room, limit_);
+}
+
 void DiskCache::TidyLater() {
   writer_.PostAfter(1s, [this] {
+    FitBudget();
     resting_ = false;
     directory_.CloseDeleted();
     TidyLater();

@@ -25,6 +25,7 @@ class DiskCache : public UnitStore {
   bool Accepts(const Piece& unit) const override;
   void Add(const Piece& unit, Bytes bytes) override;
   void Discard(const Piece& unit) override;
+  std::vector<Piece> List() const override;
   uint64_t bytes() const override;
   uint64_t budget() const override { return budget_; }
 
@@ -43,13 +44,17 @@ class DiskCache : public UnitStore {
   // These run on the writer.
   void Write(const Piece& unit, const Bytes& bytes);
   Status ClaimAgain();
+  void FitBudget();
   void TidyLater();
 
-  const uint64_t budget_;
+  const uint64_t limit_;
+  std::atomic<uint64_t> budget_;  // The limit, or less while the file system lacks room.
   UnitDirectory directory_;
   std::atomic<uint64_t> unwritten_bytes_ = 0;
   std::atomic<bool> resting_ = false;  // After a failed write, for a second.
-  bool failing_ = false;               // The writer's own.
+  // The writer's own.
+  bool failing_ = false;
+  bool warned_of_room_ = false;
 
   mutable std::mutex mutex_;
   absl::node_hash_map<PieceKey, Entry, PieceKey::Hash> entries_;

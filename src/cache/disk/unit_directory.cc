@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 namespace varve {
@@ -24,6 +25,12 @@ Status UnitDirectory::Claim() {
 }
 
 bool UnitDirectory::Vanished() const { return directory()->Deleted(); }
+
+std::optional<uint64_t> UnitDirectory::FreeBytes() const {
+  struct statvfs status{};
+  if (fstatvfs(directory()->fd(), &status) != 0 || status.f_blocks == 0) return std::nullopt;
+  return status.f_bavail * status.f_frsize;
+}
 
 Result<std::vector<Piece>> UnitDirectory::ListUnits() {
   ASSIGN_OR_RETURN(const std::vector<File::Entry> entries, directory()->Entries());

@@ -23,6 +23,8 @@ class UnitDirectory {
   Status Claim();
   // Whether the claimed directory has been deleted.
   bool Vanished() const;
+  // In its file system, if that says.
+  std::optional<uint64_t> FreeBytes() const;
   // Also deletes other clusters' units.
   Result<std::vector<Piece>> ListUnits();
 
