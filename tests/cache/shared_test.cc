@@ -251,6 +251,24 @@ TEST_F(SharedCacheTest, SilentPeerCostsOneShortWaitAndIsUsedAgainWhenItAnswers) 
   EXPECT_GT(hosts_[1].cache->disk_bytes(), 0);
 }
 
+TEST_F(SharedCacheTest, BusyPeerThatFallsSilentCostsAShortWaitWheneverItDoes) {
+  AddHosts(2);
+  box_.objects().conditions() = {.least_latency = 150ms, .most_latency = 150ms};
+  uint64_t value = 0;
+  for (Duration busy = 200ms; busy < 400ms; busy += 10ms) {
+    std::vector<Future<Result<Bytes>>> reads;
+    for (const Instant end = Now() + busy; Now() < end; box_.RunFor(5ms)) {
+      reads.push_back(StartRead(0, Part(blob_, ++value, 10)));
+    }
+    hosts_[1].process->Pause();
+    const Instant paused_at = Now();
+    for (auto& read : reads) ASSERT_TRUE(box_.Run(std::move(read)).ok());
+    EXPECT_LT(Now() - paused_at, 310ms + 150ms) << "and then the store's time";
+    hosts_[1].process->Resume();
+    box_.RunFor(5s);
+  }
+}
+
 TEST_F(SharedCacheTest, PeerWithNoDiskIsSkippedAlikeByAll) {
   AddHosts(3);
   AddHosts(1, /*disk_bytes=*/0);

@@ -14,7 +14,8 @@ Counter failures("cache_peer_failures", "Times a peer was passed over for not an
 constexpr uint64_t kLargeReplyBytes = 128 * kKiB;
 // A peer that is late may only be waiting for the store. A ping tells, and it has longer to answer
 // that while other replies are coming.
-constexpr Duration kPingAfter = 100ms;
+constexpr Duration kPingAfter = 40ms;
+constexpr Duration kPingSpacing = 100ms;
 constexpr Duration kSilentPatience = 200ms;
 constexpr Duration kSlowPatience = 1s;
 constexpr Duration kDialPatience = 2s;
@@ -62,7 +63,7 @@ void PeerClient::OnReply(const Bytes& message) {
   found->second.answer.Set(bytes);
   awaited_bytes_ -= question.most_bytes();
   awaited_.erase(found);
-  ++replies_;
+  heard_at_ = Now();
 }
 
 void PeerClient::Fail() {
@@ -95,23 +96,30 @@ Task<> PeerClient::WatchUntilFailure() {
       co_await stirred_.Wait();
       continue;
     }
-    const uint64_t replies = replies_;
-    co_await Sleep(kPingAfter);
-    if (awaited_.empty()) continue;
-    const Duration waited = Elapsed(awaited_.begin()->second.since, Now());
-    if (waited < kPingAfter) continue;
-    const Duration patience = replies_ == replies ? kSilentPatience : kSlowPatience;
-    if (waited > kOverdueAfter || !co_await AnswersPing(patience)) {
+    const Instant since = awaited_.begin()->second.since;
+    if (Now() < since + kPingAfter) {
+      co_await SleepUntil(since + kPingAfter);
+    } else if (Now() > since + kOverdueAfter || !co_await AnswersPing(kSilentPatience)) {
       PROBE("cache.peer_fell_silent");
       co_return;
+    } else {
+      co_await Sleep(kPingSpacing);
     }
   }
 }
 
 Task<bool> PeerClient::AnswersPing(Duration patience) {
+  const auto deadline = [this, patience, sent_at = Now()] {
+    return std::max(sent_at, std::min(heard_at_, sent_at + kSlowPatience)) + patience;
+  };
+  co_return (co_await Within(deadline, Ping())).ok();
+}
+
+Task<Status> PeerClient::Ping() {
   const Promise<PeerAnswer> answer;
   Send({Want::kPing}, answer);
-  co_return (co_await answer.future().OrAt(Now() + patience, std::nullopt)).has_value();
+  if (co_await answer.future()) co_return kOk;
+  co_return Error{ErrorCode::kUnavailable, {}};
 }
 
 }  // namespace varve

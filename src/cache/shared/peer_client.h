@@ -38,7 +38,9 @@ class PeerClient {
 
   Task<> Run();
   Task<> WatchUntilFailure();
+  // `patience` is for silence: other replies start it again, for a while.
   Task<bool> AnswersPing(Duration patience);
+  Task<Status> Ping();
 
   Transport& transport_;
   Ring& ring_;
@@ -48,7 +50,7 @@ class PeerClient {
   // never wait for them.
   std::array<std::unique_ptr<Link>, 2> links_;
   uint64_t requests_ = 0;
-  uint64_t replies_ = 0;
+  Instant heard_at_ = kLongAgo;
   std::map<uint64_t, Awaited> awaited_;
   uint64_t awaited_bytes_ = 0;
   Signal stirred_;
