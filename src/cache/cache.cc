@@ -74,6 +74,7 @@ class TieredCache : public Cache {
   void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }
 
   Task<std::optional<Bytes>> FindRecord(std::string name) override {
+    if (peers_.meeting()) disk_->YieldToReplay();
     return records_.Find(std::move(name));
   }
 

@@ -8,10 +8,7 @@ namespace {
 // With its frame, a slice is one packet where packets are largest.
 constexpr uint64_t kSliceBytes = 56 * kKiB;
 constexpr size_t kMostFills = 4;
-// Enough to keep the pace with peers 25 ms away.
-constexpr size_t kMostPaced = 12;
-constexpr size_t kMostRushed = 6;
-constexpr uint64_t kBacklogPerRushed = 96 * kMiB;
+constexpr size_t kMostCopiesAtLeader = 4;
 // A home with more than this to fetch is cold, and takes whole units as fast as they come.
 constexpr uint64_t kColdHomeBytes = 32 * kMiB;
 constexpr Duration kDiskPatience = 1s;
@@ -80,49 +77,51 @@ void Copier::Finish(const Piece& unit) {
 void Copier::StartJobs() {
   if (queued_home_bytes_ > kColdHomeBytes) home_.SetCold(true);
   if (queued_home_bytes_ == 0) home_.SetCold(false);
-  while (!queue_.empty()) {
-    const std::optional<Way> way = WayFor(queue_.begin()->first);
-    if (!way) return;
-    const Piece unit = queue_.begin()->second;
+  pace_.SetBacklog(queued_bytes_);
+  if (jobs_.empty()) window_.ForgetPeers();
+  while (!queue_.empty() && MayStart(queue_.begin()->first)) {
+    const auto [rank, unit] = *queue_.begin();
     Dequeue(jobs_.at(PieceKey(unit)));
-    ++running_[static_cast<size_t>(*way)];
-    peers_.Spawn(Run(unit, *way));
+    size_t& running = rank.elsewhere ? copying_ : filling_;
+    ++running;
+    peers_.Spawn(Run(unit, running));
   }
 }
 
-std::optional<Copier::Way> Copier::WayFor(const Rank& rank) const {
-  if (!rank.elsewhere) {
-    return running(Way::kFill) < kMostFills ? std::optional(Way::kFill) : std::nullopt;
-  }
-  const size_t may_rush = std::min<size_t>(queued_bytes_ / kBacklogPerRushed, kMostRushed);
-  if (running(Way::kRushed) < may_rush) return Way::kRushed;
-  return running(Way::kPaced) < kMostPaced ? std::optional(Way::kPaced) : std::nullopt;
+bool Copier::MayStart(const Rank& rank) const {
+  if (!rank.elsewhere) return filling_ < kMostFills;
+  if (copying_ >= kMostCopiesAtLeader && peers_.ring().spares_self()) return false;
+  return copying_ < window_.Size(queued_bytes_);
 }
 
-Task<> Copier::Run(Piece unit, Way way) {
+Task<> Copier::Run(Piece unit, size_t& running) {
   if (!units_.Contains(unit) && co_await DiskAccepts(unit)) {
     // Its home may have changed while it was queued.
     if (peers_.Place(unit).home) {
       std::ignore = co_await home_.Fill({unit, {}});
     } else {
-      co_await Copy(unit, way);
+      co_await Copy(unit);
     }
   }
   const std::lock_guard lock(mutex_);
-  --running_[static_cast<size_t>(way)];
+  --running;
   Finish(unit);
   StartJobs();
 }
 
-Task<> Copier::Copy(Piece unit, Way way) {
+Task<> Copier::Copy(Piece unit) {
   std::string bytes;
   bytes.reserve(unit.size);
   while (bytes.size() < unit.size) {
     const UnitPart slice{unit, {bytes.size(), std::min(kSliceBytes, unit.size - bytes.size())}};
-    if (way != Way::kRushed) co_await pace_.Turn(slice.wanted.size);
-    const PeerAnswer answer = co_await peers_.Ask(peers_.Place(unit), {Want::kUnit, slice.piece()});
-    if (!answer) co_return;
+    co_await pace_.Turn(slice.wanted.size);
+    const Placement placement = peers_.Place(unit);
+    const Instant asked_at = Now();
+    const PeerAnswer answer = co_await peers_.Ask(placement, {Want::kUnit, slice.piece()});
+    if (!answer || !placement.peer) co_return;
     bytes.append(answer->view());
+    const std::lock_guard lock(mutex_);
+    window_.Record(*placement.peer, Elapsed(asked_at, Now()));
   }
   if (co_await DiskAccepts(unit)) units_.Add(unit, Bytes(std::move(bytes)));
 }

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "cache/copy_pace.h"
+#include "cache/copy_window.h"
 #include "cache/home.h"
 
 namespace varve {
@@ -14,9 +14,7 @@ namespace varve {
 // Brings whole units of tables to this node's disk, where no reader waits for them. It skips those
 // that it cannot get. Any executor may call.
 //
-// A copy asks for one slice at a time, and many share the pace, so that no home sends a burst. With
-// a long backlog a few copies rush: each asks for its next slice as soon as it has the last. That
-// fills an idle link, and adds only those few slices to the queue of a busy one.
+// A copy asks for one slice at a time, and several share the pace, so that no home sends a burst.
 class Copier {
  public:
   // Why a unit is wanted, the most urgent first.
@@ -49,17 +47,15 @@ class Copier {
     std::optional<Queue::iterator> queued;  // Empty once it has begun.
     std::vector<Promise<Unit>> waiters;
   };
-  enum class Way : uint8_t { kFill, kPaced, kRushed };
 
   // These need the lock.
   void Dequeue(Job& job);
   void Finish(const Piece& unit);
   void StartJobs();
-  std::optional<Way> WayFor(const Rank& rank) const;
-  size_t running(Way way) const { return running_[static_cast<size_t>(way)]; }
+  bool MayStart(const Rank& rank) const;
 
-  Task<> Run(Piece unit, Way way);
-  Task<> Copy(Piece unit, Way way);
+  Task<> Run(Piece unit, size_t& running);
+  Task<> Copy(Piece unit);
   Task<bool> DiskAccepts(Piece unit);
 
   UnitStore& units_;
@@ -73,7 +69,9 @@ class Copier {
   uint64_t batches_ = 0;
   uint64_t queued_bytes_ = 0;
   uint64_t queued_home_bytes_ = 0;
-  std::array<size_t, 3> running_{};
+  size_t filling_ = 0;
+  size_t copying_ = 0;
+  CopyWindow window_;
 };
 
 }  // namespace varve

@@ -40,7 +40,9 @@ Task<Result<Bytes>> Home::Fetch(UnitPart part) {
   }
   const Result<Bytes> whole = co_await *fill;
   // An object that is cut short may still hold the piece.
-  if (whole.Is(ErrorCode::kCorrupt)) co_return co_await get_alone();
+  if (whole.Is(ErrorCode::kCorrupt) || whole.Is(ErrorCode::kOverloaded)) {
+    co_return co_await get_alone();
+  }
   CO_RETURN_IF_ERROR(whole);
   // A slice would keep the whole unit in memory.
   co_return Bytes::Copy(whole->view().substr(part.wanted.offset, part.wanted.size));
@@ -83,15 +85,22 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   const Span whole{0, unit.size};
   // It may have landed since the caller looked.
   if (std::optional<Bytes> held = co_await units_.Read(unit, whole, false)) co_return *held;
+  // It was queued before this node took the lead, and has another home by now.
+  if (peers_.ring().spares_self()) co_return Error{ErrorCode::kOverloaded, "this node leads"};
   std::vector<Bytes> slices;
+  bool former_has_it = true;
   for (uint64_t done = 0; done < unit.size; done += slices.back().size()) {
-    Span next{done, unit.size - done};
-    if (waiting_ == 0 && !cold_) {
-      next.size = std::min(next.size, kSliceBytes);
-      co_await pace_.Turn(next.size);
+    const bool hurried = (waiting_ > 0 || cold_) && !pace_.yielding();
+    UnitPart next{unit, {done, std::min(unit.size - done, kSliceBytes)}};
+    if (!hurried) co_await pace_.Turn(next.wanted.size);
+    PeerAnswer slice;
+    if (former_has_it) slice = co_await AskFormerHome(next, waiting_ > 0);
+    former_has_it = slice.has_value();
+    if (!slice) {
+      if (hurried) next.wanted.size = unit.size - done;
+      CO_ASSIGN_OR_RETURN(slice, co_await AskStore(next));
     }
-    CO_ASSIGN_OR_RETURN(Bytes slice, co_await Bring({unit, next}, waiting_ > 0));
-    slices.push_back(std::move(slice));
+    slices.push_back(*std::move(slice));
   }
   const Bytes bytes = Joined(slices, unit.size);
   units_.Add(unit, bytes);
@@ -99,23 +108,30 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
 }
 
 Task<Result<Bytes>> Home::GetAlone(UnitPart part) {
-  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await Bring(part, /*for_reader=*/true));
-  if (part.wanted.size == part.unit.size) units_.Add(part.unit, bytes);
-  co_return bytes;
+  PeerAnswer bytes = co_await AskFormerHome(part, /*for_reader=*/true);
+  if (!bytes) {
+    CO_ASSIGN_OR_RETURN(bytes, co_await AskStore(part));
+  }
+  if (part.wanted.size == part.unit.size) units_.Add(part.unit, *bytes);
+  co_return *std::move(bytes);
 }
 
-Task<Result<Bytes>> Home::Bring(UnitPart part, bool for_reader) {
+Task<PeerAnswer> Home::AskFormerHome(UnitPart part, bool for_reader) {
   const Ring& ring = peers_.ring();
   const Placement former = for_reader ? ring.PlaceFormerly(part.unit) : ring.Place(part.unit);
   PeerAnswer bytes = co_await peers_.Ask(former, {Want::kHeld, part.piece()});
   if (bytes) {
     PROBE("cache.former_home_had_it");
-  } else {
-    CO_ASSIGN_OR_RETURN(bytes, co_await FetchPiece(store_, part.piece(), Lane::kClient));
-    stalled_ = false;
+    brought_at_ = Now();
   }
+  co_return bytes;
+}
+
+Task<Result<Bytes>> Home::AskStore(UnitPart part) {
+  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await FetchPiece(store_, part.piece(), Lane::kClient));
+  stalled_ = false;
   brought_at_ = Now();
-  co_return *std::move(bytes);
+  co_return bytes;
 }
 
 }  // namespace varve

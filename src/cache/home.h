@@ -40,8 +40,9 @@ class Home {
   Task<Result<Bytes>> FillAlone(Piece unit);
   // It keeps what is a whole unit.
   Task<Result<Bytes>> GetAlone(UnitPart part);
-  // From the unit's former home, or else the store. Only a reader may trouble the leader.
-  Task<Result<Bytes>> Bring(UnitPart part, bool for_reader);
+  // Only a reader may trouble the leader.
+  Task<PeerAnswer> AskFormerHome(UnitPart part, bool for_reader);
+  Task<Result<Bytes>> AskStore(UnitPart part);
   Task<> TryStore(Piece piece);
 
   Store& store_;

@@ -33,6 +33,8 @@ class UnitTier {
   // drops those that were replaced while it was away.
   Task<> Stock();
 
+  void YieldToReplay() { pace_.YieldToReplay(); }
+
   uint64_t bytes() const { return units_->bytes(); }
 
  private:

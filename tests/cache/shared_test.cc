@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "cache/copy_pace.h"
+#include "cache/copy_window.h"
 #include "cache/shared/messages.h"
 #include "cache/shared/ring.h"
 #include "sim/world/sandbox.h"
@@ -178,7 +179,7 @@ TEST_F(SharedCacheTest, AnnouncedTableIsCopiedAtThePaceAndTheStoreServesItOnce) 
   unit_bytes_ = kMiB;
   AddHosts(4);
   SetLeader(0);
-  const Piece table = WholeObject(3, CopyPace::kBytesPerSecond);
+  const Piece table = WholeObject(3, CopyPace::kUsualBytesPerSecond);
   const Bytes bytes = ContentOf(table);
   box_.objects().Write(NameOf(table), bytes);
   hosts_[0].cache->Keep(table.object, bytes);
@@ -209,6 +210,24 @@ TEST_F(SharedCacheTest, ReplacedTableLeavesTheDisksOnceNobodyCanBeReadingIt) {
   for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), table_.size + kept.size);
   box_.RunFor(2s);
   for (const Host& host : hosts_) EXPECT_EQ(host.cache->disk_bytes(), kept.size);
+}
+
+TEST_F(SharedCacheTest, UnitsTrickleWhileAStartingNodeReplaysTheLog) {
+  unit_bytes_ = kMiB;
+  AddHosts(1);
+  const Piece table = WholeObject(3, 8 * kMiB);
+  box_.objects().Write(NameOf(table), ContentOf(table));
+  Cache& cache = *hosts_[0].cache;
+  cache.MeetAt("n0");
+  std::vector<Future<Result<Bytes>>> reads;
+  for (uint64_t unit = 0; unit < 8; ++unit) {
+    std::ignore = RunOn(hosts_[0].process->executor(), [&] { return cache.FindRecord("log/1"); });
+    reads.push_back(StartRead(0, Part(table, unit * kMiB, 100)));
+    box_.RunFor(100ms);
+  }
+  EXPECT_LE(cache.disk_bytes(), 3 * kMiB);
+  box_.RunFor(700ms);
+  for (auto& read : reads) EXPECT_TRUE(read.ready() && read.Take().ok());
 }
 
 TEST_F(SharedCacheTest, LeaderIsNobodysHome) {
@@ -396,6 +415,19 @@ TEST_F(StrangePeerTest, ReplyOverItsLimitCostsTheLink) {
   hosts_[0].cache->MeetAt("test");
   box_.RunFor(50ms);
   EXPECT_TRUE(dropped);
+}
+
+TEST(CopyWindow, ShrinksWhileSlicesAreLateButNotWithALongBacklog) {
+  CopyWindow window;
+  const auto size_after = [&](const std::string& peer, Duration wait) {
+    for (int slice = 0; slice < 1000; ++slice) window.Record(peer, wait);
+    return window.Size(0);
+  };
+  EXPECT_EQ(size_after("near", 1ms), 16);
+  EXPECT_EQ(size_after("far", 30ms), 16) << "that peer is merely distant";
+  EXPECT_EQ(size_after("near", 30ms), 2);
+  EXPECT_EQ(window.Size(10 * kGiB), 8);
+  EXPECT_EQ(size_after("near", 5ms), 16);
 }
 
 TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {

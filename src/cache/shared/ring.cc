@@ -37,6 +37,11 @@ size_t Ring::homes() const {
   return peers_.size() + (Spared() ? 0 : 1);
 }
 
+bool Ring::spares_self() const {
+  const std::lock_guard lock(mutex_);
+  return Spared() == own_seed_;
+}
+
 Placement Ring::Place(const Piece& unit, bool spare_leader) const {
   const auto score = [hash = PieceKey(unit).hash](uint64_t seed) {
     return SplitMix(hash ^ seed).Fraction();

@@ -35,6 +35,7 @@ class Ring {
   Placement PlaceFormerly(const Piece& unit) const;
   // How many nodes are homes.
   size_t homes() const;
+  bool spares_self() const;
 
  private:
   struct Peer {
