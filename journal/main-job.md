@@ -63,6 +63,56 @@ rows, 4,000 reads and 2,000 writes a second, a checkpoint every 500 ms, about 10
 
 So the benchmark does not replace the tests that force a race or a shape of tree.
 
+### Writes that outlive their run
+
+A `--rerun` on separate machines, straight after an overloaded run, reported 949 wrong answers. The guess was that
+the earlier run's writes in doubt had committed late. To test it, a driver that logged every write offered 10,000 writes
+a second to three nodes through a router capped at 8 Mbit/s. Then the cap was lifted and a rerun started at once.
+
+| Three times | | | |
+| --- | --- | --- | --- |
+| Closed sockets still sending after the driver's exit | 253, with 5.9 MB | 330, with 8.6 MB | 234, with 4.5 MB |
+| Wrong answers in the rerun | 4,766 | 4,224 | 1,367 |
+| Commits to those keys that neither run had seen acknowledged | 2,098 | 2,111 | 665 |
+| The latest, after its driver's last reply | 10 s | 13 s | 13 s |
+
+`HISTORY` gave each such commit. Every value carried the number of a write of the earlier run that had got `UNKNOWN`
+when its driver dropped the connection, and every delete was matched with its own such `DELETE`. Each "wrong" read was
+exactly the key's state at its timestamp, left by one of those commits. The rest were `CONFLICT`s on those keys, and in
+the last two runs each condition was checked to be false after one. So the nodes were right. The writes had waited in the
+**driver's kernel**, which goes on delivering after `close`. No node can know their age, and Varve promises nothing about it.
+The original 949 left no such log, and only fit this pattern.
+
+The guess had also blamed the nodes' queues. But when a driver was killed at 80,000 writes a second, with three nodes on one
+core and a store 400 ms away, the last commit came 1.2 s later.
+
+| Way to make a rerun safe | |
+| --- | --- |
+| Put the run's number in each value | A late delete has no value, and would need excusing after the fact. |
+| Hand the writes in doubt to the next run | A killed driver hands over nothing, and conditions on the hottest keys would go unjudged. |
+| Wait until nothing has committed for a while | The kernel's retries are many seconds apart, so silence proves nothing. |
+| **Reset closed connections, and wait out the nodes' own limits** | The checker stays as it is. It costs up to 50 s, and only after a run with doubts. |
+
+With that, three more such reruns had no wrong answer. Six single runs under deep overload had none in 27.7 million: two
+each with narrow links coming and going, with three nodes on one core at 60,000 writes a second, and with such nodes also
+paused in turn. A key with a write in doubt has its conditions excused, so the first and last kinds check less.
+
+## Scans over a slow round trip
+
+A scan that asks for one page of 1,000 rows at a time needs each in 9 ms. Larger pages would do until the 4 MiB limit, but
+they hold a node's link for longer, and all 70 MB/s would still leave one node. So the scan is cut into ranges. Six nodes,
+each with an 80 MB/s link and a 10 ms round trip, served two scans paced at 111,000 rows a second each, three times in turn:
+
+| | Rows a second, both scans | Past reads' p99, ms | Nodes' cores |
+| --- | --- | --- | --- |
+| One range | 93,000, 94,000, 101,000 | 11.4, 14.2, 12.8 | 0.73, 0.68, 0.83 |
+| 12 ranges, pages of 1,000 rows | 220,000 each time | 13.2, 37.4, 13.6 | 0.81, 0.93, 0.87 |
+| **45 ranges, pages of 250 rows** | 219,000 to 220,000 | 11.9, 12.5, 12.2 | 0.93, 0.90, 1.05 |
+| No scans (one run) | | 10.9 | 0.58 |
+
+The benchmark can cut ranges because its keys are numbered. `varve export` and both clients cannot, and keep one page in
+flight from one node.
+
 ## The generator's cost
 
 It shares a machine with 16 nodes, so it has to be lean. One thread sent and checked 58,000 requests a
