@@ -24,7 +24,7 @@ S3Channel::S3Channel(S3Settings settings, Options options)
     : settings_(std::move(settings)),
       options_(options),
       window_(options.least_concurrency.value_or(options.concurrency), options.concurrency),
-      loop_(2 * options.concurrency, settings_.ca_file) {}
+      loop_(2 * options.concurrency, settings_.ca_file, options.quick_resends) {}
 
 Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> abandoned) {
   const Future<bool> turn = waiting_.emplace_back(Now(), std::move(abandoned)).turn.future();

@@ -22,6 +22,7 @@ class S3Channel {
     std::optional<size_t> least_concurrency;
     int attempts = 0;
     bool hedged = false;
+    bool quick_resends = false;
     // Whether a long queue serves its newest first. In order, each answer would come just as its
     // reader gave up, and the store would work for nobody.
     bool newest_first = false;

@@ -1,5 +1,9 @@
 #include "store/s3/http_loop.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
 
@@ -11,12 +15,23 @@ namespace {
 
 constexpr size_t kMaxResponseBytes = 1 * kGiB;
 
+// By default a lone packet is sent again after 0.2 s, and then 0.4 and 0.8 s, which outlasts a
+// lease. Kernels ignore what they lack of this.
+int ResendQuickly(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  constexpr int kTcpRtoMinUs = 45;                   // Since Linux 6.15.
+  constexpr int kLeastTimeoutMicroseconds = 50'000;  // Longer than a delayed acknowledgement.
+  constexpr int kOn = 1;
+  setsockopt(socket, IPPROTO_TCP, kTcpRtoMinUs, &kLeastTimeoutMicroseconds, sizeof(int));
+  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &kOn, sizeof(int));
+  return CURL_SOCKOPT_OK;
+}
+
 // NOLINTBEGIN(google-runtime-int): libcurl's options are of type long.
 
 // One request, which is under way while this lives.
 class Transfer {
  public:
-  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file)
+  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file, bool quick_resends)
       : multi_(multi), request_(request) {
     for (const std::string& header : request.headers) AddHeader(header.c_str());
     AddHeader("Expect:");  // Waiting for "100 Continue" would cost each create a round trip.
@@ -35,6 +50,7 @@ class Transfer {
       Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
+    if (quick_resends) Set(CURLOPT_SOCKOPTFUNCTION, &ResendQuickly);
     Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     Set(CURLOPT_PATH_AS_IS, 1L);
     Set(CURLOPT_NOSIGNAL, 1L);
@@ -153,8 +169,9 @@ CURLM* NewMulti(size_t pooled_connections) {
 
 }  // namespace
 
-HttpLoop::HttpLoop(size_t pooled_connections, std::string ca_file)
+HttpLoop::HttpLoop(size_t pooled_connections, std::string ca_file, bool quick_resends)
     : ca_file_(std::move(ca_file)),
+      quick_resends_(quick_resends),
       multi_(NewMulti(pooled_connections)),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
@@ -171,7 +188,7 @@ void HttpLoop::Stop() {
 }
 
 Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
-  Transfer transfer(multi_, request, ca_file_);
+  Transfer transfer(multi_, request, ca_file_, quick_resends_);
   TaskScope pacing;
   if (request.pace) pacing.Spawn(transfer.Pace());
   co_return co_await transfer.response();

@@ -38,7 +38,8 @@ struct HttpResponse {
 // A thread that runs coroutines and their HTTP requests, over its own pool of connections.
 class HttpLoop final : public Executor {
  public:
-  HttpLoop(size_t pooled_connections, std::string ca_file);
+  // With `quick_resends`, TCP sends a lost packet again sooner, at the risk of sending it twice.
+  HttpLoop(size_t pooled_connections, std::string ca_file, bool quick_resends);
   ~HttpLoop() override;
 
   // Call on this executor. Fails with kUnavailable if no whole response comes. Cancelling it closes
@@ -60,6 +61,7 @@ class HttpLoop final : public Executor {
   int MillisecondsToSleep();
 
   const std::string ca_file_;
+  const bool quick_resends_;
   CURLM* multi_;
   std::mt19937_64 random_{std::random_device()()};
   std::multimap<Instant, Callback> timers_;

@@ -151,7 +151,7 @@ constexpr uint64_t kLargeGetBytes = 512 * kKiB;
 class S3Backend : public Backend {
  public:
   explicit S3Backend(const S3Settings& settings)
-      : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true}),
+      : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true, .quick_resends = true}),
         client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
         pieces_(settings, {.concurrency = 128,
                            .least_concurrency = 8,
