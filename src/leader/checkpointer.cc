@@ -19,11 +19,8 @@ constexpr Duration kPaceInterval = 100ms;
 
 Backoff RetryPauses() { return {50ms, 5s}; }
 
-// How fast the newest sealed generation filled.
-double FillBytesPerSecond(const View& view) {
-  const Generation& sealed = *view.generations.end()[-2];
-  return static_cast<double>(sealed.bytes()) /
-         ((view.last_cut->time.ts - sealed.after_ts()) / 1.0s);
+double FillBytesPerSecond(const Generation& generation, Timestamp until) {
+  return static_cast<double>(generation.bytes()) / ((until - generation.after_ts()) / 1.0s);
 }
 
 // How fast the large values of a flush were written.
@@ -70,7 +67,7 @@ Task<> Checkpointer::FlushLoop() {
     }
     ViewPtr view = views_.Load();
     const std::shared_ptr<const Cut> cut = view->last_cut;
-    fill_bytes_per_second_ = FillBytesPerSecond(*view);
+    fill_bytes_per_second_ = FillBytesPerSecond(*view->generations.end()[-2], cut->time.ts);
     Work flush = [cut,
                   sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
                      Job job) { return Flush(std::move(job), sealed, *cut); };
@@ -139,8 +136,13 @@ Task<> Checkpointer::PaceUploads() {
     const ViewPtr view = views_.Load();
     const Storage& storage = base_->storage();
     const Tree& tree = base_->manifest().tree;
+    // A load may have begun late in the sealed generation. The open one is measured over a little
+    // more than its age, since it is not empty when it is new.
+    const double filling =
+        FillBytesPerSecond(*view->generations.back(), view->applied_ts() + 500ms);
     const Backlog backlog{
-        .inflow_bytes_per_second = std::max(fill_bytes_per_second_, blob_bytes_per_second_),
+        .inflow_bytes_per_second =
+            std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
         .ingest_bytes = view->ingest_bytes(),
         .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
                            view->state->settings.checkpoint_interval,
