@@ -22,15 +22,13 @@ constexpr Duration kOverlapSpacing = 1ms;
 constexpr int kSpacingsInLulls = 8;
 constexpr Duration kLeastSpacingInLulls = 10ms;
 constexpr Duration kMostSpacingInLulls = 25ms;
-// Records are then confirmed only once a lull, so writes too are spaced further, up to one lull.
-constexpr int kWriteSpacingsInLulls = 5;
 constexpr size_t kMaxUnanswered = 16;
 constexpr size_t kMaxUncredited = 256;
 
 }  // namespace
 
 Instant Prober::Due(bool awaits_relay) const {
-  const Instant lull_overdue = LullOverdue();
+  const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
   Instant due = probed_at_ + kIdleProbeInterval;
   if (awaits_relay) due = std::min(due, std::max(probed_at_ + kVerdictProbeInterval, lull_overdue));
   const Instant arrived = node_.shared.probe_demand.newest();
@@ -41,11 +39,6 @@ Instant Prober::Due(bool awaits_relay) const {
       std::clamp(kSpacingsInLulls * spacing_, kLeastSpacingInLulls, kMostSpacingInLulls);
   return std::min(due, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
                                  std::min(probed_at_ + spacing_in_lulls, lull_overdue)}));
-}
-
-Duration Prober::WriteSpacing() const {
-  if (Now() >= LullOverdue()) return spacing_;
-  return std::max(spacing_, std::min(kWriteSpacingsInLulls * spacing_, node_.shared.tuning.lull));
 }
 
 Probe Prober::Next() {

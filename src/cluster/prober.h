@@ -27,8 +27,8 @@ class Prober {
   // Gives the View the freshness of each reply whose records have been applied (F3, F4).
   void CreditReplies();
 
-  // The least time between a packet to the leader and the next one that carries writes.
-  Duration WriteSpacing() const;
+  // What the leader last asked for.
+  Duration spacing() const { return spacing_; }
 
  private:
   struct SentProbe {
@@ -40,12 +40,10 @@ class Prober {
     Slot confirmed;
   };
 
-  Instant LullOverdue() const { return lull_heard_at_ + 2 * node_.shared.tuning.lull; }
-
   NodeContext& node_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;
-  Duration spacing_{};  // What the leader last asked for.
+  Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;
   LeaderClock leader_clock_;

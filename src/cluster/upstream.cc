@@ -75,7 +75,7 @@ Instant Upstream::NextProbeTime() const {
 
 Instant Upstream::NextForwardTime() const {
   if (held_forwards_.empty()) return Instant::max();
-  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + prober_.WriteSpacing();
+  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + prober_.spacing();
 }
 
 void Upstream::SendForwards() {
