@@ -223,13 +223,17 @@ std::vector<Timestamp> Downstream::wall_times() const {
 }
 
 Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
+  // A successor must read the whole log before it can fence it, and nobody leads meanwhile.
+  const auto applied = [](const Peer& peer) { return peer.report ? peer.report->applied : Slot{}; };
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
     if (!peer.member || !peer.member->may_lead) continue;
     // A named node may be between two links. It needs none to take over.
     const bool named = name == peer.member->name && Now() < peer.heard_at + kLiveWithin;
     if (name.empty() ? !IsLive(peer) : !named) continue;
-    if (best == nullptr || peer.heard_at > best->heard_at) best = &peer;
+    if (best == nullptr ||
+        std::pair(applied(peer), peer.heard_at) > std::pair(applied(*best), best->heard_at))
+      best = &peer;
   }
   if (best != nullptr && best->member) return best->member->name;
   if (!settled()) {

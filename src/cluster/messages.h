@@ -24,6 +24,7 @@ struct Probe {
   Holds holds;
   Timestamp wall_time;
   bool for_read = false;
+  Slot applied;
 };
 
 // Every link carries all of its origin's undecided proposals, in order of sequence. So the leader

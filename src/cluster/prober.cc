@@ -49,7 +49,8 @@ Probe Prober::Next() {
   if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
   unanswered_.push_back({++last_id_, probed_at_});
   probes_sent.Add();
-  return {last_id_, node_.holds(), Executor::Current().WallTime(), for_read};
+  return {last_id_, node_.holds(), Executor::Current().WallTime(), for_read,
+          node_.replica.applied_slot()};
 }
 
 void Prober::OnLinkBroken() {

@@ -271,6 +271,27 @@ TEST(Handover, StraightAfterAnotherWaitsForTheNewLeaderToHearFromASuccessor) {
   }
 }
 
+TEST(Handover, PassesOverANodeThatIsBehind) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& current = cluster.follower();
+  TestNode& behind = cluster.AddNode({.tuning = {.ingest_bytes = 1}});
+  Pause pickup("pickup.loaded", behind.name());
+  cluster.Put("k", "v");
+  cluster.Checkpoint();
+  pickup.WaitUntilReached();
+  cluster.RunFor(1s);
+  // Its waiting read makes it the last to be heard from.
+  TestNode& leader = cluster.leader();
+  cluster.Block(current, leader);
+  auto read = behind.GetAsync("k");
+  cluster.RunFor(10ms);
+
+  const WorldTime began = cluster.world().now();
+  auto handover = leader.SubmitAsync(HandOver{});
+  cluster.WaitUntil([&] { return current.view()->leading; }, "a successor", 5s);
+  EXPECT_LT(cluster.world().now() - began, 100ms);
+}
+
 TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
   TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 10s}});
   TestNode& old = cluster.leader();
