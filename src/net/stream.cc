@@ -105,6 +105,11 @@ void Stream::Flush() {
   if (const Status sent = Send(); !sent.ok()) Fail(sent.error());
 }
 
+void Stream::EndOutput() {
+  ending_output_ = true;
+  DeferToTurnEnd();
+}
+
 void Stream::Close() {
   closing_ = true;
   DeferToTurnEnd();
@@ -227,6 +232,7 @@ void Stream::OnTurnEnd() {
   if (const Status sent = Send(); !sent.ok()) return Fail(sent.error());
   if (queued_bytes() > 0) return;
   if (closing_) return Fail(Broken("this end closed the connection"));
+  if (std::exchange(ending_output_, false)) shutdown(descriptor().number(), SHUT_WR);
   if (std::exchange(written_, false)) handler_.OnDrained();
 }
 

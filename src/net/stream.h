@@ -53,6 +53,8 @@ class Stream final : private Pollable {
   void Write(WriteQueue& bytes);
   // Sends now, not at the end of the turn. For a caller that is about to compute for long.
   void Flush();
+  // Sends what is queued, and then tells the other end that nothing follows. Reading goes on.
+  void EndOutput();
   // Stops reading, sends what is queued, and then closes and calls OnClose.
   void Close();
   // Makes closing an open stream, or the end of the process, discard what the kernel has not yet
@@ -102,6 +104,7 @@ class Stream final : private Pollable {
   WriteQueue wire_;
   State state_ = State::kDialling;
   bool paused_ = false;
+  bool ending_output_ = false;
   bool closing_ = false;
   bool input_ended_ = false;
   bool written_ = false;          // Since the last OnDrained.

@@ -225,9 +225,10 @@ Task<> Connection::PumpNextTurn() {
 }
 
 // Closing a socket that has unread input resets it, and the client may lose the last replies. So
-// input is first thrown away until it stops.
+// input is first thrown away until it stops. The client is told at once, or it might go on sending.
 Task<> Connection::Finish() {
   input_ = {};
+  stream_.EndOutput();
   const Instant deadline = Now() + kLingerLimit;
   bool talking = consumed_ < received_ || !parser_.between_requests() || stream_.HasUnreadInput();
   while (talking && !input_ended_ && Now() < deadline) {

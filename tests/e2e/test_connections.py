@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import select
 import signal
 import socket
 import time
@@ -42,6 +43,19 @@ def test_nothing_runs_after_quit(db, node, key):
     db.send(frame("SET", key, 1) + frame("QUIT") + frame("DEL", key))
     assert db.rest() == b"+OK\r\n+OK\r\n"
     assert node.call("GET", key) == b"1"
+
+
+def test_a_client_that_goes_on_sending_is_told_that_the_connection_is_over(db):
+    db.send(frame("QUIT") + frame("PING"))
+    assert db.read() == "OK"
+    # The node throws input away for up to 5 s before it closes the socket.
+    for _ in range(100):
+        if select.select([db.socket], [], [], 0.03)[0]:
+            break
+        db.send(frame("PING"))
+    else:
+        pytest.fail("the node still seems to listen")
+    assert db.rest() == b""
 
 
 @pytest.mark.parametrize(
