@@ -18,6 +18,10 @@ constexpr size_t kCompressors = 4;
 constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
 constexpr Duration kTurnAwayInterval = 50ms;
+constexpr Duration kCaughtUpLag = 1s;
+constexpr Duration kReplayStall = 1s;
+constexpr Duration kLongestReplay = 30s;
+constexpr Duration kReplayCheckInterval = 5ms;
 
 Task<Unit> RetireNode(Node& node) {
   co_await node.Retire();
@@ -28,6 +32,19 @@ Task<Unit> RetireNode(Node& node) {
 // the port for minutes could outlast its token (W6).
 Task<> TurnAwayClients(Listener& listener) {
   for (co_await Sleep(kRequestTimeout);; co_await Sleep(kTurnAwayInterval)) listener.DropBacklog();
+}
+
+// A node that took clients while it replayed the log would keep them all waiting. But one that is
+// getting nowhere, for want of a leader or a store, must still serve what it has.
+Task<> AwaitReplay(const Node& node) {
+  const Instant deadline = Now() + kLongestReplay;
+  Timestamp applied;
+  for (Instant moved_at = Now();; co_await Sleep(kReplayCheckInterval)) {
+    const ViewPtr view = node.view();
+    const Instant now = Now();
+    if (std::exchange(applied, view->applied_ts()) != view->applied_ts()) moved_at = now;
+    if (view->Lag(now) < kCaughtUpLag || now >= std::min(moved_at + kReplayStall, deadline)) break;
+  }
 }
 
 template <typename T>
@@ -91,6 +108,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   });
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Unit>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
+  co_await AwaitReplay(*node_);
 
   until_serving.Cancel();
   server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),

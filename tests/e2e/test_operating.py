@@ -141,6 +141,16 @@ def test_sigterm_hands_over_without_waiting_for_the_lease(start_cluster):
         leader.start()
 
 
+def test_a_node_replays_the_log_before_it_takes_clients(start_cluster):
+    node = start_cluster(1, checkpoint_interval="1h").nodes[0]
+    written = [node.call("PUT", "shipment/7", number) for number in range(200)]
+    node.kill()
+    node.options["store_delay"] = "20ms"
+    node.start(wait=False)
+    # Only the next leader's fence confirms the last record (L1).
+    assert wait_until(node.info)["varve_applied_ts"] >= written[-2]
+
+
 def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
     password = "open-sesame-1729"
     password_file = tmp_path / "password"
