@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "base/limits.h"
 
 namespace varve {
 namespace {
@@ -195,6 +196,16 @@ std::vector<Member> Downstream::live_followers() const {
     if (peer.member && IsLive(peer)) members.push_back(*peer.member);
   }
   return members;
+}
+
+Duration Downstream::PushDelay() const {
+  std::vector<Duration> delays;
+  for (const Peer& peer : peers_) {
+    if (peer.subscribed && peer.report && IsLive(peer)) delays.push_back(peer.report->queued);
+  }
+  if (delays.size() < 2) return 0s;
+  std::ranges::sort(delays);
+  return std::clamp<Duration>(delays[(delays.size() - 1) / 2], 0s, kMaxLag);
 }
 
 bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }

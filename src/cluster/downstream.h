@@ -36,6 +36,9 @@ class Downstream : public Census {
   // The followers that have lately been heard from.
   std::vector<Member> live_followers() const;
 
+  // How long pushes queue for most of the followers that get them, and never for just one (W7).
+  Duration PushDelay() const;
+
   bool settled() const override;
   Holds holds() const override;
   std::vector<Timestamp> wall_times() const override;

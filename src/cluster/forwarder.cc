@@ -58,6 +58,7 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
 void Forwarder::Connect(Channel channel) {
   channel_ = std::move(channel);
   connected_at_ = Now();
+  push_delay_ = {};
   window_.OnNewLink();
   SendFrom(0);
 }
@@ -127,7 +128,8 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
           {.bytes_ahead = decided.bytes_ahead,
            .held = Elapsed(decided.submitted_at, decided.sent_at),
            .to_judge = (verdict.refusal ? closed : verdict.receipt.ts) - decided.sent_ts,
-           .to_verdict = Elapsed(decided.sent_at, now)},
+           .to_verdict = Elapsed(decided.sent_at, now),
+           .push_delay = push_delay_},
           now);
     }
     Answer(pending, verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);

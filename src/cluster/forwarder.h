@@ -38,6 +38,10 @@ class Forwarder {
   void Connect(Channel channel);
   void Disconnect() { channel_ = nullptr; }
 
+  // On the leader, whose own verdicts skip the queue that its pushes are in. Until the next
+  // Connect.
+  void SetPushDelay(Duration delay) { push_delay_ = delay; }
+
   void OnVerdicts(const std::vector<Verdict>& verdicts);
   void OnFence();
   void OnSkip();
@@ -77,6 +81,7 @@ class Forwarder {
   WriteWindow window_;
   Channel channel_;
   Instant connected_at_;
+  Duration push_delay_{};
   Signal submitted_;
   TaskScope tasks_;
 };

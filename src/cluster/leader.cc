@@ -76,6 +76,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
   freshness.clock = closed;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
+  node_.forwarder.SetPushDelay(downstream_.PushDelay());
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");

@@ -25,6 +25,8 @@ struct Probe {
   Timestamp wall_time;
   bool for_read = false;
   Slot applied;
+  // How much longer than their least the sender's round trips now take.
+  Duration queued{};
 };
 
 // Every link carries all of its origin's undecided proposals, in order of sequence. So the leader

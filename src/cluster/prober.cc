@@ -49,12 +49,18 @@ Probe Prober::Next() {
   if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
   unanswered_.push_back({++last_id_, probed_at_});
   probes_sent.Add();
-  return {last_id_, node_.holds(), Executor::Current().WallTime(), for_read,
-          node_.replica.applied_slot()};
+  const Duration round_trip = std::max(round_trip_, Elapsed(unanswered_.front().at, probed_at_));
+  return {last_id_,
+          node_.holds(),
+          Executor::Current().WallTime(),
+          for_read,
+          node_.replica.applied_slot(),
+          std::max<Duration>(round_trip - least_round_trip_, 0s)};
 }
 
 void Prober::OnLinkBroken() {
   unanswered_.clear();
+  least_round_trip_ = Duration::max();
   probed_at_ = kLongAgo;
 }
 
@@ -73,7 +79,9 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   freshness.clock = reply.clock;
   freshness.clock_at = now;
   CreditReplies();
-  return Elapsed(sent_at, now);
+  round_trip_ = Elapsed(sent_at, now);
+  least_round_trip_ = std::min(least_round_trip_, round_trip_);
+  return round_trip_;
 }
 
 void Prober::OnLull(const Lull& lull) {

@@ -43,6 +43,8 @@ class Prober {
   NodeContext& node_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;
+  Duration round_trip_{};
+  Duration least_round_trip_ = Duration::max();
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;

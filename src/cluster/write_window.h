@@ -22,6 +22,7 @@ class WriteWindow {
     // the leader's pushes, so their queue counts too.
     Duration to_judge{};
     Duration to_verdict{};
+    Duration push_delay{};  // What a follower would have waited on top of both.
   };
 
   explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}

@@ -29,7 +29,7 @@ struct Tuning {
   size_t queue_bytes = 64 * kMiB;
   // How long a node lets its commits queue on the way to the judge, and how many bytes of them it
   // may send on top of that, which evens out the nodes' shares.
-  Duration queue_time = 50ms;
+  Duration queue_time = 100ms;
   size_t window_spare_bytes = 32 * kKiB;
   // Recent records that the leader keeps for followers that reconnect.
   size_t backlog_bytes = 32 * kMiB;

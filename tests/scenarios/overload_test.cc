@@ -135,6 +135,26 @@ TEST_F(Overload, TheBacklogOfTwoSlowSecondsIsServed) {
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
 }
 
+// How long the leader takes over a long pipeline, while its pushes to some followers stall.
+Duration TimeWithStalledPushes(size_t stalled) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestClient client = leader.Connect();
+  leader.Put("before", "the stall");
+  for (size_t i = 0; i < stalled; ++i) cluster.Block(leader, cluster.follower(i));
+  cluster.RunFor(400ms);
+  const Timestamp began = leader.Put("first", "row");
+  std::vector<Pending<Result<Receipt>>> answers;
+  answers.reserve(200);
+  for (int i = 0; i < 200; ++i) answers.push_back(client.SubmitAsync(Row(i)));
+  return answers.back().get()->ts - began;
+}
+
+TEST(WriterAtTheLeader, IsSlowedByMostFollowersAndNeverByOne) {
+  EXPECT_LT(TimeWithStalledPushes(1), 20ms);
+  EXPECT_GT(TimeWithStalledPushes(2), 50ms);
+}
+
 TEST(DistantStore, IsNotOverload) {
   TestCluster cluster;
   Crowd crowd(cluster);
