@@ -27,7 +27,9 @@ void Copier::Add(const std::vector<Piece>& units, Need need) {
     Job& job = found->second;
     if (!added && (!job.queued || (*job.queued)->first.need <= need)) continue;
     Dequeue(job);
-    job.queued = queue_.emplace(Rank{!placement.home, need, batch, placement.affinity}, unit);
+    const bool only_data = unit.offset + unit.size + unit.size / 2 < unit.object_size;
+    job.queued =
+        queue_.emplace(Rank{!placement.home, need, batch, only_data, placement.affinity}, unit);
     queued_bytes_ += unit.size;
     queued_home_bytes_ += placement.home ? unit.size : 0;
   }

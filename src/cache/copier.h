@@ -38,6 +38,7 @@ class Copier {
     bool elsewhere = false;
     Need need = Need::kStock;
     uint64_t batch = 0;
+    bool only_data = false;  // A table ends with its indexes and filters, which most reads need.
     double affinity = 0;
 
     friend auto operator<=>(const Rank&, const Rank&) = default;

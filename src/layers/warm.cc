@@ -16,7 +16,7 @@ constexpr size_t kParallelTables = 8;
 constexpr Duration kTimeForMemory = 1s;
 // Ingest grows meanwhile. And a pickup may wait for the one before it, so two must fit in the time
 // that the leader keeps the older checkpoint (G2).
-constexpr Duration kTimeForDisk = 4s;
+constexpr Duration kTimeForDisk = 3s;
 constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 
 // Newest first, since reads look there first.
@@ -43,6 +43,11 @@ std::vector<Piece> Whole(std::span<const TableInfo* const> tables) {
   return pieces;
 }
 
+Task<Status> WarmDisk(Cache& cache, std::vector<Piece> tables) {
+  co_await cache.Prefetch(std::move(tables));
+  co_return kOk;
+}
+
 class Warmer {
  public:
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
@@ -53,14 +58,7 @@ class Warmer {
         budget_bytes_(std::max<uint64_t>(cache.memory_bytes() / 4, kLeastBudgetBytes)) {}
 
   // Roots and index blocks go to memory, since every read passes through them, even of a key that
-  // is elsewhere. Then whole tables go to the disk cache, if there is one.
-  Task<Status> WarmAll() {
-    CO_RETURN_IF_ERROR(co_await WarmIndexes());
-    co_await cache_.Prefetch(Whole(tables_));
-    co_return kOk;
-  }
-
- private:
+  // is elsewhere.
   Task<Status> WarmIndexes() {
     TaskScope scope;
     std::vector<Future<Status>> workers;
@@ -69,6 +67,7 @@ class Warmer {
     co_return kOk;
   }
 
+ private:
   Task<Status> Work() {
     while (next_ < tables_.size() && loaded_bytes_ < budget_bytes_) {
       CO_RETURN_IF_ERROR(co_await WarmTable(*tables_[next_++]));
@@ -106,9 +105,10 @@ std::vector<Piece> Checkpoint::WholeTables() const { return Whole(NewTables(mani
 
 Task<> Checkpoint::Warm(const Checkpoint& previous) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
-  const Duration time = storage_.cache->disk_bytes() == 0 ? kTimeForMemory : kTimeForDisk;
+  // The disk comes first. A read of an index block that is not there yet would hurry the copies.
+  std::ignore = co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
   Warmer warmer(*storage_.cache, tables);
-  std::ignore = co_await Within(Now() + time, warmer.WarmAll());
+  std::ignore = co_await Within(Now() + kTimeForMemory, warmer.WarmIndexes());
 }
 
 }  // namespace varve
