@@ -116,14 +116,16 @@ Task<> Copier::Copy(Piece unit) {
   bytes.reserve(unit.size);
   while (bytes.size() < unit.size) {
     const UnitPart slice{unit, {bytes.size(), std::min(kSliceBytes, unit.size - bytes.size())}};
-    co_await pace_.Turn(slice.wanted.size);
+    const Future<Unit> turn = pace_.Turn(slice.wanted.size);
+    const bool behind_pace = turn.ready();
+    co_await turn;
     const Placement placement = peers_.Place(unit);
     const Instant asked_at = Now();
     const PeerAnswer answer = co_await peers_.Ask(placement, {Want::kUnit, slice.piece()});
     if (!answer || !placement.peer) co_return;
     bytes.append(answer->view());
     const std::lock_guard lock(mutex_);
-    window_.Record(*placement.peer, Elapsed(asked_at, Now()));
+    window_.Record(*placement.peer, Elapsed(asked_at, Now()), behind_pace);
   }
   if (co_await DiskAccepts(unit)) units_.Add(unit, Bytes(std::move(bytes)));
 }

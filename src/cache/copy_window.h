@@ -20,12 +20,19 @@ class CopyWindow {
     return std::max<size_t>(static_cast<size_t>(size_), needed);
   }
 
-  // It settles where a fifth are late.
-  void Record(const std::string& peer, Duration wait) {
+  // It settles where a fifth are late. `full` says that the window, not the pace, held the slice
+  // back. Spare places would only gather at the slowest home.
+  void Record(const std::string& peer, Duration wait, bool full) {
     Duration& quickest = quickest_.try_emplace(peer, wait).first->second;
     quickest = std::min(quickest, wait);
     const bool late = wait > quickest + quickest / 2 + kAllowedQueue;
-    size_ = std::clamp(size_ + (late ? -0.1 : 0.025), kLeast, kMost);
+    if (late) {
+      size_ = std::max(size_ - 0.1, kLeast);
+    } else if (full) {
+      size_ = std::min(size_ + 0.025, kMost);
+    } else if (size_ > kUsual) {
+      size_ -= 0.005;
+    }
   }
 
   // For when nothing is being copied. Peers come and go, and routes change.
@@ -36,10 +43,11 @@ class CopyWindow {
   static constexpr uint64_t kBacklogPerCopy = 64 * kMiB;
   static constexpr uint64_t kMostNeeded = 8;
   static constexpr double kLeast = 2;
+  static constexpr double kUsual = 4;
   // Enough for the usual pace from peers 35 ms away.
   static constexpr double kMost = 16;
 
-  double size_ = 4;
+  double size_ = kUsual;
   absl::flat_hash_map<std::string, Duration> quickest_;
 };
 

@@ -419,8 +419,8 @@ TEST_F(StrangePeerTest, ReplyOverItsLimitCostsTheLink) {
 
 TEST(CopyWindow, ShrinksWhileSlicesAreLateButNotWithALongBacklog) {
   CopyWindow window;
-  const auto size_after = [&](const std::string& peer, Duration wait) {
-    for (int slice = 0; slice < 1000; ++slice) window.Record(peer, wait);
+  const auto size_after = [&](const std::string& peer, Duration wait, bool full = true) {
+    for (int slice = 0; slice < 5000; ++slice) window.Record(peer, wait, full);
     return window.Size(0);
   };
   EXPECT_EQ(size_after("near", 1ms), 16);
@@ -428,6 +428,7 @@ TEST(CopyWindow, ShrinksWhileSlicesAreLateButNotWithALongBacklog) {
   EXPECT_EQ(size_after("near", 30ms), 2);
   EXPECT_EQ(window.Size(10 * kGiB), 8);
   EXPECT_EQ(size_after("near", 5ms), 16);
+  EXPECT_LE(size_after("near", 5ms, /*full=*/false), 4);
 }
 
 TEST(Ring, SpreadsUnitsEvenlyAndANewcomerTakesOnlyFromOthers) {
