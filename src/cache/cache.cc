@@ -26,11 +26,12 @@ class TieredCache : public Cache {
         cluster_(cluster),
         memory_(options.memory_bytes),
         peers_(units ? options.peers : PeerAccess()) {
-    if (!units) return;
-    disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
-    if (options.peers.executor == nullptr) return;
-    server_.emplace(options.peers,
-                    [this](Question question) { return Answer(std::move(question)); });
+    PieceServer::Source source;
+    if (units) {
+      disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
+      source = [this](Question question) { return Answer(std::move(question)); };
+    }
+    if (options.peers.executor != nullptr) server_.emplace(options.peers, std::move(source));
   }
 
   MemoryCache& memory() override { return memory_; }
@@ -68,7 +69,7 @@ class TieredCache : public Cache {
 
   void SetMembers(std::vector<std::string> addresses, std::string_view leader) override {
     peers_.SetMembers(std::move(addresses), leader);
-    if (server_ && !stocked_.exchange(true)) peers_.Spawn(disk_->Stock());
+    if (disk_ && server_ && !stocked_.exchange(true)) peers_.Spawn(disk_->Stock());
   }
 
   void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }

@@ -41,7 +41,7 @@ struct CacheOptions {
   std::string directory;
   // How much of a table the disk cache fetches and keeps at a time.
   uint64_t disk_unit_bytes = 1 * kMiB;
-  PeerAccess peers;  // Used only with a disk cache.
+  PeerAccess peers;
 };
 
 // Decoded pieces in memory, over stored bytes on the local disk, over the disks of peers, over the

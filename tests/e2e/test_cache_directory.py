@@ -81,3 +81,12 @@ def test_a_new_node_reads_from_its_peers_and_outlasts_them(start_cluster):
     expect(cold, values)
     assert cold.info()["varve_cache_peer_failures"] > 0
     newcomer.resume()
+
+
+def test_a_peer_without_a_disk_cache_is_no_cause_for_a_warning(start_cluster):
+    cluster = start_cluster(nodes=1)
+    leader = cluster.leader()
+    cluster.add_node(never_lead=True, cache_disk=0)
+    load(cluster, "first")
+    wait_until(lambda: leader.info()["varve_cache_peer_failures"] > 0, "the peer to be passed over")
+    assert leader.info()["varve_peer_links_failed"] == 0

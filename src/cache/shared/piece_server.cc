@@ -33,7 +33,7 @@ void PieceServer::Accept(std::unique_ptr<Link> link) {
 void PieceServer::OnRequest(Handle asker, const Bytes& message) {
   const Result<PieceRequest> request = Decode<PieceRequest>(message);
   // Twice what it may await leaves room for its pings, and for the replies' own few bytes.
-  if (!request.ok() || request->question.most_bytes() > kMaxUnitBytes ||
+  if (!source_ || !request.ok() || request->question.most_bytes() > kMaxUnitBytes ||
       request->question.name.size() > kLongestName ||
       asker->open_requests >= 2 * kMaxAwaitedRequests ||
       asker->open_bytes + asker->link->queued_bytes() > 2 * kMaxAwaitedBytes) {

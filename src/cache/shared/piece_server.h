@@ -15,6 +15,8 @@ class PieceServer {
  public:
   using Source = std::function<Task<Result<Bytes>>(Question question)>;
 
+  // With no source it hangs up at the first request. A link that it refused would look like a
+  // fault.
   PieceServer(const PeerAccess& access, Source source);
 
  private:
