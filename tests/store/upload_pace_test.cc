@@ -62,6 +62,17 @@ TEST(UploadRate, UrgentWorkUsesTheLinkButLeavesTheLogItsLease) {
   }
 }
 
+TEST(UploadRate, BusyNetworkHoldsBackOnlyWorkThatCanWait) {
+  SharedLink link(5ms);
+  link.SlowStoreTo(70ms);
+  link.rate.SetNeed(kLink / 2);
+  link.Run(5s);
+  EXPECT_LT(link.uploaded(), kLink / 4);
+  link.rate.SetNeed(UploadRate::kUnlimited);
+  link.Run(20s);
+  EXPECT_GT(link.uploaded(), kLink / 2);
+}
+
 TEST(UploadRate, OneStuckCreateSlowsNothing) {
   SharedLink link(5ms);
   link.rate.SetNeed(kLink / 2);

@@ -15,6 +15,8 @@ constexpr Duration kPeriod = 50ms;
 // A create is late after twice the quickest, this, and the time to send it at this rate.
 constexpr Duration kAllowedQueue = 30ms;
 constexpr double kSlowestSend = 20 * kMiB;
+// When writers are about to wait for the uploads, these give way only to protect the lease.
+constexpr Duration kAllowedIfUrgent = 100ms;
 constexpr double kDecrease = 0.7;
 constexpr double kIncrease = 1.05;
 // However late the log is, flushes must keep up with it. They get this, and twice its rate.
@@ -59,8 +61,9 @@ Duration UploadRate::Lateness(Instant now, const LogCreate& create) const {
   if (quickest_create_.time() == Duration::max()) return 0s;
   const auto sending =
       std::chrono::round<Duration>(1.0s * static_cast<double>(create.bytes) / kSlowestSend);
-  const Duration allowed = (2 * quickest_create_.time()) + kAllowedQueue + sending;
-  return std::max<Duration>(Elapsed(create.began, now) - allowed, 0s);
+  Duration allowed = (2 * quickest_create_.time()) + kAllowedQueue;
+  if (need_ == kUnlimited) allowed = std::max(allowed, kAllowedIfUrgent);
+  return std::max<Duration>(Elapsed(create.began, now) - allowed - sending, 0s);
 }
 
 void UploadRate::Review(Instant now) {
