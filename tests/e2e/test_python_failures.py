@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import select
 import socket
 import socketserver
 import threading
@@ -223,3 +224,30 @@ def test_a_command_with_no_token_is_never_sent_twice(relay):
     with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
         db.execute("INCR", "k")
     assert len(relay.copies) == 1
+
+
+def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay):
+    peers = []
+    given_up = threading.Event()
+
+    class Stalled(Relay):
+        def read_word(self):
+            word = super().read_word()
+            if word == b"PUT":
+                peers.append(self.connection)
+                given_up.wait(PATIENCE)
+            return word
+
+        def handle(self):
+            with contextlib.suppress(ConnectionError, ValueError):
+                super().handle()
+
+    relay.RequestHandlerClass = Stalled
+    with varve.connect(relay.address, timeout=1, patience=0) as db:
+        with pytest.raises(varve.UnknownOutcomeError):
+            db.put("k", bytes(1_000_000))  # More than the receiver's kernel takes unread.
+        resets = select.poll()
+        resets.register(peers[0], select.POLLERR)
+        was_reset = resets.poll(10_000)
+        given_up.set()
+    assert was_reset

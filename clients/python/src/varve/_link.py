@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import socket
+import struct
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -12,6 +14,8 @@ import redis
 
 from . import errors
 from .values import Word
+
+_NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 
 
 @dataclass(frozen=True)
@@ -55,6 +59,7 @@ class Link:
         except redis.RedisError as error:
             connection.disconnect()
             raise self._translate(error, errors.UnreachableError) from None
+        _reset_on_close(connection)
         return connection
 
     def exchange(self, connection: Any, words: Sequence[Word]) -> Any:
@@ -105,6 +110,15 @@ class Link:
         if isinstance(error, redis.ResponseError):
             return errors.from_reply(str(error))
         return broken(f"no answer from {self.address}: {error}")
+
+
+def _reset_on_close(connection: Any) -> None:
+    """Makes closing discard unsent bytes, which the kernel would go on sending for minutes.
+
+    It must be set beforehand: redis-py closes a connection that times out, and a process can die.
+    """
+    with contextlib.suppress(OSError):  # Some systems refuse once the connection has broken.
+        connection._sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
 
 
 def _is_quiet(connection: Any) -> bool:
