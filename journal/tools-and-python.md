@@ -1,8 +1,8 @@
-# Import, export and the Python client
+# Import, export, the Python client and the package
 
-All figures are from one 32-core machine with a load average of 55 to 90, three nodes and a directory
-store. They are single runs, good for large ratios only. The input was 2 million rows: 286 MB as CSV,
-534 MB as JSON Lines.
+Unless a section says otherwise, figures are from one 32-core machine with a load average of 55 to 90,
+three nodes and a directory store. They are single runs, good for large ratios only. The input was
+2 million rows: 286 MB as CSV, 534 MB as JSON Lines.
 
 ## Keeping the file's order in a parallel import
 
@@ -49,3 +49,41 @@ redis-py uses hiredis's parser when it can import it, so the package now depends
 | redis-py 4.3 alone | 17.7 s | 14.9 s |
 | redis-py 4.3 with hiredis 1.0 | 5.3 s | 3.1 s |
 | redis-py 7.4 with hiredis 3.3 | 5.3 s | 2.4 s |
+
+Asking for the next page on a thread while the caller takes the current one made scans slower, and was
+dropped. Parsing holds the interpreter's lock, so only the wait can overlap, and the client's CPU time
+rose by more than that. These are four alternating runs over a million rows of about 200 bytes, with
+redis-py 4.3 and hiredis, on loopback, with five cores for the client and the nodes.
+
+| The caller | One page at a time (kept) | One page ahead |
+| --- | --- | --- |
+| Counts rows | 1.23, 1.37, 1.31, 1.49 s | 1.96, 1.76, 2.11, 1.63 s |
+| Parses each value as JSON | 3.79, 4.00, 3.71, 3.84 s | 5.22, 4.20, 5.08, 4.88 s |
+
+Sending early with no thread would split the router's retry loop in two, to save at most the 0.4 to
+0.7 s of waiting. It was not built. Distant nodes were not measured; `page_rows` spreads their round trip.
+
+## The package under systemd
+
+Debian 12 was made with `debootstrap --variant=minbase` (plus systemd, udev, dbus, sudo and the cloud
+kernel), turned into a disk with `mke2fs -d`, and booted in `qemu-system-x86_64 -accel tcg` with no
+network. Commands went over the serial console, as a user with sudo. apt installed the package and its
+dependencies, which had been downloaded beforehand. This is not in CI.
+
+These worked as they were: the documented first steps, a store and a cache under the sandbox, a stop
+(handover to a second node, exit code 0), a restart after `kill -9`, a reboot with MinIO down (the node
+waited, stopped on request, and served its data once MinIO was up), the journal, and a changed
+`varve.toml` across an upgrade. No purge touched the store.
+
+| Found | Fix |
+| --- | --- |
+| `systemctl clean --what=all varve` deleted the store, since `/var/lib/varve` was the unit's `StateDirectory` | The unit has none. The package makes the directory. |
+| A misspelt option restarted the node every second, for ever | `RestartPreventExitStatus=2` |
+| An upgrade reset the mode of `/var/lib/varve` | It is set only when the directory is made |
+| A purge left cached copies of the data | It deletes them |
+| `varve status` straight after the start failed, with no leader yet | The docs wait. `Type=notify` was not tried: a start would then block while the store is down. |
+
+Exit code 2 also covered a store that is not mounted yet and an address that is not assigned yet, so
+not restarting on it would have left nodes down after a slow boot. `serve` now gives 1 for those. In
+the VM, the service came up by itself after a late mount and after a late address. A mistyped store
+path or wrong S3 credentials still loop, with the reason in the journal.

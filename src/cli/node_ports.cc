@@ -31,7 +31,7 @@ Result<std::unique_ptr<Listener>> Listen(std::string_view flag, const Address& a
                      flag, address.ToString());
   }
   auto listener = Listener::Open(endpoint.ToAddress());
-  if (listener.ok()) return listener;
+  if (!listener.Is(ErrorCode::kInvalid)) return listener;
   return MakeError(ErrorCode::kInvalid, "{}. Choose another with {}", listener.error().message,
                    flag);
 }

@@ -71,7 +71,7 @@ NodeProcess::NodeProcess(ServeOptions options)
 Task<Result<Identity>> NodeProcess::CheckStore() {
   const Result<Identity> identity = co_await LoadIdentity(*store_);
   if (identity.Is(ErrorCode::kNotFound)) {
-    co_return MakeError(ErrorCode::kInvalid,
+    co_return MakeError(ErrorCode::kUnavailable,
                         "the store {} holds no cluster: make one with `varve init`",
                         Quoted(options_.store.url));
   }

@@ -16,7 +16,7 @@
 namespace varve {
 
 struct ServeOptions {
-  StoreOptions store;
+  StoreOptions store{.may_be_unmounted = true};
   std::string name;
   Address listen{kDefaultHost, kDefaultPort};
   // Without a host, these two follow `listen`.

@@ -22,8 +22,10 @@ Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
       bind(port.number(), endpoint.raw(), endpoint.size) != 0 ||
       listen(port.number(), kBacklog) != 0 ||
       getsockname(port.number(), endpoint.raw(), &endpoint.size) != 0) {
+    // A machine that is booting may not have the address yet.
+    const ErrorCode code = errno == EADDRNOTAVAIL ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
     const std::string cause = SystemMessage();
-    return MakeError(ErrorCode::kInvalid, "cannot listen on {}: {}", address.ToString(), cause);
+    return MakeError(code, "cannot listen on {}: {}", address.ToString(), cause);
   }
   return std::make_unique<Listener>(std::move(port), endpoint);
 }

@@ -77,14 +77,14 @@ Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
   const std::string& url = options.url;
   if (url.starts_with("s3://")) return OpenS3Backend(url);
   if (url.starts_with("file:///")) {
-    return OpenDirectoryBackend(url.substr(kFileScheme.size()), options.create_directory);
+    return OpenDirectoryBackend(url.substr(kFileScheme.size()), options);
   }
   if (url.empty() || url.find("://") != std::string::npos) {
     return MakeError(ErrorCode::kInvalid,
                      "{} is not a store: give a directory, file:///path or s3://bucket/prefix",
                      Quoted(url));
   }
-  return OpenDirectoryBackend(url, options.create_directory);
+  return OpenDirectoryBackend(url, options);
 }
 
 }  // namespace

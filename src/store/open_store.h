@@ -12,6 +12,8 @@ struct StoreOptions {
   // A directory path, file:///path or s3://bucket/prefix.
   std::string url;
   bool create_directory = false;
+  // A directory that cannot be opened is then kUnavailable, and not a wrong setting.
+  bool may_be_unmounted = false;
   // Added to every request, to try a distant store on one machine.
   Duration delay{};
 };

@@ -8,9 +8,9 @@ import pytest
 from harness import BINARY, HTTP_OFFSET, PEER_OFFSET, spawn, varve, wait_until
 
 
-def refusal(*arguments, **options):
+def refusal(*arguments, code=2, **options):
     result = varve(*arguments, check=False, timeout=60, **options)
-    assert result.returncode == 2, result.stderr
+    assert result.returncode == code, result.stderr
     return result.stderr
 
 
@@ -59,9 +59,15 @@ def test_a_foreign_directory_is_refused_and_left_alone(tmp_path, serve):
 
 def test_serve_refuses_a_store_with_no_cluster(tmp_path, serve):
     (tmp_path / "empty").mkdir()
-    assert "varve init" in refusal(*serve, "--store", tmp_path / "empty")
-    assert "missing" in refusal(*serve, "--store", tmp_path / "missing")
+    assert "varve init" in refusal(*serve, "--store", tmp_path / "empty", code=1)
+    assert "missing" in refusal(*serve, "--store", tmp_path / "missing", code=1)
     assert not (tmp_path / "missing").exists()
+
+
+def test_an_address_that_the_machine_lacks_is_worth_a_restart(tmp_path, store, serve):
+    (tmp_path / "password").write_text("sesame")
+    flags = ["--peer-listen=192.0.2.1:8400", f"--password-file={tmp_path}/password"]
+    assert "192.0.2.1" in refusal(*serve, "--store", store, *flags, code=1)
 
 
 @pytest.mark.parametrize(

@@ -36,6 +36,8 @@ def test_the_packaged_service_runs_a_node(tmp_path, free_port):
     assert (root / "DEBIAN/conffiles").read_text() == "/etc/varve/varve.toml\n"
 
     unit = (root / "lib/systemd/system/varve.service").read_text().splitlines()
+    assert "RestartPreventExitStatus=2" in unit
+    assert not any(line.startswith("StateDirectory") for line in unit), "systemd may delete it"
     [start] = [line.removeprefix("ExecStart=") for line in unit if line.startswith("ExecStart=")]
     command = [f"{root}{word}" if word.startswith("/") else word for word in shlex.split(start)]
     varve("init", "--store", tmp_path / "store")

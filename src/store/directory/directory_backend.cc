@@ -69,9 +69,13 @@ class DirectoryBackend : public Backend {
 
 }  // namespace
 
-Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path, bool create) {
-  Result<File> root = File::OpenDirectory(path, create);
-  if (!root.ok()) return Error{ErrorCode::kInvalid, root.error().message};
+Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
+                                                      const StoreOptions& options) {
+  Result<File> root = File::OpenDirectory(path, options.create_directory);
+  if (!root.ok()) {
+    return Error{options.may_be_unmounted ? ErrorCode::kUnavailable : ErrorCode::kInvalid,
+                 root.error().message};
+  }
   RETURN_IF_ERROR(CheckMount(*root));
   return std::make_unique<DirectoryBackend>(*std::move(root));
 }

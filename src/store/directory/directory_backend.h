@@ -4,10 +4,12 @@
 #include <string>
 
 #include "store/backend.h"
+#include "store/open_store.h"
 
 namespace varve {
 
-// A store in a directory, local or shared. With `create`, makes the directory if it is missing.
-Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path, bool create);
+// A store in a directory, local or shared.
+Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
+                                                      const StoreOptions& options);
 
 }  // namespace varve
