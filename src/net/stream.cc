@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "base/quick_resends.h"
+
 namespace varve {
 namespace {
 
@@ -72,6 +74,7 @@ Task<> Stream::Dial(Address address) {
 
 void Stream::Adopt(Descriptor socket, uint32_t events) {
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  ResendQuickly(socket.number());
   // A machine that vanished must not hold a connection for ever.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);

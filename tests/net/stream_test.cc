@@ -1,5 +1,8 @@
 #include "net/stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <gmock/gmock.h>
 
 #include "tests/net/test_network.h"
@@ -29,6 +32,20 @@ TEST_F(StreamPair, DialsAHostByName) {
   Connect(nullptr, nullptr, "localhost");
   client_.stream->Write("early");
   EXPECT_TRUE(RunUntil([&] { return server_.received == "early"; }));
+}
+
+TEST_F(StreamPair, ResendsLostPacketsQuickly) {
+  int number = -1;
+  listener_->Start([&](Descriptor socket) {
+    number = socket.number();
+    server_.stream = std::make_unique<Stream>(server_, std::move(socket));
+  });
+  client_.stream = std::make_unique<Stream>(client_, listener_->address());
+  ASSERT_TRUE(RunUntil([&] { return server_.opened; }));
+  int linear = 0;
+  socklen_t size = sizeof(linear);
+  getsockopt(number, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &linear, &size);
+  EXPECT_EQ(linear, 1);
 }
 
 TEST_F(StreamPair, ARefusedDialClosesLaterWithTheCause) {

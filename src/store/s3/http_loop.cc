@@ -1,28 +1,19 @@
 #include "store/s3/http_loop.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <array>
 
 #include "base/async.h"
 #include "base/future.h"
+#include "base/quick_resends.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kMaxResponseBytes = 1 * kGiB;
 
-// By default a lone packet is sent again after 0.2 s, and then 0.4 and 0.8 s, which outlasts a
-// lease. Kernels ignore what they lack of this.
-int ResendQuickly(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) {
-  constexpr int kTcpRtoMinUs = 45;                   // Since Linux 6.15.
-  constexpr int kLeastTimeoutMicroseconds = 50'000;  // Longer than a delayed acknowledgement.
-  constexpr int kOn = 1;
-  setsockopt(socket, IPPROTO_TCP, kTcpRtoMinUs, &kLeastTimeoutMicroseconds, sizeof(int));
-  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &kOn, sizeof(int));
+int OnLogSocket(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  ResendQuickly(socket);
   return CURL_SOCKOPT_OK;
 }
 
@@ -50,7 +41,7 @@ class Transfer {
       Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
-    if (quick_resends) Set(CURLOPT_SOCKOPTFUNCTION, &ResendQuickly);
+    if (quick_resends) Set(CURLOPT_SOCKOPTFUNCTION, &OnLogSocket);
     Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     Set(CURLOPT_PATH_AS_IS, 1L);
     Set(CURLOPT_NOSIGNAL, 1L);
