@@ -15,7 +15,7 @@ enum class Lane : uint8_t {
   kLog,     // Records, fences and roots: the lease depends on them.
   kClient,  // A client is waiting.
   kBulk,    // Checkpoints, compaction and collection. Writes are paced to spare the log.
-  // Only for creates. It is part of kBulk, but gives way to the rest when writes are held back.
+  // Part of kBulk, whose creates give way to the rest when writes are held back.
   kCompaction,
 };
 

@@ -26,7 +26,7 @@ class Conformance : public testing::TestWithParam<std::string> {
 };
 
 TEST_P(Conformance, ObjectsOfAnySizeComeBackWholeInEveryLane) {
-  for (const Lane lane : {Lane::kLog, Lane::kClient, Lane::kBulk}) {
+  for (const Lane lane : {Lane::kLog, Lane::kClient, Lane::kBulk, Lane::kCompaction}) {
     for (const size_t size : {size_t{0}, size_t{1}, kMiB, 5 * kMiB + 3}) {
       const std::string name = fmt::format("tables/{}-{}", static_cast<int>(lane), size);
       const std::string bytes = RandomText(size);

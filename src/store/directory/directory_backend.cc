@@ -15,9 +15,8 @@ class DirectoryBackend : public Backend {
   explicit DirectoryBackend(File root) : directory_(std::move(root)) { TidyAfter(0s); }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
-    if (lane == Lane::kCompaction) lane = Lane::kBulk;
     Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
-      return directory_.Create(name, bytes.view(), lane);
+      return directory_.Create(name, bytes.view(), Merged(lane));
     });
   }
 
@@ -43,9 +42,11 @@ class DirectoryBackend : public Backend {
   }
 
  private:
+  static Lane Merged(Lane lane) { return lane == Lane::kCompaction ? Lane::kBulk : lane; }
+
   template <typename T, typename Call>
   void Run(Lane lane, Reply<T> reply, Call call) {
-    Workers& workers = lanes_[static_cast<size_t>(lane)];
+    Workers& workers = lanes_.at(static_cast<size_t>(Merged(lane)));
     if (workers.waiting() >= kMaxWaitingRequests) {
       return reply(MakeError(ErrorCode::kUnavailable,
                              "the store has stalled, with {} requests waiting",
