@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "leader/judge.h"
 
 namespace varve {
 namespace {
@@ -66,11 +67,16 @@ void Forwarder::Connect(Channel channel) {
 void Forwarder::Number(Pending pending) {
   pending.submission.proposal.id = {origin_, ++last_sequence_};
   pending_bytes_ += pending.bytes;
-  pending.bytes_ahead = pending_bytes_;
+  if (pending.in_window) pending.bytes_ahead = window_used_ += pending.bytes;
   pending_.emplace_hint(pending_.end(), last_sequence_, std::move(pending));
 }
 
-void Forwarder::FillWindow() {
+bool Forwarder::WillBeParked(const Proposal& next, const View& view) {
+  if (!Judge::CanDecide(next, view)) lookups_[next.session] = last_sequence_ + 1;
+  return lookups_.contains(next.session);
+}
+
+void Forwarder::FillWindow(const View& view) {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
@@ -79,8 +85,9 @@ void Forwarder::FillWindow() {
     } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
-    } else if (pending_bytes_ < window_.bytes()) {
+    } else if (window_used_ < window_.bytes()) {
       held_bytes_ -= next.bytes;
+      next.in_window = !WillBeParked(next.submission.proposal, view);
       Number(std::move(next));
     } else {
       PROBE("forwarder.window_full");
@@ -91,8 +98,8 @@ void Forwarder::FillWindow() {
 
 void Forwarder::SendFrom(uint64_t sequence) {
   if (!channel_) return;
-  FillWindow();
   const ViewPtr view = views_.Load();
+  FillWindow(*view);
   const Instant now = Now();
   const Timestamp now_ts = view->EstimateTime(now).ts;
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
@@ -122,8 +129,7 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
     if (verdict.id.origin != origin_) continue;
     const auto pending = pending_.find(verdict.id.sequence);
     if (pending == pending_.end()) continue;
-    if (const Pending& decided = pending->second;
-        std::holds_alternative<Commit>(decided.submission.proposal.command)) {
+    if (const Pending& decided = pending->second; decided.in_window) {
       window_.OnVerdict(
           {.bytes_ahead = decided.bytes_ahead,
            .held = Elapsed(decided.submitted_at, decided.sent_at),
@@ -158,8 +164,12 @@ void Forwarder::OnSkip() {
 
 Forwarder::PendingMap::iterator Forwarder::Answer(PendingMap::iterator pending,
                                                   Result<Receipt> answer) {
-  pending->second.submission.answer.Set(std::move(answer));
-  pending_bytes_ -= pending->second.bytes;
+  const auto& [sequence, answered] = *pending;
+  answered.submission.answer.Set(std::move(answer));
+  pending_bytes_ -= answered.bytes;
+  if (answered.in_window) window_used_ -= answered.bytes;
+  const auto lookup = lookups_.find(answered.submission.proposal.session);
+  if (lookup != lookups_.end() && lookup->second == sequence) lookups_.erase(lookup);
   return pending_.erase(pending);
 }
 

@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/async.h"
 #include "cluster/messages.h"
 #include "cluster/write_window.h"
@@ -56,15 +58,20 @@ class Forwarder {
     // Of its last sending.
     Instant sent_at;
     Timestamp sent_ts;
+    // Whether it takes room in the window, and teaches it.
+    bool in_window = false;
     size_t bytes_ahead = 0;
   };
   using PendingMap = std::map<uint64_t, Pending>;
 
   void Number(Pending pending);
+  // Whether the leader will set the next commit aside: to look up its keys, or behind one of its
+  // connection's that needs that. Their waits are no queue, and must hold up nobody else (W3).
+  bool WillBeParked(const Proposal& next, const View& view);
   // Sends the commands from this sequence on, and then the held commits that the window has room
   // for.
   void SendFrom(uint64_t sequence);
-  void FillWindow();
+  void FillWindow(const View& view);
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);
@@ -79,6 +86,9 @@ class Forwarder {
   PendingMap pending_;
   size_t pending_bytes_ = 0;
   WriteWindow window_;
+  size_t window_used_ = 0;
+  // By session, the sequence of its newest undecided commit that needs a lookup.
+  absl::flat_hash_map<uint64_t, uint64_t> lookups_;
   Channel channel_;
   Instant connected_at_;
   Duration push_delay_{};

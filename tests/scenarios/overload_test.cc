@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
-#include "tests/scenarios/test_cluster.h"
+#include "tests/scenarios/stories.h"
 
 namespace varve::sim {
 namespace {
@@ -163,6 +163,28 @@ TEST(DistantStore, IsNotOverload) {
   const Crowd::Tally tally = crowd.Offer(1000, 6s);
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
   EXPECT_LT(tally.longest, 1s);
+}
+
+TEST(ColdLookups, DelayOnlyTheirOwnConnection) {
+  TestCluster cluster;
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(Outcome(cluster.leader().Submit(Row(i))), "OK");
+  cluster.Cycle();
+  RestartAll(cluster);
+  const SimStore::Trap stuck(cluster.store(), {StoreOp::kGet, "tables/"}, Fate::kHold);
+  TestClient cold = cluster.follower().Connect();
+  std::vector<Pending<Result<Receipt>>> answers;
+  for (int round = 0; round < 100; ++round) {
+    Commit update = Row(round);
+    update.ops[0].kind = OpKind::kUpdate;
+    answers.push_back(cold.SubmitAsync(update));
+    for (int i = 0; i < 10; ++i) answers.push_back(cold.SubmitAsync(Row(i)));
+    cluster.RunFor(100ms);
+
+    const WorldTime began = cluster.world().now();
+    ASSERT_EQ(Outcome(cluster.follower().Submit(Row(0))), "OK") << round;
+    ASSERT_LT(cluster.world().now() - began, 100ms) << round;
+  }
+  EXPECT_GT(cluster.probe("admission.looked_again"), 0);
 }
 
 // A node with nothing cached, and a pipeline of reads to it.
