@@ -84,3 +84,81 @@ some seconds had a read p99 of 300 to 500 ms. See `main-job-speed.md`.
 
 The default stays at 1 s. A lease must outlast the store's slowest create, and S3's is far slower than a
 directory's.
+
+## Single connections waited 6 s
+
+On separate machines, after some losses of a leader, `LATEST` reads on a few connections waited 6.1 to
+6.5 s. That is the failover plus 5 s, so the first guess was a lost wake-up that `kMaxLag`, or the shared
+cache's 5 s memory of a departed peer, put right. Neither can hold one connection. Waiting reads are
+tested again every 50 ms, probes go out every 100 ms unasked, a read fails after 3.5 s, and the cache
+serves reads of the past too, which did not wait.
+
+What sets `LATEST` connections apart is their backlog: when the new leader speaks, each sends a second's
+replies at once. The machines' tunnels have an MTU of 60,000 and drop packets in a burst. So nodes, MinIO
+and the driver were put in network namespaces, joined by a small router that delays packets, and drops
+what overflows a queue.
+
+| The longest wait on other nodes, s | Each kill of the leader |
+| --- | --- |
+| 3 nodes, 20,000 reads a second, no drops | 1.3, 1.2, 1.3 |
+| Drops above 40 MB/s and 256 KiB, MTU 9,000 | 2.0, 1.7, 1.7 |
+| The same, MTU 60,000 | 4.6, 4.5, 4.5, and twice some connections timed out |
+
+`ss` showed the stalled sockets with nothing unread, up to 660 KB unacknowledged, and `backoff:4`. Varve had
+answered. The connections lose their large segments together, time out together, and lose them again. An echo
+server that pauses for 1.1 to 1.5 s does the same. The exact 6.1 to 6.5 s was not reproduced, and no socket
+was examined on the real machines.
+
+| Echo server, 40 connections: the longest wait, s | 100 MB/s, 256 KiB | 30 MB/s, 512 KiB |
+| --- | --- | --- |
+| TCP's defaults, two runs | 4.5, 4.7 | 4.6, 3.1 |
+| MTU 1,500, and a queue of 256 KiB | | 1.9 |
+| `TCP_RTO_MAX_MS` of 1 s | 4.0 | 3.0 |
+| **`TCP_RTO_MIN_US` of 50 ms, and `TCP_THIN_LINEAR_TIMEOUTS`** | 1.9 | 2.0 |
+
+Every stream now sets the last pair. The first of them needs Linux 6.15. Capping the segment size was not
+built: it would cost packets everywhere, for an MTU that few networks have.
+
+| 3 nodes, both builds side by side: the longest wait in each of three faults | Without | With |
+| --- | --- | --- |
+| Leader killed, with drops: `LATEST`, s | 2.8, 2.1, 2.0 | 2.5, 1.9, 1.9 |
+| The same: reads of the past, ms | 249, 299, 339 | 133, 168, 161 |
+| 2% of packets lost for 8 s: reads of rows, ms | 682, 257, 323 | Under 100, 160, 178 |
+| The same: writes of rows, ms | 258, 1,056, 352 | 291, 148, 275 |
+
+Neither build showed the 4.5 s waits in that pair of runs, so their cure is shown only on the echo server.
+No write failed under loss at 5,000 a second.
+
+## A restarted node took clients too soon
+
+A rolling restart at the peak had waits of 4.7 s. A node answered `PING` as soon as it had loaded a
+checkpoint, so clients came back while it still had seconds of the log to replay. It now takes them once it
+is within 1 s of the leader. It also does so when it has applied nothing for 1 s, or after 30 s, since a node
+with no leader must still serve the past.
+
+| 4 nodes restarted 3 s apart; 14,000 reads and 2,000 writes a second; 6 ms round trips | Before | After |
+| --- | --- | --- |
+| The longest `LATEST` read, ms | 4,338, 4,424, 4,089 | 154, 150, 111 |
+| The longest read of the past, ms | 4,112, 4,228, 3,962 | 19, 18, 11 |
+| Failed requests | 923, 939, 806 | 108, 91, 99 |
+
+What still fails was in flight when its connection closed, or was refused a new one. Two smaller changes were measured with this one:
+
+- A finished connection threw input away, for up to 5 s, until its client fell quiet. It now ends its own half
+  at once. A follower's exit fell from 0.13 to 0.23 s to 0.05 s or less.
+- The leader handed over to the follower that it had heard from last, which could be one that was replaying.
+  Probes now say how far their sender has applied.
+
+## Reads of the past still wait for a lost peer
+
+On separate machines they waited 0.5 to 2 s. With all data in each node's cache, nine losses of a leader
+or of its store cost them 0.19 s at most, and mostly under 0.1. With caches too small for the data, a power cut
+cost 0.23 to 0.58 s, and a leader cut off from the store 0.14 to 0.54 s. So they wait while the shared cache gives
+up on the lost node. One run on a busy machine had 1.5 and 3.4 s, which was not explained, and did not recur.
+
+## Waiting for the store at the start
+
+S3's refusals and its outages are both `UNAVAILABLE`, and the log's retries rely on that. So the store
+says separately whether its last failure may pass, and a starting node waits only then. That made the time
+that a write can sit unread at the client port unbounded, and so longer than its token (W6). A node that is
+not serving after 3.5 s therefore closes such connections.
