@@ -178,7 +178,10 @@ Task<Result<T>> Session::Read(When when, Function read) {
         return began + std::max(patience, TransferTime(snapshot.transfer_bytes()));
       };
       Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot, patience));
-      if (result.ok()) std::move(failed).Cancel();
+      if (result.ok()) {
+        std::move(failed).Cancel();
+        co_return result;
+      }
       if (!result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kCorrupt)) co_return result;
       tried = snapshot.view().checkpoint->id();
       error = result.error();
