@@ -81,6 +81,7 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
+  const Instant began = Now();
   TaskScope until_serving;
   until_serving.Spawn(TurnAwayClients(*ports.client));
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
@@ -111,6 +112,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   co_await AwaitReplay(*node_);
 
   until_serving.Cancel();
+  // After a pause, this may come before that task's next turn.
+  if (Now() >= began + kRequestTimeout) ports.client->DropBacklog();
   server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),
                                      std::move(ports.client), options_.server);
   spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,

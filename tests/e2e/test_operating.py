@@ -1,13 +1,15 @@
 """What an operator sees and does: status, metrics, probes, passwords, TLS and restarts."""
 
+import contextlib
 import json
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 import redis
-from harness import HTTP_OFFSET, fetch, varve, wait_until
+from harness import HTTP_OFFSET, PATIENCE, fetch, varve, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 
@@ -149,6 +151,22 @@ def test_a_node_replays_the_log_before_it_takes_clients(start_cluster):
     node.start(wait=False)
     # Only the next leader's fence confirms the last record (L1).
     assert wait_until(node.info)["varve_applied_ts"] >= written[-2]
+
+
+def test_a_write_sent_to_a_node_that_was_paused_while_starting_is_not_applied(start_cluster):
+    node = start_cluster(1, lease="2s").nodes[0]
+    node.kill()
+    node.start(wait=False)
+    time.sleep(0.5)  # It waits a second for a leader before it takes clients.
+    node.pause()
+    with socket.create_connection(("127.0.0.1", node.port), PATIENCE) as client:
+        client.sendall(b"SET k v\r\n")
+        time.sleep(6)
+        node.resume()
+        with contextlib.suppress(ConnectionResetError):
+            assert client.recv(100).startswith(b"-LAGGING")
+    node.wait_until_ready()
+    assert node.call("GET", "k") is None
 
 
 def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
