@@ -1,0 +1,83 @@
+# Overload
+
+Between real machines, 1.5 times the peak filled the leader's link. Commits fell below those of the peak, half
+the writes failed, and many of those got `UNKNOWN`.
+
+## Reproducing it
+
+Six nodes, MinIO and the benchmark shared six cores of a busy machine, with old and new builds side by side.
+The leader was in its own network namespace, behind `tbf rate 40mbit burst 64kb latency 50ms`. That carries
+about 4,400 writes a second beside 5,000 reads. The new build also has other changes of the same day.
+
+Queues were bounded only in bytes, and three of them grew to seconds:
+
+| Queue | Effect |
+| --- | --- |
+| Commits waiting to be judged | They were judged just before their deadline, with 600 ms left for a verdict that took longer. So the link carried writes whose clients got `UNKNOWN`. |
+| Pushes to followers | The log's creates ran ahead of them. Replies to probes wait in the same stream, so `LATEST` reads took seconds. |
+| The link itself | The leader lost the lead in all six runs. |
+
+## The signal
+
+| Option | Verdict |
+| --- | --- |
+| Time to a verdict, against a fixed target | Not built. A store slower than the target would shrink the window to nothing. |
+| The same, against its recent minimum | Not built. Under lasting overload the minimum rises, and after a store slows it is too low. |
+| The leader's queue alone | Not built. It misses the pushes, and each refusal is logged and pushed over the full link. |
+| **A commit's timestamp, less the node's estimate of the cluster's clock when it sent it** | It covers the way up and the leader's queue. The estimate comes behind the pushes, so it covers those too. The store's latency is not in it. |
+
+Each node sizes a window from that by Little's law, and keeps the rest of its commits.
+
+## Whom to refuse
+
+A bulk writer and an overloading crowd both keep a queue standing, so delay cannot tell them apart. Depth can:
+the first fills its pipeline at once, and the second goes deeper the longer it waits. Only those extra writes
+are shed. A connection that sends over about 2,500 a second counts as bulk, and is only slowed.
+
+## Results
+
+Three runs of 10 s each. Waits are in milliseconds.
+
+| Offered | Build | Commits a second | `LATEST` p50 | `LATEST` p99 | Writes' p50 | `UNKNOWN` | Changes of leader |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6,500 | Old | 2,976, 4,871, 3,713 | 1,114 to 1,933 | Failed | 2,048 to 2,523 | 1,729 to 28,681 | 1 |
+| 6,500 | New | 4,332, 4,574, 4,364 | 100 to 133 | 463 to 696 | 672 to 885 | 0 | 0 |
+| 13,000 | Old | 2,839, 3,603, 1,818 | 1,704 to 2,425 | Failed | Failed | 59,472 to 74,565 | 1 |
+| 13,000 | New | 4,561, 4,720, 4,557 | 152 to 156 | 688 to 1,008 | Refused | 0 | 0 |
+
+Only the first leader's link was narrow, which flatters the old build.
+
+| Other loads | Old | New |
+| --- | --- | --- |
+| A leader short of CPU, 12,000 offered: commits a second | 9,746, 6,654, 7,491 | 7,663, 6,753, 7,488 |
+| The same: `LATEST` p99 | 827, 3,899, 3,310 | 393, 401, 393 |
+| The same: `UNKNOWN` | 0, 11,516, 3,273 | 0 |
+| A store 400 ms away, 20,000 offered, one run: commits a second, writes' p50 | 12,851, 2,458 | 11,379, 688 |
+| The store paused for 2 s, 3,200 offered on the narrow link, one run: failed writes | Over 9,000 | 0, and 125 reads |
+| 600,000 rows by `redis-cli --pipe` to a follower, no limit: seconds | 3.1, 3.1, 2.1 | 3.1, 3.1, 2.6 |
+| The same to the leader | 2.1, 2.2, 2.0 | 2.7, 2.4, 2.3 |
+| The same by `varve import` | 2.9, 2.8, 2.7 | 2.9, 2.9, 2.8 |
+
+No bulk writer was refused. Why the pipe to the leader is slower was not found.
+
+## Wrong guesses
+
+- **That a failover's backlog only shrinks.** One node's can grow while another's drains, and 205 of 5,000
+  writes were refused. A stall now excuses delays as long as itself.
+- **That the leader's own clients needed nothing.** Their verdicts skip the pushes' queue, so a bulk writer there
+  took the whole link, and followers backed off for it. Of 1,000 other writes a second, 3,236 failed in 12 s,
+  against 24 with no window. Followers now report how late their probes are, the leader's window goes by the
+  majority, and none failed.
+- **A queue of 50 ms, and shedding after 1 s.** It gave a `LATEST` p50 of 78 and writes' of 356 at 6,000 offered.
+  But real machines had slow spells of 3 s at a load that they could carry, so it is 100 ms and 4 s. The price is
+  that the first writes of an overload wait up to 3 s, and do again if shedding lapses for a second.
+
+## A backlog of reads
+
+Each read's time ran from its own turn. With the store paused, 12 pipelined reads took 42 s to fail. Timing them
+from their arrival would fail a long healthy pipeline, so they share an allowance that only failures use. The 12
+now take 4.5 s, and 20,000 take 4.8 s. Once it is spent, reads start no fetch, since thousands of abandoned gets
+would keep a slow store down.
+
+A client that sent 63,400 writes during a stall and closed had 4,196 committed, before and after: the first reply
+resets the socket, and the rest are dropped. That was left as it is.
