@@ -1,3 +1,6 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "store/s3/upload_rate.h"
 #include "tests/store/s3_servers.h"
 
@@ -124,6 +127,23 @@ TEST(S3Pace, CreateOnAPooledConnectionThatDiesIsSentAgainWhole) {
   ASSERT_EQ(Message(store.Create("b", table, Lane::kCompaction)), "OK");
   ASSERT_EQ(server.requests().size(), 3);
   EXPECT_EQ(server.requests().back().body, table);
+}
+
+int SocketsThatResendQuickly() {
+  int count = 0;
+  for (int fd = 0; fd < 1024; ++fd) {
+    int on = 0;
+    socklen_t size = sizeof(on);
+    if (getsockopt(fd, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, &size) == 0) count += on;
+  }
+  return count;
+}
+
+TEST(S3Pace, TheLogsLostPacketsAreResentWithoutBackingOff) {
+  const MockS3 server(std::vector<MockS3::Response>{{200}});
+  BlockingStore store({.url = "s3://bucket/p"});
+  ASSERT_EQ(Message(store.Create("record", "bytes", Lane::kLog)), "OK");
+  EXPECT_GE(SocketsThatResendQuickly(), 1);
 }
 
 }  // namespace

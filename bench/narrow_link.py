@@ -54,7 +54,7 @@ def add_host(address: str, link: str) -> list[str]:
     inside = ["nsenter", "--net", f"--target={holder.pid}"]
     router = address.removesuffix("2") + "1"
     run(*f"ip link add {link} mtu 60000 type veth peer eth0 mtu 60000 netns {holder.pid}".split())
-    for place, device, own in (([], link, router), (inside, "eth0", address)):
+    for place, device, own in ((["env"], link, router), (inside, "eth0", address)):
         run(*place, "ip", "address", "add", f"{own}/24", "dev", device)
         run(*place, "ip", "link", "set", device, "up")
     run(*inside, "ip", "link", "set", "lo", "up")
@@ -72,11 +72,12 @@ def until_it_works(*words: object) -> None:
 
 
 def watch_queue(job: subprocess.Popen[bytes]) -> list[tuple[float, int, int]]:
-    """Samples the time, the bytes that the link has sent and those that wait, until the job ends."""
+    """Samples the time, the bytes sent and the bytes queued, until the job ends."""
     words = ["stdbuf", "-o0", "tc", "-statistics", "-json", "-batch", "-"]
     samples = []
     with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as tc:
-        assert tc.stdin and tc.stdout
+        assert tc.stdin
+        assert tc.stdout
         while job.poll() is None:
             tc.stdin.write(b"qdisc show dev out\n")
             [queue] = json.loads(tc.stdout.readline())
@@ -147,7 +148,7 @@ def measure(options: argparse.Namespace, job_options: list[str], home: Path) -> 
         "write_p99_ms": report["waits"]["writes"]["p99_ms"],
         "longest_write_ms": report["waits"]["writes"]["longest_ms"],
         **{key: report[key] for key in ("load_s", "failed", "wrong_answers")},
-        "leaders": sum((home / f"{name}.log").read_text().count("leads epoch") for name in "ab"),
+        "leads_lost": sum((home / f"{name}.log").read_text().count("no longer") for name in "ab"),
         **{
             name: float(value)
             for name, value in re.findall(
@@ -160,7 +161,9 @@ def measure(options: argparse.Namespace, job_options: list[str], home: Path) -> 
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Any other --name=value is for the job.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Any other --name=value is for the job."
+    )
     parser.add_argument("--varve", default=Path(__file__).parents[1] / "build/varve")
     parser.add_argument("--link", type=int, default=60, help="MB a second")
     parser.add_argument("--queue", type=int, default=32768, help="KiB that wait before any is lost")
