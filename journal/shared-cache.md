@@ -87,17 +87,76 @@ against a distant store, since `--store-delay` is added outside it.
 - **That replay was waiting on round trips.** Reading 128 records ahead, not 32, gave 5.6 s against 5.4 s,
   with 2,400 more gets.
 - **That copies are free.** At 65 MB/s they filled the CPU of 4-core machines, and the median read took
-  200 ms. Slowed to 15 MB/s while blocks came late, they never caught up with 23 MB/s of new tables. The
-  slowest pace is now 35 MB/s, which was not measured there.
+  200 ms. Slowed to 15 MB/s while blocks came late, they never caught up with 23 MB/s of new tables.
 - **That answering pings means healthy.** Review showed that a home whose store hung cost every round of a
   read a second, which failed a large `MGET` on other nodes. It now refuses at once after the first stall.
 - **That a jammed queue should always serve its newest first.** That starved fills, which are never given
   up. Only small gets are served so.
 
+## Copies on a narrow link
+
+On separate machines, every flush and compaction made all nodes copy its tables at line rate, and clients'
+packets queued behind them. The leader also served 17 to 46 MB/s of units, on the link that carries the log.
+
+**The rig:** six nodes, MinIO and the benchmark on six cores, each host in a network namespace. One token
+bucket carried both directions of a host's link, and charged extra for each packet. There were 3 million rows
+in 871 MiB of tables, and no documents or scans. A ping to every host each 4 ms showed the queue on its link.
+"Before" is the same build with the older `src/cache` and `warm.cc`. Runs alternated, three of each.
+
+**Steady:** links of 100 MB/s, 12,000 reads and 10,000 writes a second, for 42 s. Each follower copied 60 to
+75 MiB. No compaction fell in that time.
+
+| | Before | After |
+| --- | --- | --- |
+| Pings' p99 in the worst second, on the worst link, ms | 66, 65, 63 | 4.4, 4.2, 5.1 |
+| The same, on the leader's | 49, 50, 63 | 2.2, 3.0, 5.1 |
+| MiB that the leader served | 47, 45, 67 | 0 |
+| Gets for each MiB of tables | 1 to 2.3 | 8 |
+| Filling six empty disks, idle, on uncapped links | 6 s | 17 s |
+
+**All cold:** links of 40 MB/s, a store that needs 12 s to send the tables, and 12,000 reads and 2,500 writes a
+second, for 40 s after every node was killed and emptied. Test suites shared the cores. No answer was wrong.
+
+| | Before | After |
+| --- | --- | --- |
+| Requests that failed, of 580,000 | 176,000, 200,000, 186,000 | 183,000, 135,000, 121,000 |
+| The last second in which a read failed | 33, 31, 33 | 17, 16, 15 |
+| Writes were at their full rate by second | Never, and still failing | 21, 21, 18 |
+| The reads' p99 in second 40, ms | 1,008, 2,851, 1,147 | 152, 147, 127 |
+| MiB from the store | 1,409, 1,345, 1,413 | 902, 881, 880 |
+| Live peers that were passed over | 73, 74, 73 | 3, 0, 1 |
+
+Before, whole units queued for 100 ms and more on every link. Pings came late, homes changed, and the store
+sent units again. In an earlier run units also starved the replay of the log, and no node led for 18 s.
+
+| Choice | Why |
+| --- | --- |
+| The writer announces each table | Copies then have the whole job's time. A longer pickup would hold ingest, and the leader waits only 10 s. |
+| Slices of 56 KiB, from several homes in turn | One packet each where the MTU is 60,000. |
+| A window that follows delay, with a floor that rises with the backlog | A unit that is missing costs packets too. With a floor of two slices, one cold run's p99 settled at 50 to 120 ms, not 130 to 400, but it copied only 6 MB/s a node, which is less than the peak writes. |
+| The leader is nobody's home | Only its share moves, to the nodes that rank second. |
+| Replaced tables are dropped | They were read until their last moment, so S3-FIFO ranks them above their successors. |
+
+Wrong guesses:
+
+- **That pacing the copier was enough.** The worst second stayed at 10 to 23 ms. A pickup read its indexes first, each
+  block was a reader's miss at its home, and the home then hurried. The disk now comes first.
+- **That a larger window is harmless under a pace.** One link still had 22 ms, seemingly because spare places
+  gathered at one home. The window now grows only while it is what holds copies back.
+- **That a few unpaced copies could clear a backlog gently.** Twelve paced and six unpaced kept 20 to 85 ms of queue on
+  a cold cluster's links.
+- **That hits went to a worker for want of `RWF_NOWAIT`.** It was there, but only for files that were kept open, an eighth
+  of the descriptor limit. With 512 of 950 files open, workers woke 35,000 times for 73,000 hits. Opening with
+  `RESOLVE_CACHED` on the serving thread made that 900, and at most 2 hits needed one.
+- **That a silent peer cost 0.4 s.** One that had been answering slowly got the patience for a slow peer, and a read
+  waited 1.14 s in the simulator, with a store of 0.15 s. Patience now runs from the last reply, and it is under 0.46 s.
+
 ## What is left
 
 - Machines that the peak already saturates have nothing to spare for 11.5 GB of copies. Until those are
   in, up to a third of a node's misses go to a peer, at 10 to 20 ms each there.
-- `/readyz` does not wait for the disk to be stocked.
+- With every disk empty, requests fail until the store has sent the tables once. `/readyz` does not wait for that.
+- Each block from a peer costs two packets at each end. Asking for several at once was not tried.
+- A large value still crosses a link in one burst.
 - A home's limit on what it serves is for each peer, not for all together.
 - Values over 4 MiB are not cached, and a writer does not keep the large values that it uploads.
