@@ -2,7 +2,6 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
-#include "leader/judge.h"
 
 namespace varve {
 namespace {
@@ -71,12 +70,15 @@ void Forwarder::Number(Pending pending) {
   pending_.emplace_hint(pending_.end(), last_sequence_, std::move(pending));
 }
 
-bool Forwarder::WillBeParked(const Proposal& next, const View& view) {
-  if (!Judge::CanDecide(next, view)) lookups_[next.session] = last_sequence_ + 1;
+bool Forwarder::WillBeParked(const Proposal& next) {
+  // Evidence that has only grown stale is soon gathered again, and is common under overload.
+  if (NeedsEvidence(std::get<Commit>(next.command)) && next.evidence.as_of == Timestamp{}) {
+    lookups_[next.session] = last_sequence_ + 1;
+  }
   return lookups_.contains(next.session);
 }
 
-void Forwarder::FillWindow(const View& view) {
+void Forwarder::FillWindow() {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
@@ -87,7 +89,7 @@ void Forwarder::FillWindow(const View& view) {
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
     } else if (window_used_ < window_.bytes()) {
       held_bytes_ -= next.bytes;
-      next.in_window = !WillBeParked(next.submission.proposal, view);
+      next.in_window = !WillBeParked(next.submission.proposal);
       Number(std::move(next));
     } else {
       PROBE("forwarder.window_full");
@@ -98,8 +100,8 @@ void Forwarder::FillWindow(const View& view) {
 
 void Forwarder::SendFrom(uint64_t sequence) {
   if (!channel_) return;
+  FillWindow();
   const ViewPtr view = views_.Load();
-  FillWindow(*view);
   const Instant now = Now();
   const Timestamp now_ts = view->EstimateTime(now).ts;
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {

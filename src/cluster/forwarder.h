@@ -67,11 +67,11 @@ class Forwarder {
   void Number(Pending pending);
   // Whether the leader will set the next commit aside: to look up its keys, or behind one of its
   // connection's that needs that. Their waits are no queue, and must hold up nobody else (W3).
-  bool WillBeParked(const Proposal& next, const View& view);
+  bool WillBeParked(const Proposal& next);
   // Sends the commands from this sequence on, and then the held commits that the window has room
   // for.
   void SendFrom(uint64_t sequence);
-  void FillWindow(const View& view);
+  void FillWindow();
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);

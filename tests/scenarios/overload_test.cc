@@ -111,6 +111,25 @@ TEST_F(Overload, ADeepPipelineIsOnlySlowed) {
   EXPECT_GT(cluster_.probe("forwarder.window_full"), 0);
 }
 
+// Their evidence is older than the newest checkpoint by the time they are sent.
+TEST_F(Overload, ConditionalWritesThatWaitThroughPickupsStayInTheWindow) {
+  cluster_.Set("checkpoint-interval", 300ms);
+  TestClient client = cluster_.follower().Connect();
+  std::list<Pending<Result<Receipt>>> answers;
+  for (int i = 0; i < 6000; ++i) {
+    Commit row = Row(i);
+    row.token = std::to_string(i);
+    answers.push_back(client.SubmitAsync(row));
+    if (answers.size() < 1500) continue;
+    ASSERT_EQ(Outcome(answers.front().get()), "OK");
+    answers.pop_front();
+    if (i < 4000 || i % 500 != 0) continue;
+    const WorldTime began = cluster_.world().now();
+    cluster_.leader().Put("k", "v");
+    EXPECT_LT(cluster_.world().now() - began, 250ms);
+  }
+}
+
 TEST_F(Overload, TheBacklogOfAFailoverIsServed) {
   crowd_.Offer(500, 1s);
   cluster_.leader().Freeze();
