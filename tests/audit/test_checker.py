@@ -7,6 +7,7 @@ import gc
 import os
 import re
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,11 @@ def judge(forgery: Forgery, check: str) -> Verdict:
     return PROMISES[check].judge(Evidence(forgery.record()))
 
 
+@cache
+def already_broken(evidence: Evidence, check: str) -> set[str]:
+    return set(PROMISES[check].judge(evidence).broken)
+
+
 @pytest.mark.parametrize(
     ("tamper", "check"), TAMPERS, ids=[f"{tamper.__name__}-{check}" for tamper, check in TAMPERS]
 )
@@ -45,7 +51,7 @@ def test_tampering_is_caught(real: Real, tamper: Tamper, check: str) -> None:
         pytest.skip("this record's run could not test that promise")
     forgery = Forgery(*real)
     tamper(forgery)
-    assert set(judge(forgery, check).broken) - set(PROMISES[check].judge(real[1]).broken)
+    assert set(judge(forgery, check).broken) - already_broken(real[1], check)
 
 
 @pytest.mark.parametrize(("stalled", "excused"), [("own", True), ("another", False)])

@@ -9,7 +9,7 @@ from audit.checker.order import Order
 from audit.checker.pins import Pins
 from audit.checker.reads import Read, parse_reads
 from audit.checker.timeline import CLOCK_RATE, Timeline
-from audit.checker.writes import parse_writes
+from audit.checker.writes import Write, parse_writes
 from audit.keys import SCRATCH
 from audit.record import ASIDE, Record, Request
 
@@ -22,15 +22,27 @@ class Evidence:
             requests for name, requests in self.timeline.connections.items() if ASIDE not in name
         ]
         self.requests = [request for requests in self.connections for request in requests]
-        self.writes = parse_writes(self.connections)
-        self.reads = [
+
+    @cached_property
+    def reads(self) -> list[Read]:
+        return [
             read
             for requests in self.connections
             for read in parse_reads(requests)
             if not (read.name == "GETAT" and read.request.args[2].startswith(SCRATCH))
         ]
-        self.sightings = Sightings(self.requests)
-        self.ledger = Ledger(self.writes, self.sightings)
+
+    @cached_property
+    def sightings(self) -> Sightings:
+        return Sightings(self.requests)
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        return Ledger(parse_writes(self.connections), self.sightings)
+
+    @property
+    def writes(self) -> list[Write]:
+        return self.ledger.writes
 
     @cached_property
     def order(self) -> Order:

@@ -54,6 +54,7 @@ class Sightings:
 class Ledger:
     def __init__(self, writes: list[Write], sightings: Sightings) -> None:
         """Also gives each write that was seen to commit its timestamp."""
+        self.writes = writes
         changes: dict[str, dict[int, str | int | None]] = defaultdict(dict)
         self.commits: dict[int, Write] = {}
         for write in writes:

@@ -6,6 +6,7 @@ had not yet left. A slow machine widens them, and cannot make a kept promise loo
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
+from functools import cached_property
 from itertools import accumulate
 
 from audit.checker.ledger import FOREVER
@@ -41,10 +42,8 @@ class Order:
         acks = {copy: ts for write, ts in applied for copy in write.told(Outcome.ACKNOWLEDGED)}
         shown = [(read, read.ts) for read in reads if read.ts is not None]
         marks = [(copy.received, ts) for copy, ts in acks.items()]
-        latest = [(read.request.received, ts) for read, ts in shown if read.when == "LATEST"]
         self.acknowledged = HighWater(marks)
-        self.linearized = HighWater(marks + latest)
-        self.issued = HighWater(marks + [(read.request.received, ts) for read, ts in shown])
+        self._connections, self._acks, self._marks, self._shown = connections, acks, marks, shown
 
         by_sending = sorted((write.sent, ts) for write, ts in applied)
         self._sendings = [sent for sent, _ in by_sending]
@@ -57,17 +56,35 @@ class Order:
 
         # The timestamps of writes that only one request can have committed.
         self.committed = {write.live[0]: ts for write, ts in applied if len(write.live) == 1}
-        # For each request: the newest timestamp that its connection had written or read as LATEST
-        # or RECENT, and the oldest that it went on to commit.
-        self.earlier: dict[Request, int] = {}
-        self.later: dict[Request, int] = {}
-        reached = acks | {read.request: ts for read, ts in shown if read.fresh}
-        for requests in connections:
+
+    @cached_property
+    def linearized(self) -> HighWater:
+        latest = [(read.request.received, ts) for read, ts in self._shown if read.when == "LATEST"]
+        return HighWater(self._marks + latest)
+
+    @cached_property
+    def issued(self) -> HighWater:
+        return HighWater(self._marks + [(read.request.received, ts) for read, ts in self._shown])
+
+    @cached_property
+    def earlier(self) -> dict[Request, int]:
+        """The newest timestamp that a request's connection wrote, or read as LATEST or RECENT."""
+        earlier: dict[Request, int] = {}
+        reached = self._acks | {read.request: ts for read, ts in self._shown if read.fresh}
+        for requests in self._connections:
             rising = accumulate((reached.get(r, 0) for r in requests), max, initial=0)
-            self.earlier.update(zip(requests, rising, strict=False))
+            earlier.update(zip(requests, rising, strict=False))
+        return earlier
+
+    @cached_property
+    def later(self) -> dict[Request, int]:
+        """The oldest timestamp that a request's connection went on to commit."""
+        later: dict[Request, int] = {}
+        for requests in self._connections:
             commits = (self.committed.get(r, FOREVER) for r in reversed(requests))
             falling = accumulate(commits, min, initial=FOREVER)
-            self.later.update(zip(reversed(requests), falling, strict=False))
+            later.update(zip(reversed(requests), falling, strict=False))
+        return later
 
     def first(self, request: Request) -> int:
         """The oldest state that a linearizable request may have met."""
