@@ -16,10 +16,30 @@ It found no lost write, no wrong value and no crash. All of these had passed the
 | A follower cut off one way refused `LATEST` after 5.3 s, not 5 | It still heard lulls, and took each as the leader's word | A lull counts for at most 5 s after an answered probe |
 | `PIN -2s` got `TOOOLD` under a 3 s retention, in one run of over 20 | A node that restarted during a failover took its last batch for the present as soon as it read the fence | It waits for the new leader's first batch |
 | Writes got `LAGGING` and `UNAVAILABLE` where the docs named two other words | Some commands read before they write, and large values are uploaded first | The docs name them |
-| A node that starts while the store is down exits | Its probe of the store fails | The docs say so, and the systemd unit never stops restarting it |
+| A node that starts while the store is down exits | Its probe of the store fails | It waits for an S3 store. With a directory it exits with 1, and the systemd unit restarts it. |
 
 For the second, rewording the promise to "5 s after it last heard from the leader" was the other option.
 The answers were right either way. But such a node cannot write, so it should leave the load balancer on time.
+
+## Overload
+
+A flood needs a bottleneck that a few Python clients can fill, so the leader's link to its peers is narrowed.
+
+| Option | Outcome |
+| --- | --- |
+| Narrow the whole link | Not tried. Replies and store reads would be late through no fault of the node, and checks would need new excuses. |
+| Narrow peer traffic both ways, to 24 or 48 Mbit/s | Followers fall behind, and the leader is replaced in 2 to 3 s, so nothing is shed. Used for 1 s, after a handover. |
+| Leave the link narrow once its node follows | That node rightly refuses `LATEST`, which says nothing about overload. The link is widened when its node stops leading. |
+| Narrow peer traffic inward, to 12 Mbit/s | The leader stays, and writes queue. Chosen. |
+
+No write was lost, reordered, or applied after a refusal. These promises were broken, up to commit 999827f:
+
+| Finding | Seen |
+| --- | --- |
+| Flooded nodes acknowledged no write, for up to 27 s. Each kept 1 to 2 MB in its socket to the leader, which was 2 to 4 s of its share. Writes got `UNKNOWN`, `LATEST` got `LAGGING`, and pins expired. | In 5 of 5 runs with 7 or 16 nodes, but not in one with 3. In none of 4 after cfd1a9b, which keeps commits with stale evidence in the window. |
+| A `RECENT` read behind `LATEST` reads that had timed out got `UNAVAILABLE`, from a sound store | In 3 of those 5 |
+| A follower with a narrow link gave `UNAVAILABLE` to `DIGEST`, from a sound store | Once, in a trial of the third option |
+| When the cluster's clock stepped about 8 s, some seconds after an outage, the writes in flight got `OVERLOADED` at once | In 3 of 4 runs on MinIO, with or without a flood |
 
 ## Changes to its checks
 

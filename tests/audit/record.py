@@ -22,6 +22,8 @@ CLOSED = "CLOSED"
 
 # Requests on a connection with this in its name are left out of the model of the data.
 ASIDE = "aside"
+# The length of the pipelines of reads that are left with a node that cannot serve them.
+BACKLOG = 40
 
 Event = SimpleNamespace
 
@@ -51,7 +53,7 @@ class Request:
 
     @property
     def error(self) -> str | None:
-        return error_word(self.reply)
+        return error_word(self.reply) if type(self.reply) is dict else None
 
     def __str__(self) -> str:
         return (

@@ -12,6 +12,7 @@ from audit.recorder.processes import paused
 
 Fault = AbstractContextManager[None]
 WAYS = ("both", "in", "out", "reset")
+NARROW_MEGABITS = {"in": 12, "both": 24}
 
 
 class Faults:
@@ -34,6 +35,10 @@ class Faults:
     def isolate(self, node: str, ways: tuple[str, ...] = WAYS) -> Fault:
         peers = [name for name in self._cluster.nodes if name != node]
         return self.cut(node, peers, self._rng.choice(ways))
+
+    def narrow(self, node: str, way: str) -> Fault:
+        action = self._cluster.network.narrow(node, way, NARROW_MEGABITS[way])
+        return self._noted("narrow", node, action, how=way)
 
     def lose_store(self, node: str) -> Fault:
         how = self._rng.choice(self._cluster.store.losses)

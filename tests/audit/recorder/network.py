@@ -11,11 +11,13 @@ from pathlib import Path
 
 STORE = "store"
 SPARE = "spare"
+LATECOMER = "latecomer"
+PEER_PORT = 8400
 
 
 class Network:
     def __init__(self, nodes: list[str]) -> None:
-        names = [STORE, SPARE, *nodes]
+        names = [STORE, SPARE, *nodes, LATECOMER]
         self.addresses = {name: f"10.214.{number}.2" for number, name in enumerate(names)}
         self._rules: list[str] = []
         self._lock = threading.Lock()
@@ -40,6 +42,22 @@ class Network:
         self._change(rules, [])
         yield
         self._change([], rules)
+
+    @contextmanager
+    def narrow(self, host: str, way: str, megabits: int) -> Iterator[None]:
+        """Limits its traffic with peers, going `in` or `both` ways. Clients and the store pass."""
+        ends = [([], f"to-{host}"), (self.enter(host), "eth0")][: 2 if way == "both" else 1]
+        for enter, device in ends:
+            peers = f"filter add dev {device} parent 1: protocol ip u32 match ip"
+            script = f"""qdisc add dev {device} root handle 1: htb
+                class add dev {device} parent 1: classid 1:1 htb rate 1gbit burst 1m quantum 60000
+                qdisc add dev {device} parent 1:1 tbf rate {megabits}mbit burst 64k latency 100ms
+                {peers} sport {PEER_PORT} 0xffff flowid 1:1
+                {peers} dport {PEER_PORT} 0xffff flowid 1:1"""
+            subprocess.run([*enter, "tc", "-batch", "-"], input=script, text=True, check=True)
+        yield
+        for enter, device in ends:
+            subprocess.run([*enter, "tc", "qdisc", "del", "dev", device, "root"], check=True)
 
     def _change(self, added: list[str], removed: list[str]) -> None:
         with self._lock:

@@ -6,10 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from audit import keys
-from audit.record import error_word
+from audit.record import BACKLOG, error_word
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
 from audit.recorder.processes import http_status, wait_for
+from audit.recorder.readers import some_keys
 from audit.recorder.wire import PORT, Argument, Connection
 
 
@@ -44,6 +45,12 @@ class Operator(Client):
             connection.send([["PUT", key, self.value()] for key in keys.HOT[:3]])
             threading.Thread(target=connection.collect).start()
 
+    def leave_reads(self, node: str) -> None:
+        """Like leave_writes, with a pipeline of reads that need the leader or the store."""
+        if connection := self.connect(node):
+            connection.send([["GETAT", "LATEST", *some_keys(self)[:6]] for _ in range(BACKLOG)])
+            threading.Thread(target=connection.collect).start()
+
     def info_of(self, node: str) -> dict[str, Any]:
         reply = self.ask_node(node, "INFO", "varve")
         return {} if error_word(reply) else dict(reply)
@@ -71,9 +78,25 @@ class Operator(Client):
             infos = [self.info_of(node) for node in ([heir] if heir else self.world.hosts)]
             self.world.journal.event("stepdown", since=since, epoch=epoch, heir=heir, infos=infos)
 
+    def step_down_again(self) -> None:
+        """Asks the leader for a successor as soon as it leads."""
+        since = time.monotonic()
+        replies = [self.ask("STEPDOWN") for _ in range(3)]
+        self.world.journal.event("stepdowns", since=since, replies=replies)
+
+    def probe(self, node: str, path: str) -> int | None:
+        return http_status(self.world.hosts[node], PORT + 2000, path)
+
+    def probe_roles(self) -> None:
+        """Asks each node for /readyz/follower, between two INFOs."""
+        for node in self.world.hosts:
+            since, before = time.monotonic(), self.info_of(node)
+            status = self.probe(node, "/readyz/follower")
+            infos = [before, self.info_of(node)]
+            self.world.journal.event("role", node=node, since=since, status=status, infos=infos)
+
     def await_ready(self, node: str) -> None:
-        address = self.world.hosts[node]
-        if not wait_for(lambda: http_status(address, PORT + 2000, "/readyz") == 200):
+        if not wait_for(lambda: self.probe(node, "/readyz") == 200):
             raise TimeoutError(f"{node} did not become ready")
 
     def await_refusal(self, node: str) -> None:

@@ -1,15 +1,17 @@
 """The order of the faults. Each scene starts from a healthy cluster, and undoes what it did."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from functools import partial
 from signal import SIGINT, SIGKILL, SIGTERM
 
 from audit.recorder.client import World
 from audit.recorder.cluster import Cluster
 from audit.recorder.faults import WAYS, Fault, Faults
+from audit.recorder.flood import Flood
+from audit.recorder.latecomer import Latecomer
 from audit.recorder.node import CACHE_FATES
 from audit.recorder.operator import Operator
 from audit.recorder.processes import wait_for
@@ -18,14 +20,17 @@ Scene = Callable[[], None]
 
 
 class Director:
-    def __init__(self, world: World, cluster: Cluster, operator: Operator) -> None:
+    def __init__(self, world: World, cluster: Cluster, operator: Operator, flood: Flood) -> None:
         self._world = world
         self._cluster = cluster
         self._operator = operator
+        self._flood = flood
+        self._latecomer = Latecomer(world, cluster)
         self._rng = operator.rng
         self._faults = Faults(cluster, self._rng)
         self._names = list(cluster.nodes)
         self._clock_error = 0
+        self._overloaded_for = 0.0  # This comes on top of the seconds for the other faults.
 
     def play(self) -> None:
         """Plays every scene once, and then more rounds, with more storms, while time is left."""
@@ -34,9 +39,9 @@ class Director:
             node.save_cache()
         for scene in self._round(storms=1):
             self._play(scene)
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline + self._overloaded_for:
             for scene in self._round(storms=6):
-                if time.monotonic() < deadline:
+                if time.monotonic() < deadline + self._overloaded_for:
                     self._play(scene)
 
     def _round(self, storms: int) -> list[Scene]:
@@ -44,7 +49,7 @@ class Director:
         scenes += [self.wrong_clock, *[self.storm] * storms]
         if len(self._names) >= 3:
             scenes += [self.kill_leader, self.pause_leader, self.take_store_from_leader]
-            scenes += [self.isolate_leader, self.strand_followers, self.step_down]
+            scenes += [self.isolate_leader, self.strand_followers, self.step_down, self.overload]
         return self._rng.sample(scenes, len(scenes))
 
     def _play(self, scene: Scene) -> None:
@@ -104,6 +109,7 @@ class Director:
 
     def _outlast_lag_limit(self, node: str) -> None:
         self._operator.leave_writes(self._operator.connect(node))
+        self._operator.leave_reads(node)
         time.sleep(6.5)
         self._operator.await_refusal(node)
 
@@ -118,7 +124,8 @@ class Director:
     def stop_the_store(self) -> None:
         with self._faults.staged("store-stopped", None, self._faults.outage()):
             time.sleep(self._world.settings.lease)
-            self._outlast_lag_limit(self._names[0])
+            _together([partial(self._outlast_lag_limit, self._names[0]), self._latecomer.arrive])
+        self._latecomer.join()
 
     def kill_all(self) -> None:
         with self._faults.down(self._names, SIGKILL, *self._rng.sample(CACHE_FATES, 4)):
@@ -147,6 +154,41 @@ class Director:
             heirs = [name for name in self._others(leader) if name in self._cluster.electable]
             self._operator.step_down(epoch, heirs[0] if named else None)
             time.sleep(0.2)
+        self._operator.probe_roles()
+        self._operator.step_down_again()
+
+    def overload(self) -> None:
+        """Floods a leader with a narrow link, moves the lead to another such, and kills that."""
+        began = time.monotonic()
+        with self._faults.staged("flood", None, self._flood.rising()):
+            while not (heir := self._overload_one_leader(began)):
+                pass
+            with self._faults.narrow(heir, "both"):
+                time.sleep(1)
+            with self._faults.narrow(self._operator.leader()[0], "in"):
+                time.sleep(1)
+                self.kill_leader()
+            self._operator.await_recovery()
+            with self._faults.staged("relief", None, nullcontext()):
+                time.sleep(2)
+        self._overloaded_for += time.monotonic() - began
+
+    def _overload_one_leader(self, began: float) -> str | None:
+        """Gives the heir that it then asked for, or None if the leader lost the lead before."""
+        leader, epoch = self._operator.leader()
+        heir = next(name for name in self._others(leader) if name in self._cluster.electable)
+
+        def seen() -> bool:
+            """On a busy machine this keeps the flood up until writes have been shed."""
+            return time.monotonic() - began > (6 if self._flood.shed.is_set() else 30)
+
+        with self._faults.narrow(leader, "in"):
+            with self._faults.staged("overload", None, nullcontext()):
+                wait_for(lambda: seen() or not self._operator.leads_after(epoch - 1, [leader]))
+            if not seen():
+                return None
+            self._operator.step_down(epoch, heir)
+        return heir
 
     def wrong_clock(self) -> None:
         """Lets a node lead whose clock is an hour ahead of the cluster's, or far behind it."""
@@ -200,7 +242,7 @@ def _hold(delay: float, faults: list[Callable[[], Fault]], seconds: float) -> No
             time.sleep(seconds / len(faults))
 
 
-def _together(tasks: list[partial[None]]) -> None:
+def _together(tasks: Sequence[Scene]) -> None:
     with ThreadPoolExecutor(len(tasks)) as pool:
         for future in [pool.submit(task) for task in tasks]:
             future.result()

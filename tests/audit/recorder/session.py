@@ -14,6 +14,7 @@ from audit.record import ASIDE, Journal, load_settings
 from audit.recorder import examples, finale, stalls
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
+from audit.recorder.flood import Flood
 from audit.recorder.operator import Operator
 from audit.recorder.readers import Crowd, Reader, Scanner
 from audit.recorder.scenes import Director
@@ -54,11 +55,21 @@ def cast(world: World) -> list[Client]:
     ]
 
 
-def work(world: World, folder: Path, number: int, go: Callable[[], object]) -> None:
-    journal = Journal(folder, f"worker{number}")
+def share(number: int, world: World) -> list[Client]:
+    return cast(world)[number::WORKERS]
+
+
+def work(
+    world: World,
+    folder: Path,
+    name: str,
+    hire: Callable[[World], list[Client]],
+    go: Callable[[], object],
+) -> None:
+    journal = Journal(folder, name)
     spawn(journal, partial(stalls.watch_interpreter, journal))
     go()
-    clients = cast(replace(world, journal=journal))[number::WORKERS]
+    clients = hire(replace(world, journal=journal))
     for thread in [spawn(journal, client.run) for client in clients]:
         thread.join()
 
@@ -88,7 +99,12 @@ def record(folder: Path, journal: Journal) -> None:
     # Processes are forked before any thread exists.
     go = multiprocessing.Event()
     fork = partial(multiprocessing.Process, daemon=True)
-    workers = [fork(target=work, args=(world, folder, n, go.wait)) for n in range(WORKERS)]
+    flood = Flood()
+    casts = [(f"worker{n}", partial(share, n)) for n in range(WORKERS)]
+    workers = [
+        fork(target=work, args=(world, folder, name, hire, go.wait))
+        for name, hire in [*casts, ("flood", flood.cast)]
+    ]
     for process in [*workers, fork(target=watch_machine, args=(folder, cluster.data))]:
         process.start()
     spawn(journal, partial(stalls.watch_interpreter, journal))
@@ -110,7 +126,7 @@ def record(folder: Path, journal: Journal) -> None:
     go.set()
     threads = [spawn(journal, historian.run), spawn(journal, tools.run)]
     try:
-        Director(world, cluster, operator).play()
+        Director(world, cluster, operator, flood).play()
     finally:
         world.stop.set()
         for worker in workers:

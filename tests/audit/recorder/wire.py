@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import time
+from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
@@ -20,7 +21,10 @@ def as_bytes(argument: Argument) -> bytes:
 
 
 class Connection:
-    """Raises OSError if it cannot connect. Later failures come back as error replies."""
+    """Raises OSError if it cannot connect. Later failures come back as error replies.
+
+    One thread may send while another collects.
+    """
 
     def __init__(
         self, journal: Journal, name: str, node: str, host: str, patience: float, protocol: int
@@ -32,7 +36,7 @@ class Connection:
         self._socket = socket.create_connection((host, PORT), timeout=patience)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._reader = self._socket.makefile("rb")
-        self._waiting: list[Request] = []
+        self._waiting: deque[Request] = deque()
         self._failure = CLOSED
         self.send([["HELLO", protocol, "AUTH", "default", PASSWORD]])
 
@@ -61,7 +65,7 @@ class Connection:
 
     def collect(self) -> list[Any]:
         """The replies to all that was sent, with long strings abridged."""
-        requests, self._waiting = self._waiting, []
+        requests = [self._waiting.popleft() for _ in range(len(self._waiting))]
         for request in requests:
             request.reply = self._next_reply()
             request.received = time.monotonic()

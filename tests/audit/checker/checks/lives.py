@@ -1,0 +1,61 @@
+"""Promises about a node as it starts, takes the lead and stops."""
+
+from audit.checker.checks.nodes import DRAIN_SECONDS
+from audit.checker.evidence import Evidence
+from audit.checker.promise import Verdict, promise
+from audit.checker.timeline import CLOCK_RATE
+from audit.record import CLOSED
+
+CLOSES_AFTER = 3.5
+CAUGHT_UP = 1
+HEARS_WITHIN = 2
+
+
+@promise()
+def starts_without_a_store(e: Evidence, v: Verdict) -> None:
+    """`recovers` judges that it serves once the store is back."""
+    for start in e.timeline.events("storeless"):
+        if not e.settings.minio:
+            v.expect(start.code == 1, start)
+            continue
+        in_time = e.timeline.within(CLOSES_AFTER, start.since, start.since + start.waited)
+        waits = start.code is None and start.probes == [200, 503]
+        v.expect(waits and start.ping == CLOSED and in_time, start)
+    if e.settings.minio:
+        for ended in e.timeline.events("exit"):
+            v.expect(ended.signal, "did not wait", ended, tested=False)
+
+
+@promise()
+def starts_caught_up(e: Evidence, v: Verdict) -> None:
+    """Later than 1 s after its start it may have applied nothing for 1 s, which cannot be seen."""
+    firsts = {e.timeline.life(r): (r, info) for r, info in reversed(e.timeline.infos)}
+    for (_, started), (request, info) in firsts.items():
+        due = e.order.acknowledged.before(started - CAUGHT_UP)
+        kept = info["applied_ts"] >= due or request.received > started + CAUGHT_UP * CLOCK_RATE
+        v.expect(kept, "misses", due, request, tested=due and request.sent < started + CAUGHT_UP)
+
+
+@promise(nodes=3)
+def follower_readiness(e: Evidence, v: Verdict) -> None:
+    """Judges a probe between two INFOs that agree, and too soon after them for the node to lag."""
+    for probe in e.timeline.events("role"):
+        before, after = probe.infos
+        same = before and all(before[field] == after.get(field) for field in ("role", "epoch"))
+        if same and probe.at - probe.since + before["leader_lag_ms"] / 1000 < 2:
+            v.expect(probe.status == (503 if before["role"] == "leader" else 200), probe)
+
+
+@promise(nodes=3)
+def new_leader_steps_down(e: Evidence, v: Verdict) -> None:
+    for steps in e.timeline.events("stepdowns"):
+        accepted = all(reply == "OK" for reply in steps.replies)
+        kept = accepted or e.timeline.excuses(HEARS_WITHIN / 2, steps.since, steps.at)
+        v.expect(kept, steps, tested=accepted)
+
+
+@promise()
+def drain_ends(e: Evidence, v: Verdict) -> None:
+    for ended in e.timeline.events("exit"):
+        if ended.signal == "SIGTERM":
+            v.expect(e.timeline.within(DRAIN_SECONDS, ended.signalled, ended.at), ended)

@@ -1,0 +1,151 @@
+"""Promises about a cluster that is offered more than it can carry."""
+
+from collections.abc import Iterator
+from itertools import groupby, pairwise, product
+from operator import attrgetter
+
+from audit.checker.evidence import Evidence
+from audit.checker.promise import Verdict, promise
+from audit.checker.timeline import CLOCK_RATE
+from audit.checker.writes import Outcome
+from audit.record import BACKLOG, CLOSED, SILENCE, Request
+
+SHED = ("OVERLOADED", "NOLEADER")
+SHED_AFTER = 0.1
+GIVEN_UP_AFTER = 2.9
+SHARED_WAIT = 4.5
+# The docs give no figures for "keeps committing", "do not wait behind" and "as soon as".
+LONGEST_GAP = 2
+PROMPTLY = 2
+RELIEVED_WITHIN = 1
+
+
+def _during(e: Evidence, kind: str, requests: list[Request]) -> list[Request]:
+    return [
+        request
+        for spell in e.timeline.events(kind)
+        for request in requests
+        if spell.start < request.sent and request.received < spell.end
+    ]
+
+
+def _copies(e: Evidence) -> list[Request]:
+    return [copy for write in e.writes for copy in write.copies]
+
+
+def _pipelines(e: Evidence) -> Iterator[tuple[list[Request], bool]]:
+    """The requests of each send, and whether the connection had nothing unanswered before it."""
+    for _, *requests in e.connections:
+        answered = 0.0
+        for sent, group in groupby(requests, attrgetter("sent")):
+            pipeline = list(group)
+            yield pipeline, answered < sent
+            answered = pipeline[-1].received
+
+
+@promise(nodes=3)
+def shed_not_applied(e: Evidence, v: Verdict) -> None:
+    for write in e.writes:
+        words = {copy.error for copy in write.copies}
+        if words <= set(SHED):
+            seen = e.sightings.of(write)
+            v.expect(not seen, "applied at", seen, write, tested="OVERLOADED" in words)
+
+
+@promise(nodes=3)
+def shed_keeps_order(e: Evidence, v: Verdict) -> None:
+    """Tested by a commit that was sent before a shed write ahead of it was answered."""
+    for requests in e.connections:
+        newest, refused = 0, 0.0
+        for request in requests:
+            if request.error in SHED:
+                refused = request.received
+            elif refused and (ts := e.order.committed.get(request)):
+                kept = max(newest, e.order.earlier[request]) < ts < e.order.later[request]
+                v.expect(kept, "follows", newest, request, tested=request.sent < refused)
+            newest = max(newest, e.order.committed.get(request, 0))
+
+
+@promise(nodes=3)
+def slowed_before_shed(e: Evidence, v: Verdict) -> None:
+    """Delay can only hide a fault, unless it spreads one pipeline's arrival over 100 ms."""
+    copies = set(_copies(e))
+    flooded = set(_during(e, "overload", list(copies)))
+    for pipeline, waits in _pipelines(e):
+        for copy in filter(copies.__contains__, pipeline):
+            waited = (copy.received - copy.sent) / CLOCK_RATE
+            if copy.error != "OVERLOADED":
+                v.expect(True, tested=waits and copy in flooded and waited > SHED_AFTER)
+            elif waits and SHED_AFTER <= waited < GIVEN_UP_AFTER:
+                sources = (copy.node, copy.connection.split(".")[0])
+                spread = len(pipeline) > 1 and e.timeline.excuses(
+                    SHED_AFTER - (copy.written - copy.sent), copy.sent, copy.received, sources
+                )
+                v.expect(spread, "it was waiting for its answers", copy)
+            else:
+                v.expect(waited >= SHED_AFTER, "refused at once", copy)
+
+
+@promise(nodes=3)
+def overload_commits(e: Evidence, v: Verdict) -> None:
+    """Every node has clients that write, and sends the leader only what it can judge soon."""
+    copies = _copies(e)
+    acks = [copy for write in e.writes for copy in write.told(Outcome.ACKNOWLEDGED)]
+    for spell, node in product(e.timeline.events("overload"), sorted({c.node for c in copies})):
+        times = sorted(
+            ack.received
+            for ack in acks
+            if ack.node == node and spell.start < ack.received < spell.end
+        )
+        for start, end in pairwise([spell.start, *times, spell.end]):
+            in_time = e.timeline.within(LONGEST_GAP, start, end)
+            v.expect(in_time, f"{node} acknowledged no write from {start:.3f} to {end:.3f}")
+
+
+@promise(nodes=3)
+def overload_serves_reads(e: Evidence, v: Verdict) -> None:
+    """Judges connections that do not write, since a read may fail with the writes around it."""
+    writing = {copy.connection for copy in _copies(e)}
+    reads = [read.request for read in e.reads if read.request.connection not in writing]
+    for read in _during(e, "overload", reads):
+        refused = read.error in (*SHED, "LAGGING", "UNAVAILABLE")
+        excused = refused and e.timeline.excuses(2, read.sent - 5, read.received)
+        v.expect(not refused or excused, read, tested=not read.error)
+
+
+@promise(nodes=3)
+def overload_renews_pins(e: Evidence, v: Verdict) -> None:
+    """`pins-last` judges a NOPIN, and follows those pins through the changes of leader too."""
+    renewals = [r for r in e.requests if r.args[0] == "REPIN" and "pin-keeper" in r.connection]
+    for spell in e.timeline.events("overload"):
+        for renewal in renewals:
+            if spell.start < renewal.sent < spell.end - PROMPTLY:
+                took = renewal.received - renewal.sent
+                in_time = e.timeline.within(PROMPTLY, renewal.sent, renewal.received)
+                v.expect(in_time and (renewal.error in (None, "NOPIN") or took > PROMPTLY), renewal)
+
+
+@promise(nodes=3)
+def overload_ends(e: Evidence, v: Verdict) -> None:
+    """The links are wide again, and the flood goes on at a rate that they can carry."""
+    copies = _copies(e)
+    for spell in e.timeline.events("relief"):
+        for copy in copies:
+            if spell.start + RELIEVED_WITHIN < copy.sent < spell.end:
+                shed = copy.error in SHED
+                excused = shed and e.timeline.excuses(RELIEVED_WITHIN, spell.start, copy.received)
+                v.expect(not shed or excused, copy, spell, tested=not copy.error)
+
+
+@promise()
+def reads_fail_together(e: Evidence, v: Verdict) -> None:
+    """Tested by a pipeline in which several reads failed."""
+    for pipeline, _ in _pipelines(e):
+        if len(pipeline) >= BACKLOG and all(r.args[0] == "GETAT" for r in pipeline):
+            failed = [r for r in pipeline if r.error not in (None, SILENCE, CLOSED)]
+            in_vain = sum(r.received - e.timeline.turn[r] for r in failed)
+            served = pipeline[-1].received - pipeline[0].written - in_vain
+            in_time = e.timeline.within(
+                SHARED_WAIT + served, pipeline[0].written, pipeline[-1].received
+            )
+            v.expect(in_time, f"waited {in_vain:.2f} s", pipeline[0], tested=len(failed) > 1)
