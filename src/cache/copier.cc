@@ -8,9 +8,9 @@ namespace {
 // With its frame, a slice is one packet where packets are largest.
 constexpr uint64_t kSliceBytes = 56 * kKiB;
 constexpr size_t kMostFills = 4;
-constexpr size_t kMostCopiesAtLeader = 4;
 // A home with more than this to fetch is cold, and takes whole units as fast as they come.
 constexpr uint64_t kColdHomeBytes = 32 * kMiB;
+constexpr uint64_t kCongestingBytes = 1 * kGiB;
 constexpr Duration kDiskPatience = 1s;
 
 }  // namespace
@@ -80,6 +80,7 @@ void Copier::StartJobs() {
   if (queued_home_bytes_ > kColdHomeBytes) home_.SetCold(true);
   if (queued_home_bytes_ == 0) home_.SetCold(false);
   pace_.SetBacklog(queued_bytes_);
+  peers_.SetCongested(home_.cold() || queued_bytes_ > kCongestingBytes);
   if (jobs_.empty()) window_.ForgetPeers();
   while (!queue_.empty() && MayStart(queue_.begin()->first)) {
     const auto [rank, unit] = *queue_.begin();
@@ -92,8 +93,7 @@ void Copier::StartJobs() {
 
 bool Copier::MayStart(const Rank& rank) const {
   if (!rank.elsewhere) return filling_ < kMostFills;
-  if (copying_ >= kMostCopiesAtLeader && peers_.ring().spares_self()) return false;
-  return copying_ < window_.Size(queued_bytes_);
+  return copying_ < window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
 }
 
 Task<> Copier::Run(Piece unit, size_t& running) {

@@ -41,7 +41,7 @@ class CopyWindow {
  private:
   static constexpr Duration kAllowedQueue = 10ms;
   static constexpr uint64_t kBacklogPerCopy = 64 * kMiB;
-  static constexpr uint64_t kMostNeeded = 8;
+  static constexpr uint64_t kMostNeeded = 16;
   static constexpr double kLeast = 2;
   static constexpr double kUsual = 4;
   // Enough for the usual pace from peers 35 ms away.

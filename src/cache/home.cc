@@ -17,6 +17,8 @@ constexpr int kMostPassing = 2;
 // Larger than a slice from a peer, since a store charges for each get.
 constexpr uint64_t kSliceBytes = 128 * kKiB;
 constexpr Duration kStalledAfter = 750ms;
+// When all are cold, the store is slow for the askers too.
+constexpr Duration kColdStalledAfter = 2s;
 
 }  // namespace
 
@@ -24,6 +26,11 @@ Task<Result<Bytes>> Home::Fetch(UnitPart part) {
   const Piece& unit = part.unit;
   const auto get_alone = [&] { return gets_.Join(PieceKey(part.piece()), GetAlone(part)); };
   if (unit.kind == ObjectKind::kBlob) co_return co_await get_alone();
+  // The asker has passed over the home. If that answers this node, it is fetching the unit itself.
+  if (!peers_.Place(unit).home) {
+    if (PeerAnswer bytes = co_await AskFormerHome(part, false)) co_return *std::move(bytes);
+    if (!peers_.Place(unit).home) co_return co_await AskStore(part);
+  }
 
   // A table's unit is far more than was asked for. If a full disk fetched one at every miss, data
   // that does not fit would swamp the store. So it must have missed a short while ago too.
@@ -49,7 +56,8 @@ Task<Result<Bytes>> Home::Fetch(UnitPart part) {
 }
 
 Task<Result<Bytes>> Home::Fill(UnitPart part) {
-  const auto fill = fills_.Join(part.unit, QueueLimit(part.unit));
+  const bool own = peers_.Place(part.unit).home;
+  const auto fill = fills_.Join(part.unit, own ? QueueLimit(part.unit) : 0);
   if (!fill) co_return Error{ErrorCode::kOverloaded, "too many units are on their way"};
   CO_ASSIGN_OR_RETURN(const Bytes whole, co_await *fill);
   co_return whole.Slice(part.wanted.offset, part.wanted.size);
@@ -62,7 +70,7 @@ Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
     co_return Error{ErrorCode::kUnavailable, "the store does not answer this node"};
   }
   const auto deadline = [this, asked_at = Now()] {
-    return std::max(asked_at, brought_at_.load()) + kStalledAfter;
+    return std::max(asked_at, brought_at_.load()) + (cold_ ? kColdStalledAfter : kStalledAfter);
   };
   const Result<Bytes> bytes = co_await Within(deadline, std::move(fetch));
   if (bytes.Is(ErrorCode::kUnavailable)) stalled_ = true;

@@ -31,10 +31,11 @@ class Home {
 
   // Units come in paced slices, unless a reader waits for one or the home is cold.
   void SetCold(bool cold) { cold_ = cold; }
-
- private:
+  bool cold() const { return cold_; }
   // Whether units are waiting for their turn.
   bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
+
+ private:
   // How many units may be on their way, for this one to join them.
   size_t QueueLimit(const Piece& unit) const;
   Task<Result<Bytes>> FillAlone(Piece unit);

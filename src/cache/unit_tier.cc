@@ -17,6 +17,7 @@ constexpr Duration kDiskPatience = 250ms;
 constexpr Duration kStockAfter = 1s;
 // As long as the leader waits for nodes that still read an older checkpoint (G2).
 constexpr Duration kDropAfter = 10s;
+constexpr Duration kCopyDelayWhileCold = 1s;
 constexpr uint64_t kLargestAnnounced = 1 * kGiB;
 
 }  // namespace
@@ -45,9 +46,12 @@ Task<Result<Bytes>> UnitTier::Read(Piece piece) {
 Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   const bool table = part.unit.kind == ObjectKind::kTable;
   Placement placement = peers_.Place(part.unit);
+  // Once this node has its own units, most homes have theirs, and the store has room for blocks.
+  const bool settled = stocking_began_ && !home_.cold() && !home_.backlogged();
+  const Want want = table && settled ? Want::kPieceSoon : Want::kPiece;
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
-    const Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kPiece, part.piece()});
+    const Future<PeerAnswer> answer = peers_.Ask(placement, {want, part.piece()});
     if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
     if (const PeerAnswer bytes = co_await answer) {
       // Large values never all fit, so only a hot one is worth a second place.
@@ -113,11 +117,14 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
     if (units_->Contains(unit)) Discard(part.piece());
     co_return nothing;
   }
+  // A cold home needs its link for the units that everyone waits for.
+  if (want == Want::kUnit && home_.cold()) co_await Sleep(kCopyDelayWhileCold);
+  const bool reader = want == Want::kPiece || want == Want::kPieceSoon;
   const Instant deadline = Now() + kDiskPatience;
-  auto held = units_->Read(unit, wanted, want == Want::kPiece).OrAt(deadline, std::nullopt);
+  auto held = units_->Read(unit, wanted, reader).OrAt(deadline, std::nullopt);
   if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
-  if (Now() >= deadline) co_return nothing;
-  if (want == Want::kPiece) co_return co_await home_.ForPeer(part.piece(), home_.Fetch(part));
+  if (Now() >= deadline || (want == Want::kPieceSoon && home_.cold())) co_return nothing;
+  if (reader) co_return co_await home_.ForPeer(part.piece(), home_.Fetch(part));
   if (want == Want::kUnit && unit.kind == ObjectKind::kTable) {
     co_return co_await home_.ForPeer(part.piece(), home_.Fill(part));
   }
@@ -156,6 +163,7 @@ void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
 Task<> UnitTier::Stock() {
   co_await Sleep(kStockAfter);
   copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
+  stocking_began_ = true;
   co_await DropLater(std::move(inherited_));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -54,6 +55,7 @@ class UnitTier {
   CopyPace pace_;
   Home home_{store_, *units_, peers_, share_, misses_, pace_};
   Copier copier_{*units_, peers_, home_, pace_};
+  std::atomic<bool> stocking_began_ = false;
   LiveTables live_tables_;
   std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.
 };

@@ -230,6 +230,37 @@ TEST_F(SharedCacheTest, UnitsTrickleWhileAStartingNodeReplaysTheLog) {
   for (auto& read : reads) EXPECT_TRUE(read.ready() && read.Take().ok());
 }
 
+// The last of two homes is still cold, since its store hangs.
+class StragglerTest : public SharedCacheTest {
+ protected:
+  StragglerTest() {
+    unit_bytes_ = kMiB;
+    box_.objects().Write(NameOf(large_), ContentOf(large_));
+    AddHosts(2, kGiB, {large_});
+  }
+
+  const Piece large_ = WholeObject(3, 96 * kMiB);
+  const SimStore::Trap hung_{box_.objects(), {.process = "n1"}, Fate::kHold};
+};
+
+TEST_F(StragglerTest, ReadersElsewhereGetTheirOwnBlocks) {
+  const Instant began = Now();
+  for (uint64_t unit = 0; unit < 8; ++unit) Read(0, Part(large_, unit * kMiB, 100));
+  EXPECT_LT(Now() - began, 200ms);
+}
+
+TEST_F(SharedCacheTest, NodeThatPassesOverALiveHomeMakesNoOtherFetchItsUnits) {
+  AddHosts(3);
+  network_.Block("n0", "n1");
+  ReadTable(0);
+  Ring ring("n2");
+  for (const char* peer : {"n0", "n1"}) ring.SetPresent(peer, true);
+  for (uint64_t offset = 0; offset < table_.size; offset += kUnit) {
+    const Piece unit = Part(table_, offset, kUnit);
+    EXPECT_EQ(hosts_[2].disk->Contains(unit), ring.Place(unit).home);
+  }
+}
+
 TEST_F(SharedCacheTest, LeaderIsNobodysHome) {
   AddHosts(4);
   SetLeader(0);
@@ -426,7 +457,7 @@ TEST(CopyWindow, ShrinksWhileSlicesAreLateButNotWithALongBacklog) {
   EXPECT_EQ(size_after("near", 1ms), 16);
   EXPECT_EQ(size_after("far", 30ms), 16) << "that peer is merely distant";
   EXPECT_EQ(size_after("near", 30ms), 2);
-  EXPECT_EQ(window.Size(10 * kGiB), 8);
+  EXPECT_EQ(window.Size(10 * kGiB), 16);
   EXPECT_EQ(size_after("near", 5ms), 16);
   EXPECT_LE(size_after("near", 5ms, /*full=*/false), 4);
 }

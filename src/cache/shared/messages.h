@@ -9,15 +9,16 @@
 namespace varve {
 
 enum class Want : uint8_t {
-  kPing,      // An empty answer, at once.
-  kHeld,      // The piece, if it is on the peer's disk.
-  kPiece,     // The piece, which the peer fetches if need be. A reader is waiting.
-  kUnit,      // A slice of a unit to copy, which the peer fetches unless it is too busy.
-  kDiscard,   // The piece failed its check, so the peer must drop its unit.
-  kRecord,    // The record of the log with that name, which the peer fetches if need be.
-  kMeet,      // The addresses that the peer knows. It adds the asker's, which is the name.
-  kNewTable,  // The table that the empty piece is of is in the store, and will soon be live.
-  kLast = kNewTable,
+  kPing,       // An empty answer, at once.
+  kHeld,       // The piece, if it is on the peer's disk.
+  kPiece,      // The piece, which the peer fetches if need be. A reader is waiting.
+  kUnit,       // A slice of a unit to copy, which the peer fetches unless it is too busy.
+  kDiscard,    // The piece failed its check, so the peer must drop its unit.
+  kRecord,     // The record of the log with that name, which the peer fetches if need be.
+  kMeet,       // The addresses that the peer knows. It adds the asker's, which is the name.
+  kNewTable,   // The table that the empty piece is of is in the store, and will soon be live.
+  kPieceSoon,  // As kPiece, but the asker would rather go to the store than wait for a cold home.
+  kLast = kPieceSoon,
 };
 
 inline constexpr Duration kLongestPatience = 4s;
@@ -26,6 +27,7 @@ struct Question {
   // After this long the asker does without the reply, and the peer stops working on it. A table's
   // unit may be in a queue at its home, and askers who went past it would only make that slower.
   Duration patience() const {
+    if (want == Want::kPieceSoon) return 2s;  // It leaves the store time within a read's deadline.
     const bool queues =
         piece.kind == ObjectKind::kTable && (want == Want::kPiece || want == Want::kUnit);
     return queues ? kLongestPatience : 1s;

@@ -24,8 +24,9 @@ constexpr Duration kOverdueAfter = 2 * kLongestPatience;
 
 }  // namespace
 
-PeerClient::PeerClient(Transport& transport, Ring& ring, std::string address)
-    : transport_(transport), ring_(ring), address_(std::move(address)) {
+PeerClient::PeerClient(Transport& transport, Ring& ring, const std::atomic<bool>& congested,
+                       std::string address)
+    : transport_(transport), ring_(ring), congested_(congested), address_(std::move(address)) {
   tasks_.Spawn(Run());
 }
 
@@ -99,7 +100,8 @@ Task<> PeerClient::WatchUntilFailure() {
     const Instant since = awaited_.begin()->second.since;
     if (Now() < since + kPingAfter) {
       co_await SleepUntil(since + kPingAfter);
-    } else if (Now() > since + kOverdueAfter || !co_await AnswersPing(kSilentPatience)) {
+    } else if (Now() > since + kOverdueAfter ||
+               !co_await AnswersPing(congested_ ? kDialPatience : kSilentPatience)) {
       PROBE("cache.peer_fell_silent");
       co_return;
     } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,7 +20,8 @@ using PeerAnswer = std::optional<Bytes>;
 // is tried again with pings, so that no reader waits for it twice. For the cache's executor.
 class PeerClient {
  public:
-  PeerClient(Transport& transport, Ring& ring, std::string address);
+  PeerClient(Transport& transport, Ring& ring, const std::atomic<bool>& congested,
+             std::string address);
   ~PeerClient() { Fail(); }
 
   void Ask(const Question& question, const Promise<PeerAnswer>& answer);
@@ -44,6 +46,7 @@ class PeerClient {
 
   Transport& transport_;
   Ring& ring_;
+  const std::atomic<bool>& congested_;
   const std::string address_;
   bool up_ = false;
   // Each is dialled at its first use. Copies and large replies have the second, so that blocks

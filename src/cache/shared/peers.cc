@@ -79,7 +79,7 @@ void Peers::Admit(const std::vector<std::string>& addresses, bool members) {
     if (address == access_.address || (!members && known_.size() >= kMostMet)) continue;
     Known& known = known_.try_emplace(address, nullptr, forget_at).first->second;
     if (!known.client) {
-      known.client = std::make_unique<PeerClient>(*access_.transport, ring_, address);
+      known.client = std::make_unique<PeerClient>(*access_.transport, ring_, congested_, address);
     }
     if (known.forget_at) known.forget_at = members ? std::nullopt : std::optional(forget_at);
   }

@@ -23,6 +23,10 @@ class Peers {
   // The answer to Want::kMeet. On the cache's executor.
   Bytes Welcome(const std::string& address);
 
+  // Full links lose packets, which is not worth a change of homes. So peers may be silent for
+  // longer.
+  void SetCongested(bool congested) { congested_ = congested; }
+
   const Ring& ring() const { return ring_; }
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
   // Asks the placement's peer, if it has one. The answer comes within its patience.
@@ -47,6 +51,7 @@ class Peers {
 
   const PeerAccess access_;
   std::atomic<bool> meeting_ = false;
+  std::atomic<bool> congested_ = false;
   Ring ring_;
   std::map<std::string, Known> known_;
 };

@@ -159,7 +159,7 @@ class S3Backend : public Backend {
                            .hedged = true,
                            .newest_first = true}),
         large_pieces_(settings,
-                      {.concurrency = 8, .least_concurrency = 1, .attempts = 5, .hedged = true}),
+                      {.concurrency = 8, .least_concurrency = 2, .attempts = 5, .hedged = true}),
         uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
         bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
 
