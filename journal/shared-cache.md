@@ -151,6 +151,31 @@ Wrong guesses:
 - **That a silent peer cost 0.4 s.** One that had been answering slowly got the patience for a slow peer, and a read
   waited 1.14 s in the simulator, with a store of 0.15 s. Patience now runs from the last reply, and it is under 0.46 s.
 
+With each cache on a file system of 600 MiB and `--cache-disk 1700MiB`, the steady load failed no request in one run.
+
+### Links that lose packets
+
+That rig lost none, and separate machines did. There, 16 cold nodes passed over live homes several times a second
+each, the store sent 19 GB at 35 MB/s a node, and at the end every connection waited for one slow home. So:
+
+- A node that is filling its disk gives a silent peer 2 s, and only a home fetches a unit.
+- A node that has its own units does not wait for a cold home, and a cold home delays copies.
+- At least two units are asked of the store at once. The guess is that the window had fallen to one, since the time to
+  the first byte includes the queue on the node's own link.
+- The floor of the window is 16 slices, not 8. With 8, a node under the peak copied 30 MB/s.
+
+These were measured only together, on the rig with each node's queue cut to 300 KB, in two runs each:
+
+| | Without | With |
+| --- | --- | --- |
+| Requests that failed | 174,000, 167,000 | 148,000, 142,000 |
+| The last second in which a read failed | 25, 22 | 18, 18 |
+| MiB from the store | 1,079, 1,073 | 992, 1,073 |
+| Live peers that were passed over | 20, 21 | 13, 26 |
+
+The rig's backlog is under the 1 GiB that keeps the longer patience in force once a home has its units. All four runs
+later had seconds with a p99 of 2 to 4 s, whose cause was not found.
+
 ## What is left
 
 - Machines that the peak already saturates have nothing to spare for 11.5 GB of copies. Until those are
