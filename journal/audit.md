@@ -32,14 +32,14 @@ A flood needs a bottleneck that a few Python clients can fill, so the leader's l
 | Leave the link narrow once its node follows | That node rightly refuses `LATEST`, which says nothing about overload. The link is widened when its node stops leading. |
 | Narrow peer traffic inward, to 12 Mbit/s | The leader stays, and writes queue. Chosen. |
 
-No write was lost, reordered, or applied after a refusal. These promises were broken, up to commit 999827f:
+No write was lost, reordered, or applied after a refusal. These promises were broken, up to commit 93ae123:
 
 | Finding | Seen |
 | --- | --- |
-| Flooded nodes acknowledged no write, for up to 27 s. Each kept 1 to 2 MB in its socket to the leader, which was 2 to 4 s of its share. Writes got `UNKNOWN`, `LATEST` got `LAGGING`, and pins expired. | In 5 of 5 runs with 7 or 16 nodes, but not in one with 3. In none of 4 after cfd1a9b, which keeps commits with stale evidence in the window. |
-| A `RECENT` read behind `LATEST` reads that had timed out got `UNAVAILABLE`, from a sound store | In 3 of those 5 |
+| Flooded nodes acknowledged no write, for up to 27 s. Each kept 1 to 2 MB in its socket to the leader, which was 2 to 4 s of its share. Writes got `UNKNOWN`, `LATEST` got `LAGGING`, and pins expired. | In 5 of 5 runs with 7 or 16 nodes, but not in one with 3. After cfd1a9b, which keeps commits with stale evidence in the window, 1 of 8 runs had it, on two cores. In another, a flooded node acknowledged nothing for 2.9 s. |
+| A `RECENT` read behind `LATEST` reads that had timed out got `UNAVAILABLE`, from a sound store | In 3 of those 5, and in that run on two cores |
 | A follower with a narrow link gave `UNAVAILABLE` to `DIGEST`, from a sound store | Once, in a trial of the third option |
-| When the cluster's clock stepped about 8 s, some seconds after an outage, the writes in flight got `OVERLOADED` at once | In 3 of 4 runs on MinIO, with or without a flood |
+| When the cluster's clock stepped about 8 s, some seconds after an outage, the writes in flight got `OVERLOADED` at once | In 3 of 5 runs on MinIO, with or without a flood |
 
 ## Changes to its checks
 
