@@ -72,12 +72,44 @@ No bulk writer was refused. Why the pipe to the leader is slower was not found.
   But real machines had slow spells of 3 s at a load that they could carry, so it is 100 ms and 4 s. The price is
   that the first writes of an overload wait up to 3 s, and do again if shedding lapses for a second.
 
+## A link that narrows under a flood
+
+The audit floods three of seven nodes with 4 KB writes, and narrows the leader's link to its peers. Two relays
+feed the rest. The window above did not hold, for five reasons:
+
+| Cause | Fix |
+| --- | --- |
+| It starts unlimited, learns only from verdicts, and a write that times out makes room. Sockets held 1 to 2 MB. | The link window: what was carried in the last 300 ms, plus 64 KiB. Only replies to probes make room. |
+| Commits that wait for the leader's lookup take no room (W3), and at first that included any with stale evidence. | Only those whose own lookup failed are exempt, and the link window counts them all. |
+| Once waits reach 2.9 s, the oldest write is always sent too late, so the link carries only refusals. | While writes miss their deadlines, one with less than twice the time to be judged is passed over. |
+| Followers left relays that were late only because the leader's link was full, which tripled the pushes. | A reply says whether the leader's sockets are backed up, and a relay then has 2 s. |
+| A relayed follower read the records from the store, saw no delay, and kept writing. | Only pushed records make room in the link window. |
+
+One run of each, on six shared cores. The old runs were on eleven.
+
+| Link | Build | Flood committed, MB/s | Worst lag | Otherwise |
+| --- | --- | --- | --- | --- |
+| 12 Mbit/s in | Old | 0 after 3 s | 6.7 s | 400 to 600 `UNKNOWN` a second, `LAGGING`, a pin lost |
+| 12 Mbit/s in | New | 0.4 to 1.3 with a fault run on the same cores | 0.8 s | No `UNKNOWN`. Renewals took up to 1.1 s. |
+| 24 Mbit/s both ways, which carries 1.5 MB/s | Old | 2 to 3, by way of the store | 3 s | Deposed every 3 s |
+| The same | New | 0.9 to 1.5 | 1.5 s | Not deposed in 12 s |
+
+Tried and taken out:
+
+- **Ignoring the complaints of followers that still hear the leader.** The leader stayed for 8 s, but the lag reached 6 s.
+- **Holding the room of the leader's own commits for as long as pushes queue.** Its writers nearly stopped.
+- **Telling relayed followers the delay that direct ones report.** It comes 100 ms after they have left their relays.
+- **Passing over late writes whenever the node sheds.** It refused a bulk writer that would have been in time.
+
+The leader's own clients have no link window, and can always have one commit undecided.
+
 ## A backlog of reads
 
 Each read's time ran from its own turn. With the store paused, 12 pipelined reads took 42 s to fail. Timing them
 from their arrival would fail a long healthy pipeline, so they share an allowance that only failures use. The 12
 now take 4.5 s, and 20,000 take 4.8 s. Once it is spent, reads start no fetch, since thousands of abandoned gets
-would keep a slow store down.
+would keep a slow store down. Catching up has an allowance of its own: with one for both, `RECENT` reads got
+`UNAVAILABLE` from a sound store after `LATEST` reads had lagged.
 
 A client that sent 63,400 writes during a stall and closed had 4,196 committed, before and after: the first reply
 resets the socket, and the rest are dropped. That was left as it is.

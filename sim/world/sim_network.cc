@@ -1,5 +1,6 @@
 #include "sim/world/sim_network.h"
 
+#include <algorithm>
 #include <array>
 #include <deque>
 
@@ -67,6 +68,12 @@ class SimNetwork::SimLink : public Link {
     return unread - std::min(unread, network_.conditions_.socket_bytes);
   }
 
+  bool backed_up() const override {
+    const std::shared_ptr<End> peer = end_->peer.lock();
+    return peer && !peer->incoming.empty() &&
+           peer->incoming.back().due > network_.world_.now() + network_.conditions_.most_latency;
+  }
+
  private:
   SimNetwork& network_;
   std::shared_ptr<End> end_;
@@ -123,6 +130,15 @@ void SimNetwork::ForgetClosedEnds() {
   ends_kept_ = ends_.size();
 }
 
+WorldTime SimNetwork::Bottleneck::Pass(const std::string& other, size_t bytes, WorldTime now) {
+  const int64_t rivals = std::ranges::count_if(
+      busy_until, [&](const auto& flow) { return flow.first != other && flow.second > now; });
+  WorldTime& until = busy_until[other];
+  const auto alone = static_cast<int64_t>(bytes * 1'000'000 / bytes_per_second) * 1us;
+  until = std::max(until, now) + alone * (rivals + 1);
+  return until;
+}
+
 void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> message) {
   if (to->closed) return;
   if (message && !damaging_.empty() && damaging_.erase({to->peer_address, to->address}) > 0) {
@@ -133,7 +149,15 @@ void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> messa
   if (message) to->unread_bytes += message->size();
   const Duration latency =
       world_.random().Between(conditions_.least_latency, conditions_.most_latency);
-  to->incoming.push_back({world_.now() + latency, std::move(message)});
+  WorldTime passed = world_.now();
+  const size_t bytes = message ? message->size() : 0;
+  if (const auto out = outbound_.find(to->peer_address); out != outbound_.end()) {
+    passed = out->second.Pass(to->address, bytes, world_.now());
+  }
+  if (const auto in = inbound_.find(to->address); in != inbound_.end()) {
+    passed = std::max(passed, in->second.Pass(to->peer_address, bytes, world_.now()));
+  }
+  to->incoming.push_back({passed + latency, std::move(message)});
   Pump(to);
 }
 

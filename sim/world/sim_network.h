@@ -38,6 +38,14 @@ class SimNetwork {
   void Unblock(const std::vector<std::pair<std::string, std::string>>& blocks);
   void Heal();
 
+  // From now on, all that this address is sent or sends takes turns at this rate.
+  void NarrowInto(const std::string& address, uint64_t bytes_per_second) {
+    inbound_[address] = {bytes_per_second};
+  }
+  void NarrowOutOf(const std::string& address, uint64_t bytes_per_second) {
+    outbound_[address] = {bytes_per_second};
+  }
+
   // Changes the last byte of the next message that `from` sends to `to`.
   void DamageNext(const std::string& from, const std::string& to) { damaging_.emplace(from, to); }
 
@@ -48,6 +56,14 @@ class SimNetwork {
   class Listener;
   class SimLink;
   struct End;
+  struct Bottleneck {
+    uint64_t bytes_per_second = 0;
+    // By the address at the other end. Those that have something to send share the rate equally.
+    std::map<std::string, WorldTime> busy_until;
+
+    // When the bytes will have passed.
+    WorldTime Pass(const std::string& other, size_t bytes, WorldTime now);
+  };
 
   // Only once the ends have doubled, since a large cluster has a link for each pair of nodes.
   void ForgetClosedEnds();
@@ -64,6 +80,8 @@ class SimNetwork {
   std::map<std::string, Listener*> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_;
   std::set<std::pair<std::string, std::string>> damaging_;
+  std::map<std::string, Bottleneck> inbound_;
+  std::map<std::string, Bottleneck> outbound_;
   std::list<std::shared_ptr<End>> ends_;
   size_t ends_kept_ = 0;
 };

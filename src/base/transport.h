@@ -33,6 +33,8 @@ class Link {
   virtual void Flush() = 0;
   // Bytes sent that the network has not yet taken.
   virtual size_t queued_bytes() const = 0;
+  // Whether anything that was flushed has yet to leave this machine.
+  virtual bool backed_up() const = 0;
 };
 
 // What a link is for. The dialler names it, and the other end has a handler for each.

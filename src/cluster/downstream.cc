@@ -23,6 +23,10 @@ constexpr Duration kSettleTime = 2s;
 constexpr Duration kProbeSpacingPerFollower = 50us;
 // A roster to everyone for each node that joins would cost the cube of their number at a failover.
 constexpr Duration kRosterSpacingPerFollower = 4ms;
+// Asking the links takes a system call each.
+constexpr Duration kBackedUpSpacing = 2ms;
+// What has just left the leader may still be queued in the network.
+constexpr Duration kBackedUpTime = 200ms;
 
 }  // namespace
 
@@ -129,9 +133,25 @@ void Downstream::Reply(Peer& peer) {
     PROBE("downstream.probe_waits_for_lease");
     return;
   }
-  Send(peer, Encode(ToFollower(
-                 ProbeReply{peer.report->id, node_.replica.applied_slot(), view.EstimateTime(now),
-                            kProbeSpacingPerFollower * std::ssize(peers_), TimeAt(now)})));
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
+                                          view.EstimateTime(now),
+                                          kProbeSpacingPerFollower * std::ssize(peers_),
+                                          TimeAt(now), !peer.subscribed && BackedUp()})));
+}
+
+// Whether most of the links that carry pushes are full, and never for just one.
+bool Downstream::BackedUp() {
+  if (Now() < backed_up_until_) return backed_up_;
+  size_t links = 0;
+  size_t full = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.subscribed || !IsLive(peer)) continue;
+    ++links;
+    if (peer.link->backed_up()) ++full;
+  }
+  backed_up_ = full >= 2 && 2 * full > links;
+  backed_up_until_ = Now() + (backed_up_ ? kBackedUpTime : kBackedUpSpacing);
+  return backed_up_;
 }
 
 void Downstream::Send(Peer& peer, const Bytes& message) {

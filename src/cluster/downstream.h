@@ -72,6 +72,7 @@ class Downstream : public Census {
   void Drop(Peer& peer);
   LeaderTime TimeAt(Instant instant) const;
   bool IsLive(const Peer& peer) const;
+  bool BackedUp();
   void MendTree();
   Task<> RosterLoop();
 
@@ -81,6 +82,8 @@ class Downstream : public Census {
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
+  bool backed_up_ = false;
+  Instant backed_up_until_ = kLongAgo;  // When to look again.
   RelayTree tree_;
   Bytes roster_;
   Signal membership_;

@@ -18,6 +18,8 @@ constexpr Duration kTrialPatience = 2s;
 // the network is busy, which is when going back to the leader would do harm.
 constexpr Duration kLeastPatience = 25ms;
 constexpr Duration kMostPatience = 250ms;
+// While the leader's own pushes queue. Each node that went back to it would add a copy to them.
+constexpr Duration kBackedUpPatience = 2s;
 
 }  // namespace
 
@@ -94,9 +96,12 @@ void Feed::OnRelayMessage(const Bytes& message) {
   }
 }
 
-void Feed::Expect(Slot slot, Duration round_trip) {
-  if (!relayed_ || debt_ || slot <= newest_) return;
-  debt_ = {slot, Now() + std::min(kLeastPatience + 2 * round_trip, kMostPatience)};
+void Feed::Expect(Slot slot, Duration round_trip, bool backed_up) {
+  if (!relayed_ || slot <= newest_) return;
+  const Duration usual = std::min(kLeastPatience + 2 * round_trip, kMostPatience);
+  const Instant due = Now() + (backed_up ? kBackedUpPatience : usual);
+  if (debt_ && debt_->due <= due) return;
+  debt_ = {debt_ ? debt_->slot : slot, due};
   debt_changed_.Notify();
 }
 

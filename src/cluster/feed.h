@@ -32,10 +32,12 @@ class Feed {
   void OnLull(const Lull& lull, const Bytes& message);
   void OnMove(const UseRelay& move);
   // The leader has said, `round_trip` after it was asked, that it has pushed `slot`.
-  void Expect(Slot slot, Duration round_trip);
+  void Expect(Slot slot, Duration round_trip, bool backed_up);
 
   // Whether the leader has been told to stop pushing.
   bool relayed() const { return relayed_; }
+  // Of the records that have been pushed.
+  Slot newest() const { return newest_; }
 
  private:
   struct Debt {

@@ -11,6 +11,8 @@ Counter shed_writes("shed_writes", "Writes refused early because the cluster was
 // The leader's deadline is this much earlier, so that its refusal is back before ours.
 constexpr Duration kVerdictTime = 600ms;
 constexpr Duration kExpiryInterval = 100ms;
+// Commits are passed over only while others are missing their deadlines.
+constexpr Duration kMissMemory = 1s;
 // So that probes and other connections' writes get turns on the link.
 constexpr size_t kMessageBytes = 1 * kMiB;
 
@@ -29,7 +31,8 @@ Forwarder::Forwarder(const ViewCell& views, const Tuning& tuning)
     : views_(views),
       limit_bytes_(tuning.queue_bytes),
       origin_(Executor::Current().Random()),
-      window_(tuning) {
+      window_(tuning),
+      link_window_(tuning) {
   tasks_.Spawn(ExpireLoop());
 }
 
@@ -55,17 +58,26 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
   submitted_.Notify();
 }
 
-void Forwarder::Connect(Channel channel) {
+void Forwarder::Connect(Channel channel, Route route) {
   channel_ = std::move(channel);
+  route_ = route;
   connected_at_ = Now();
   push_delay_ = {};
   window_.OnNewLink();
+  link_window_.OnNewLink();
+  link_window_.OnSent(pending_bytes_);
   SendFrom(0);
+}
+
+void Forwarder::OnCarried(uint64_t mark, Duration least_round_trip) {
+  link_window_.OnCarried(mark, least_round_trip, Now());
+  if (!held_.empty()) SendFrom(last_sequence_ + 1);
 }
 
 void Forwarder::Number(Pending pending) {
   pending.submission.proposal.id = {origin_, ++last_sequence_};
   pending_bytes_ += pending.bytes;
+  link_window_.OnSent(pending.bytes);
   if (pending.in_window) pending.bytes_ahead = window_used_ += pending.bytes;
   pending_.emplace_hint(pending_.end(), last_sequence_, std::move(pending));
 }
@@ -78,16 +90,27 @@ bool Forwarder::WillBeParked(const Proposal& next) {
   return lookups_.contains(next.session);
 }
 
+bool Forwarder::HasRoom() const {
+  return window_used_ < window_.bytes() && (route_ == Route::kLocal || link_window_.has_room());
+}
+
 void Forwarder::FillWindow() {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
-    if (now + kVerdictTime >= next.submission.deadline) {
+    const Instant judge_by = next.submission.deadline - kVerdictTime;
+    const auto sheds = [&] { return window_.Sheds(Elapsed(next.submitted_at, now), now); };
+    const bool doomed = now < missed_at_ + kMissMemory && now + window_.time_to_judge() >= judge_by;
+    if (now >= judge_by) {
+      missed_at_ = now;
       Refuse(next, TooLate(next));
-    } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
+    } else if (next.submission.surplus && sheds()) {
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
-    } else if (window_used_ < window_.bytes()) {
+    } else if (doomed && sheds()) {
+      missed_at_ = now;
+      passed_over_.push_back(std::move(next));
+    } else if (HasRoom()) {
       held_bytes_ -= next.bytes;
       next.in_window = !WillBeParked(next.submission.proposal);
       Number(std::move(next));
@@ -140,6 +163,7 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
            .push_delay = push_delay_},
           now);
     }
+    if (verdict.refusal && verdict.refusal->code == ErrorCode::kOverloaded) missed_at_ = now;
     Answer(pending, verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
   }
   if (!held_.empty()) SendFrom(last_sequence_ + 1);
@@ -190,9 +214,16 @@ Error Forwarder::TooLate(const Pending& unsent) const {
             "any node"});
 }
 
+void Forwarder::Expire(std::deque<Pending>& unsent, Instant due_by) {
+  std::erase_if(unsent, [&](const Pending& held) {
+    if (held.submission.deadline <= due_by) Refuse(held, TooLate(held));
+    return held.submission.deadline <= due_by;
+  });
+}
+
 Task<> Forwarder::ExpireLoop() {
   for (;;) {
-    while (pending_.empty() && held_.empty()) co_await submitted_.Wait();
+    while (pending_.empty() && held_bytes_ == 0) co_await submitted_.Wait();
     co_await Sleep(kExpiryInterval);
     const Instant now = Now();
     for (auto next = pending_.begin(); next != pending_.end();) {
@@ -204,10 +235,8 @@ Task<> Forwarder::ExpireLoop() {
         next = Answer(next, TooLate(next->second));
       }
     }
-    std::erase_if(held_, [&](const Pending& held) {
-      if (now >= held.submission.deadline) Refuse(held, TooLate(held));
-      return now >= held.submission.deadline;
-    });
+    Expire(held_, now);
+    Expire(passed_over_, now + kVerdictTime);
     SendFrom(last_sequence_ + 1);
   }
 }

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/async.h"
+#include "cluster/link_window.h"
 #include "cluster/messages.h"
 #include "cluster/write_window.h"
 #include "layers/view_cell.h"
@@ -30,6 +31,7 @@ struct Submission {
 class Forwarder {
  public:
   using Channel = std::function<void(Forward)>;
+  enum class Route : uint8_t { kLocal, kLink };
 
   Forwarder(const ViewCell& views, const Tuning& tuning);
 
@@ -37,12 +39,15 @@ class Forwarder {
 
   // Sends the undecided commands, and from now on new ones. The channel keeps order, and leads to
   // the newest View's epoch.
-  void Connect(Channel channel);
+  void Connect(Channel channel, Route route);
   void Disconnect() { channel_ = nullptr; }
 
   // On the leader, whose own verdicts skip the queue that its pushes are in. Until the next
   // Connect.
   void SetPushDelay(Duration delay) { push_delay_ = delay; }
+
+  const LinkWindow& link_window() const { return link_window_; }
+  void OnCarried(uint64_t mark, Duration least_round_trip);
 
   void OnVerdicts(const std::vector<Verdict>& verdicts);
   void OnFence();
@@ -71,10 +76,12 @@ class Forwarder {
   // Sends the commands from this sequence on, and then the held commits that the window has room
   // for.
   void SendFrom(uint64_t sequence);
+  bool HasRoom() const;
   void FillWindow();
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);
+  void Expire(std::deque<Pending>& unsent, Instant due_by);
   Task<> ExpireLoop();
 
   const ViewCell& views_;
@@ -82,14 +89,19 @@ class Forwarder {
   uint64_t origin_;
   uint64_t last_sequence_ = 0;
   std::deque<Pending> held_;  // They have no sequence yet.
-  size_t held_bytes_ = 0;
+  // They would reach the leader too late, and only take the place of others. They wait to expire.
+  std::deque<Pending> passed_over_;
+  size_t held_bytes_ = 0;         // Of both.
+  Instant missed_at_ = kLongAgo;  // When a commit last ran out of time.
   PendingMap pending_;
   size_t pending_bytes_ = 0;
   WriteWindow window_;
   size_t window_used_ = 0;
   // By session, the sequence of its newest undecided commit that needs a lookup.
   absl::flat_hash_map<uint64_t, uint64_t> lookups_;
+  LinkWindow link_window_;
   Channel channel_;
+  Route route_ = Route::kLocal;
   Instant connected_at_;
   Duration push_delay_{};
   Signal submitted_;

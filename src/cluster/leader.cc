@@ -82,7 +82,8 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
                "a leader applies what it confirms");
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
-    node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); });
+    node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
+                            Forwarder::Route::kLocal);
   }
 }
 

@@ -70,6 +70,8 @@ struct ProbeReply {
   // The least time to leave between packets, so that many followers cannot swamp the leader.
   Duration spacing{};
   LeaderTime sent_at;
+  // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
+  bool backed_up = false;
 };
 
 // No node will learn before `end` that any later slot is confirmed (F8).

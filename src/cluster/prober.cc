@@ -28,6 +28,7 @@ constexpr size_t kMaxUncredited = 256;
 }  // namespace
 
 Instant Prober::Due(bool awaits_relay) const {
+  if (node_.forwarder.link_window().NeedsProbe(forwarded_)) return kLongAgo;
   const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
   Instant due = probed_at_ + kIdleProbeInterval;
   if (awaits_relay) due = std::min(due, std::max(probed_at_ + kVerdictProbeInterval, lull_overdue));
@@ -47,7 +48,8 @@ Probe Prober::Next() {
   probed_at_ = Now();
   demand.OnProbeSent(probed_at_);
   if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
-  unanswered_.push_back({++last_id_, probed_at_});
+  forwarded_ = node_.forwarder.link_window().sent();
+  unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
   const Duration round_trip = std::max(round_trip_, Elapsed(unanswered_.front().at, probed_at_));
   return {last_id_,
@@ -60,6 +62,7 @@ Probe Prober::Next() {
 
 void Prober::OnLinkBroken() {
   unanswered_.clear();
+  marks_.clear();
   least_round_trip_ = Duration::max();
   probed_at_ = kLongAgo;
 }
@@ -69,18 +72,21 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (probe == unanswered_.end()) return std::nullopt;
   const Instant now = Now();
   const Instant sent_at = probe->at;
+  const uint64_t forwarded = probe->forwarded;
   unanswered_.erase(unanswered_.begin(), probe + 1);
   spacing_ = reply.spacing;
   leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
   uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
+  if (marks_.size() == kMaxUncredited) marks_.pop_back();
+  marks_.push_back({reply.confirmed, forwarded});
 
   Freshness& freshness = node_.replica.freshness();
   freshness.clock = reply.clock;
   freshness.clock_at = now;
-  CreditReplies();
   round_trip_ = Elapsed(sent_at, now);
   least_round_trip_ = std::min(least_round_trip_, round_trip_);
+  CreditReplies();
   return round_trip_;
 }
 
@@ -109,6 +115,14 @@ void Prober::CreditReplies() {
   freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
   freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
   node_.replica.Publish();
+}
+
+void Prober::CreditLink(Slot pushed) {
+  std::optional<uint64_t> forwarded;
+  for (; !marks_.empty() && marks_.front().confirmed <= pushed; marks_.pop_front()) {
+    forwarded = marks_.front().forwarded;
+  }
+  if (forwarded) node_.forwarder.OnCarried(*forwarded, least_round_trip_);
 }
 
 }  // namespace varve

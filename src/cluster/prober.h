@@ -16,7 +16,7 @@ class Prober {
 
   // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
   Instant Due(bool awaits_relay) const;
-  // Send it at once.
+  // Send it at once, behind all that has been forwarded.
   Probe Next();
   // No probe sent so far will be answered.
   void OnLinkBroken();
@@ -26,6 +26,9 @@ class Prober {
   void OnLull(const Lull& lull);
   // Gives the View the freshness of each reply whose records have been applied (F3, F4).
   void CreditReplies();
+  // Makes room in the link window for each reply whose records were pushed no later than `pushed`.
+  // Records read from the store do not count, since their pushes are still queued.
+  void CreditLink(Slot pushed);
 
   // What the leader last asked for.
   Duration spacing() const { return spacing_; }
@@ -34,20 +37,27 @@ class Prober {
   struct SentProbe {
     uint64_t id = 0;
     Instant at;
+    uint64_t forwarded = 0;  // The link window's count.
   };
   struct Answer {
     Instant sent_at;
     Slot confirmed;
   };
+  struct Mark {
+    Slot confirmed;
+    uint64_t forwarded = 0;
+  };
 
   NodeContext& node_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;
+  uint64_t forwarded_ = 0;  // By the last probe.
   Duration round_trip_{};
   Duration least_round_trip_ = Duration::max();
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;
+  std::deque<Mark> marks_;
   LeaderClock leader_clock_;
   Instant lull_heard_at_ = kLongAgo;
 };

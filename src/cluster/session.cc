@@ -26,7 +26,17 @@ constexpr Duration kHandoverPatience = 15s;
 template <typename T>
 Task<Result<T>> NotTried() {
   co_return Error{ErrorCode::kUnavailable,
-                  "the reads before it on this connection timed out, so this one was not tried"};
+                  "the reads before it on this connection waited in vain for the store, so this "
+                  "one was not tried"};
+}
+
+Error Lagging(Duration waited, const View& view) {
+  const std::string why =
+      waited > 0s ? fmt::format("could not catch up within {} ms", waited / 1ms)
+                  : "is behind, and the reads before this one on its connection waited in vain";
+  return MakeError(ErrorCode::kLagging,
+                   "this node {}; it has applied timestamp {}. Try another node", why,
+                   view.applied_ts());
 }
 
 // Fails unless memory has at least the first `least` keys.
@@ -145,12 +155,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience
     // A stalled reader's View may be stale while the node is not.
     if (view != gateway_.TakeView() && now < deadline) continue;
     if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
-    if (now >= deadline) {
-      co_return MakeError(ErrorCode::kLagging,
-                          "this node could not catch up within {} ms; it has applied timestamp {}. "
-                          "Try another node",
-                          patience / 1ms, view->applied_ts());
-    }
+    if (now >= deadline) co_return Lagging(patience, *view);
     view.reset();
     if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
     co_await gateway_.WaitForView(
@@ -165,22 +170,35 @@ template <typename T, typename Function>
 Task<Result<T>> Session::Read(When when, Function read) {
   if (!writes_.idle() && when.kind != When::Kind::kAt) co_await writes_.Drain();
   const Instant began = Now();
-  const Duration patience = patience_.At(began);
-  absl::Cleanup failed = [&] { patience_.OnFailure(began, Now()); };
+  const Duration to_catch_up = patience_.For(ReadPatience::kCatchUp, began);
+  const Duration patience = patience_.For(ReadPatience::kFetch, began);
+  std::optional<Instant> opened;
+  absl::Cleanup failed = [&] {
+    const Instant now = Now();
+    patience_.OnFailure(ReadPatience::kCatchUp, began, opened.value_or(now));
+    patience_.OnFailure(ReadPatience::kFetch, opened.value_or(now), now);
+  };
   for (;;) {
     CheckpointId tried;
     Error error;
     {
       MemoryBudget::Share fetching(memory_);
-      CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, patience));
+      CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, to_catch_up));
+      if (!opened) opened = Now();
       snapshot.ChargeTo(fetching);
       const auto deadline = [&] {
-        return began + std::max(patience, TransferTime(snapshot.transfer_bytes()));
+        return std::max(std::min(*opened + patience, began + kRequestTimeout),
+                        began + TransferTime(snapshot.transfer_bytes()));
       };
       Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot, patience));
       if (result.ok()) {
         std::move(failed).Cancel();
         co_return result;
+      }
+      // The store is not to blame if catching up left it little of the time.
+      const Duration behind = Elapsed(began, *opened);
+      if (behind > kRequestTimeout / 2 && Now() >= began + kRequestTimeout) {
+        co_return Lagging(behind, snapshot.view());
       }
       if (!result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kCorrupt)) co_return result;
       tried = snapshot.view().checkpoint->id();

@@ -133,6 +133,7 @@ void Upstream::OnPush() {
   if (now >= pushed_at_ + kComplaintInterval) pushed_since_ = now;
   pushed_at_ = now;
   CreditReplies();
+  prober_.CreditLink(feed_->newest());
   const Tailer& tailer = node_.replica.tailer();
   if (tailer.has_gap() || tailer.tail().handover) on_trouble_();
 }
@@ -141,11 +142,14 @@ void Upstream::OnReply(const ProbeReply& reply) {
   const std::optional<Duration> round_trip = prober_.OnReply(reply);
   if (!round_trip) return;
   replied_at_ = heard_at_;
-  feed_->Expect(reply.confirmed, *round_trip);
+  // With no relay, the reply came behind the pushes.
+  prober_.CreditLink(feed_->relayed() ? feed_->newest() : reply.confirmed);
+  feed_->Expect(reply.confirmed, *round_trip, reply.backed_up);
   // Only now is the cluster's clock known well enough to set deadlines by.
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();
-    node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); });
+    node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); },
+                            Forwarder::Route::kLink);
   }
   if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
 }

@@ -28,11 +28,13 @@ class WriteWindow {
   explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}
 
   size_t bytes() const { return bytes_; }
+  // What to allow a commit that is sent now.
+  Duration time_to_judge() const { return time_to_judge_; }
 
   void OnVerdict(const Trip& trip, Instant now);
   void OnNewLink() { distance_.reset(); }
 
-  // Whether to refuse a surplus commit that has been held this long. Only once waits have grown
+  // Whether to give up a commit that has been held this long. Only once waits have grown
   // while verdicts kept coming, so the backlog of a failover or a stall is served.
   bool Sheds(Duration held, Instant now);
 
@@ -46,6 +48,7 @@ class WriteWindow {
 
   const Tuning& tuning_;
   size_t bytes_ = SIZE_MAX;
+  Duration time_to_judge_{};
   std::optional<Duration> distance_;  // The least `to_judge` of late.
   Instant verdict_at_ = kLongAgo;
   Duration stall_{};  // The longest of late that a commit waited with no verdict coming.

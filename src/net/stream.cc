@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -139,6 +140,11 @@ size_t Stream::UnreadBytes() const {
   int count = 0;
   ioctl(descriptor().number(), FIONREAD, &count);
   return count;
+}
+
+bool Stream::backed_up() const {
+  int unsent = 0;
+  return ioctl(descriptor().number(), SIOCOUTQNSD, &unsent) == 0 && unsent > 0;
 }
 
 std::string Stream::RemoteAddress() const {

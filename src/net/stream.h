@@ -72,6 +72,8 @@ class Stream final : private Pollable {
 
   // Bytes written that the network has not yet taken.
   size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  // Whether the kernel holds bytes that it has not yet been able to send.
+  bool backed_up() const;
   // Whether bytes are waiting in the socket. It costs a system call.
   bool HasUnreadInput() const { return descriptor().Readable(); }
   size_t UnreadBytes() const;

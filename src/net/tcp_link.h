@@ -35,6 +35,7 @@ class TcpLink final : public Link, private Stream::Handler {
   void Send(Bytes message) override;
   void Flush() override;
   size_t queued_bytes() const override;
+  bool backed_up() const override { return stream_ && stream_->backed_up(); }
 
   // For an accepted link, inside its verdict: takes it off its loop. Once that call has returned,
   // Join puts it on the current one.

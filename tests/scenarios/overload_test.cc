@@ -154,6 +154,53 @@ TEST_F(Overload, TheBacklogOfTwoSlowSecondsIsServed) {
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
 }
 
+// A leader with two relays, whose link narrows under a flood of about 3 MB a second.
+class NarrowLink : public testing::Test {
+ protected:
+  NarrowLink() { crowd_.Offer(3000, 2s); }
+
+  // Gives what became of the crowd's writes, beside bursts that no node may shed early.
+  Crowd::Tally Flood(int bulk_rows) {
+    const Epoch epoch = cluster_.leader().view()->leadership->epoch;
+    const int64_t pin = cluster_.Pin(cluster_.Put("pinned", "row"));
+    TestClient bulk = cluster_.follower().Connect();
+    std::vector<Pending<Result<Receipt>>> burst;
+    Crowd::Tally tally;
+    for (int second = 0; second < 10; ++second) {
+      for (int i = 0; i < bulk_rows; ++i) burst.push_back(bulk.SubmitAsync(Row(i)));
+      auto renewal = cluster_.follower().SubmitAsync(RenewPin{.id = pin, .lifetime = 1min});
+      auto read = cluster_.follower(1).GetAsync("pinned");
+      for (const auto& [outcome, count] : crowd_.Offer(3000, 1s).outcomes) {
+        tally.outcomes[outcome] += count;
+      }
+      EXPECT_TRUE(second < 2 || (renewal.ready() && read.ready())) << second;
+      if (renewal.ready()) EXPECT_EQ(Outcome(renewal.get()), "OK");
+    }
+    for (auto& answer : burst) {
+      if (answer.ready()) ++tally.outcomes[Outcome(answer.get())];
+    }
+    EXPECT_EQ(cluster_.leader().view()->leadership->epoch, epoch);
+    return tally;
+  }
+
+  TestCluster cluster_{{.nodes = 7, .node = {.tuning = {.fan_out = 2}}}};
+  Crowd crowd_{cluster_};
+};
+
+TEST_F(NarrowLink, IntoTheLeaderCarriesWhatItCanAndPassesProbes) {
+  cluster_.network().NarrowInto(cluster_.leader().name(), 1'000'000);
+  Crowd::Tally tally = Flood(1000);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK"), Key("OVERLOADED")));
+  EXPECT_GT(tally.outcomes["OK"], 10 * 800);
+}
+
+TEST_F(NarrowLink, OutOfTheLeaderSlowsWritersBehindRelays) {
+  cluster_.network().NarrowOutOf(cluster_.leader().name(), 3'000'000);
+  Crowd::Tally tally = Flood(0);
+  EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK"), Key("OVERLOADED")));
+  EXPECT_GT(tally.outcomes["OK"], 10 * 1000);
+}
+
 // How long the leader takes over a long pipeline, while its pushes to some followers stall.
 Duration TimeWithStalledPushes(size_t stalled) {
   TestCluster cluster;
@@ -242,6 +289,19 @@ TEST_F(ReadBacklog, FailsTogetherAndTheNextReadGetsItsFullTime) {
   cluster_.RunFor(3s);
   stuck.Release();
   EXPECT_EQ(next.get(), value_);
+}
+
+TEST_F(ReadBacklog, ThatWaitedInVainToCatchUpMayStillFetch) {
+  TestNode& node = cluster_.AddNode();
+  TestClient client = node.Connect();
+  const Timestamp ts = cluster_.Put("in memory", "here");
+  cluster_.CatchUp();
+  cluster_.Block(node, cluster_.leader());
+  cluster_.RunFor(10ms);
+  auto answers = Send(client);
+  auto past = client.GetAsync("7", ts);
+  for (auto& answer : answers) EXPECT_EQ(answer.get(), "LAGGING");
+  EXPECT_EQ(past.get(), value_);
 }
 
 TEST_F(ReadBacklog, IsNotFailedForItsLength) {
