@@ -8,6 +8,8 @@ namespace {
 // With its frame, a slice is one packet where packets are largest.
 constexpr uint64_t kSliceBytes = 56 * kKiB;
 constexpr size_t kMostFills = 4;
+// Bounds the search for a unit whose home is not busy.
+constexpr size_t kMostPassedOver = 256;
 // A home with more than this to fetch is cold, and takes whole units as fast as they come.
 constexpr uint64_t kColdHomeBytes = 32 * kMiB;
 constexpr uint64_t kCongestingBytes = 1 * kGiB;
@@ -82,21 +84,40 @@ void Copier::StartJobs() {
   pace_.SetBacklog(queued_bytes_);
   peers_.SetCongested(home_.cold() || queued_bytes_ > kCongestingBytes);
   if (jobs_.empty()) window_.ForgetPeers();
-  while (!queue_.empty() && MayStart(queue_.begin()->first)) {
-    const auto [rank, unit] = *queue_.begin();
+  size_t passed_over = 0;
+  for (auto next = queue_.begin(); next != queue_.end() && MayStart(next->first);) {
+    const auto [rank, unit] = *next++;
+    // Otherwise all places would gather at a home that is slow, and copies from the rest stop.
+    std::string home = rank.elsewhere ? peers_.Place(unit).peer.value_or("") : "";
+    if (rank.elsewhere && copying_from_.count(home) >= MostFromOneHome()) {
+      if (++passed_over == kMostPassedOver) return;
+      continue;
+    }
     Dequeue(jobs_.at(PieceKey(unit)));
-    size_t& running = rank.elsewhere ? copying_ : filling_;
-    ++running;
-    peers_.Spawn(Run(unit, running));
+    if (rank.elsewhere) {
+      peers_.Spawn(Run(unit, copying_from_.insert(std::move(home))));
+    } else {
+      ++filling_;
+      peers_.Spawn(Run(unit, std::nullopt));
+    }
   }
 }
 
-bool Copier::MayStart(const Rank& rank) const {
-  if (!rank.elsewhere) return filling_ < kMostFills;
-  return copying_ < window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
+size_t Copier::MostCopies() const {
+  return window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
 }
 
-Task<> Copier::Run(Piece unit, size_t& running) {
+// Twice its share, rounded up.
+size_t Copier::MostFromOneHome() const {
+  const size_t others = std::max<size_t>(peers_.ring().homes(), 2) - 1;
+  return (2 * MostCopies() + others - 1) / others;
+}
+
+bool Copier::MayStart(const Rank& rank) const {
+  return rank.elsewhere ? copying_from_.size() < MostCopies() : filling_ < kMostFills;
+}
+
+Task<> Copier::Run(Piece unit, std::optional<Homes::iterator> home) {
   if (!units_.Contains(unit) && co_await DiskAccepts(unit)) {
     // Its home may have changed while it was queued.
     if (peers_.Place(unit).home) {
@@ -106,7 +127,11 @@ Task<> Copier::Run(Piece unit, size_t& running) {
     }
   }
   const std::lock_guard lock(mutex_);
-  --running;
+  if (home) {
+    copying_from_.erase(*home);
+  } else {
+    --filling_;
+  }
   Finish(unit);
   StartJobs();
 }

@@ -3,6 +3,8 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "cache/copy_pace.h"
@@ -44,6 +46,7 @@ class Copier {
     friend auto operator<=>(const Rank&, const Rank&) = default;
   };
   using Queue = std::multimap<Rank, Piece>;
+  using Homes = std::multiset<std::string>;
   struct Job {
     std::optional<Queue::iterator> queued;  // Empty once it has begun.
     std::vector<Promise<Unit>> waiters;
@@ -54,8 +57,11 @@ class Copier {
   void Finish(const Piece& unit);
   void StartJobs();
   bool MayStart(const Rank& rank) const;
+  size_t MostCopies() const;
+  size_t MostFromOneHome() const;
 
-  Task<> Run(Piece unit, size_t& running);
+  // `home` is its entry in `copying_from_`, if it is a copy.
+  Task<> Run(Piece unit, std::optional<Homes::iterator> home);
   Task<> Copy(Piece unit);
   Task<bool> DiskAccepts(Piece unit);
 
@@ -71,7 +77,7 @@ class Copier {
   uint64_t queued_bytes_ = 0;
   uint64_t queued_home_bytes_ = 0;
   size_t filling_ = 0;
-  size_t copying_ = 0;
+  Homes copying_from_;
   CopyWindow window_;
 };
 

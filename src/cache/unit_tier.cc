@@ -13,12 +13,16 @@ Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered
 
 // A home whose disk has given nothing for this long leaves its askers to try the store.
 constexpr Duration kDiskPatience = 250ms;
+// A home can answer pings and yet be stuck, and a read that waits for it holds up its connection.
+constexpr Duration kHeadStart = 150ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
 // As long as the leader waits for nodes that still read an older checkpoint (G2).
 constexpr Duration kDropAfter = 10s;
 constexpr Duration kCopyDelayWhileCold = 1s;
 constexpr uint64_t kLargestAnnounced = 1 * kGiB;
+
+Task<> Pass(Future<PeerAnswer> answer, Promise<PeerAnswer> first) { first.Set(co_await answer); }
 
 }  // namespace
 
@@ -46,14 +50,15 @@ Task<Result<Bytes>> UnitTier::Read(Piece piece) {
 Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   const bool table = part.unit.kind == ObjectKind::kTable;
   Placement placement = peers_.Place(part.unit);
-  // Once this node has its own units, most homes have theirs, and the store has room for blocks.
-  const bool settled = stocking_began_ && !home_.cold() && !home_.backlogged();
-  const Want want = table && settled ? Want::kPieceSoon : Want::kPiece;
+  const Want want = table && settled() ? Want::kPieceSoon : Want::kPiece;
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
-    const Future<PeerAnswer> answer = peers_.Ask(placement, {want, part.piece()});
+    Future<PeerAnswer> answer = peers_.Ask(placement, {want, part.piece()});
     if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
-    if (const PeerAnswer bytes = co_await answer) {
+    const PeerAnswer bytes = want == Want::kPieceSoon
+                                 ? co_await RaceHome(std::move(answer), part.piece())
+                                 : co_await answer;
+    if (bytes) {
       // Large values never all fit, so only a hot one is worth a second place.
       if (!table && misses_.Repeats(part.unit)) units_->Add(part.unit, *bytes);
       co_return *bytes;
@@ -65,6 +70,23 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   if (placement.home) co_return co_await home_.Fetch(part);
   PROBE("cache.home_gave_nothing");
   co_return co_await FetchPiece(store_, part.piece(), Lane::kClient);
+}
+
+Task<PeerAnswer> UnitTier::RaceHome(Future<PeerAnswer> answer, Piece piece) {
+  const Promise<PeerAnswer> first;
+  TaskScope racers;
+  racers.Spawn(Pass(std::move(answer), first));
+  racers.Spawn(GetAfterHeadStart(piece, first));
+  co_return co_await first.future();
+}
+
+Task<> UnitTier::GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first) {
+  co_await Sleep(kHeadStart);
+  if (!settled()) co_return;
+  PROBE("cache.store_raced_home");
+  if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, Lane::kClient); bytes.ok()) {
+    first.Set(*bytes);
+  }
 }
 
 Task<Result<Bytes>> UnitTier::Peek(Piece piece, Lane lane) {

@@ -39,7 +39,13 @@ class UnitTier {
   uint64_t bytes() const { return units_->bytes(); }
 
  private:
+  // Once this node has its own units, most homes have theirs, and the store has room for blocks.
+  bool settled() const { return stocking_began_ && !home_.cold() && !home_.backlogged(); }
+
   Task<Result<Bytes>> Fetch(UnitPart part);
+  // The home's answer, unless that is late and the store gives the piece sooner.
+  Task<PeerAnswer> RaceHome(Future<PeerAnswer> answer, Piece piece);
+  Task<> GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first);
   Task<PeerAnswer> FindAnywhere(UnitPart part);
   // Drops the units among these whose tables are not live by then.
   Task<> DropLater(std::vector<Piece> units);

@@ -342,6 +342,27 @@ TEST_F(SharedCacheTest, HomeThatCannotReachTheStoreCostsNoAnswer) {
   EXPECT_GT(hosts_[1].cache->disk_bytes(), held) << "it is a home again";
 }
 
+// As one is after a partition: its gets hang on old connections, but it answers pings.
+TEST_F(SharedCacheTest, HomeWithAStuckUnitCostsEachReadAMoment) {
+  AddHosts(2);
+  const SimStore::Trap hung(box_.objects(), {.process = "n1"}, Fate::kHold);
+  for (uint64_t unit = 0; unit < 16; ++unit) {
+    const Instant began = Now();
+    Read(0, Part(table_, unit * kUnit, 100));
+    EXPECT_LT(Now() - began, 200ms);
+  }
+  EXPECT_FALSE(hung.caught().empty());
+}
+
+TEST_F(SharedCacheTest, SlowHomeHoldsUpOnlyTheCopiesOfItsOwnUnits) {
+  AddHosts(8);
+  hosts_[1].disk->Stall();
+  hosts_[0].process->executor().Post(
+      [this] { Executor::Current().tasks().Spawn(hosts_[0].cache->Prefetch({table_})); });
+  box_.RunFor(200ms);
+  EXPECT_GT(hosts_[0].cache->disk_bytes(), kUnits * kUnit * 3 / 4);
+}
+
 TEST_F(SharedCacheTest, HomeWithAStalledDiskCostsAMoment) {
   AddHosts(2);
   ReadTable(1);
