@@ -126,7 +126,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
   FillWindow();
   const ViewPtr view = views_.Load();
   const Instant now = Now();
-  const Timestamp now_ts = view->EstimateTime(now).ts;
+  const ClusterTime time = view->EstimateTime(now);
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < kMessageBytes; ++next) {
@@ -137,8 +137,8 @@ void Forwarder::SendFrom(uint64_t sequence) {
       if (pending.sent) PROBE("forwarder.resent_in_epoch");
       pending.sent = true;
       pending.sent_at = now;
-      pending.sent_ts = now_ts;
-      pending.submission.proposal.deadline = now_ts + left;
+      pending.sent_ts = time.ts;
+      pending.submission.proposal.steady_deadline = time.steady() + left;
       forward.proposals.push_back(pending.submission.proposal);
       bytes += pending.bytes;
     }

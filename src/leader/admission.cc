@@ -20,7 +20,7 @@ void Admission::Add(Proposal proposal) {
   queue_.push_back(std::move(proposal));
 }
 
-std::optional<Proposal> Admission::Next(const View& view, Timestamp now) {
+std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
   for (Expire(now); !queue_.empty(); Expire(now)) {
     const Connection connection(queue_.front().id.origin, queue_.front().session);
     const bool parked = parked_.contains(connection);
@@ -32,8 +32,8 @@ std::optional<Proposal> Admission::Next(const View& view, Timestamp now) {
   return std::nullopt;
 }
 
-void Admission::Expire(Timestamp now) {
-  while (!queue_.empty() && queue_.front().deadline < now) {
+void Admission::Expire(ClusterTime now) {
+  while (!queue_.empty() && queue_.front().steady_deadline < now.steady()) {
     PROBE("admission.deadline_passed");
     handlers_.refuse(
         TakeFront().id,

@@ -28,10 +28,10 @@ class Admission {
   void Add(Proposal proposal);
 
   // The next commit that the judge CanDecide in `view`, if any.
-  std::optional<Proposal> Next(const View& view, Timestamp now);
+  std::optional<Proposal> Next(const View& view, ClusterTime now);
 
   // Refuses the commits at the front whose deadline has passed (W4).
-  void Expire(Timestamp now);
+  void Expire(ClusterTime now);
 
   bool empty() const { return queue_.empty(); }
 

@@ -13,8 +13,8 @@ struct Proposal {
   WriteId id;
   // The origin's client connection, whose commits must be judged in order (W5).
   uint64_t session = 0;
-  // The leader refuses it after this (W4).
-  Timestamp deadline;
+  // The leader refuses it after this (W4). On the steady clock, so that a step refuses nothing.
+  Timestamp steady_deadline;
   Command command;
 
   // The rest is for commits.

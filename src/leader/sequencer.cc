@@ -92,7 +92,7 @@ void Sequencer::Propose(Proposal proposal) {
   if (successor_) return;  // Its origin will see the fence, and send it to the next leader.
   if (std::holds_alternative<Commit>(proposal.command)) {
     admission_.Add(std::move(proposal));
-  } else if (proposal.deadline < clock_.Read().ts) {
+  } else if (proposal.steady_deadline < clock_.Read().steady()) {
     AddVerdict(
         {.id = proposal.id,
          .refusal =
@@ -164,7 +164,7 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
 Instant Sequencer::Admit() {
   if (successor_ || admission_.empty()) return Instant::max();
   const ViewPtr view = views_.Load();
-  const Timestamp now = clock_.Read().ts;
+  const ClusterTime now = clock_.Read();
   admission_.Expire(now);
   if (throttle_.IsFull(*view)) {
     PROBE("sequencer.ingest_full");
@@ -177,7 +177,7 @@ Instant Sequencer::Admit() {
     if (!proposal) break;
     AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
   }
-  throttle_.Charge(open_bytes_ - bytes_before, *view, now);
+  throttle_.Charge(open_bytes_ - bytes_before, *view, now.ts);
   return Instant::max();
 }
 

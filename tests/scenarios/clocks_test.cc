@@ -1,4 +1,5 @@
 // Wall clocks that are wrong by an hour.
+#include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -67,6 +68,41 @@ TEST_P(WrongClock, OnTheFirstNodeUpAfterAPowerCutLosesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(All, WrongClock, testing::Values(-1h, 1h),
                          [](const auto& info) { return info.param < 0s ? "Slow" : "Fast"; });
+
+TEST(ClockStep, RefusesNothingThatIsOnItsWay) {
+  TestCluster cluster;
+  const int64_t pin = cluster.Pin(cluster.Put("k", "v"));
+  cluster.store().conditions().least_latency = cluster.store().conditions().most_latency = 20ms;
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  std::vector<Pending<Result<Receipt>>> answers;
+  for (int i = 0; i < 1000; ++i, cluster.RunFor(5ms)) {
+    TestNode& node = cluster.nodes()[i % 3];
+    answers.push_back(node.SubmitAsync(Write(OpKind::kPut, "k", "v")));
+    answers.push_back(node.SubmitAsync(RenewPin{.id = pin, .lifetime = 1min}));
+  }
+  ASSERT_EQ(cluster.probe("clock.majority_step"), 1);
+  for (auto& answer : answers) ASSERT_EQ(Outcome(answer.get()), "OK");
+}
+
+// Whether or not its node had heard of the step when it sent it.
+TEST(ClockStep, GivesALateWriteNoMoreTime) {
+  for (const Duration since_step : {0ms, 1000ms}) {
+    TestCluster cluster({.settings = {.lease = 10s}});
+    TestNode& leader = cluster.leader();
+    TestNode& follower = cluster.follower();
+    for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+    cluster.WaitUntil([&] { return cluster.probe("clock.majority_step") > 0; }, "a step");
+    cluster.RunFor(since_step);
+    cluster.Block(follower, leader);
+    auto answer = follower.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+    cluster.RunFor(kRequestTimeout - 500ms);
+    cluster.Heal();
+    EXPECT_NE(Outcome(answer.get()), "OK");
+    cluster.RunFor(5s);
+    EXPECT_GT(cluster.probe("admission.deadline_passed"), 0);
+    EXPECT_EQ(leader.Get("k"), kAbsent);
+  }
+}
 
 }  // namespace
 }  // namespace varve::sim
