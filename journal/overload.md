@@ -26,7 +26,9 @@ Queues were bounded only in bytes, and three of them grew to seconds:
 | The leader's queue alone | Not built. It misses the pushes, and each refusal is logged and pushed over the full link. |
 | **A commit's timestamp, less the node's estimate of the cluster's clock when it sent it** | It covers the way up and the leader's queue. The estimate comes behind the pushes, so it covers those too. The store's latency is not in it. |
 
-Each node sizes a window from that by Little's law, and keeps the rest of its commits.
+Each node sizes a window from that by Little's law, and keeps the rest of its commits. Commits that wait for the
+leader's lookup, and their connection's later ones, take no room in it (W3). When they did, one connection's cold
+lookups held up the node's other writes for 2.4 s. The scenario `ColdLookups` checks this.
 
 ## Whom to refuse
 
@@ -101,7 +103,40 @@ Tried and taken out:
 - **Telling relayed followers the delay that direct ones report.** It comes 100 ms after they have left their relays.
 - **Passing over late writes whenever the node sheds.** It refused a bulk writer that would have been in time.
 
-The leader's own clients have no link window, and can always have one commit undecided.
+## The leader's share
+
+On real machines, a new leader with a nearly full link refused all its own clients' writes for 2.5 s, while
+followers' writes committed. Its verdicts skip the pushes' queue, so it shrinks its window many times in one of a
+follower's round trips, down to one commit.
+
+| Option | Verdict |
+| --- | --- |
+| A floor in bytes | Not built. With a store 1 ms away, 32 KiB is 32 MB/s, so a bulk writer would take a narrow link again. |
+| Shrinking at a follower's pace | Not built. A bulk writer on the leader would keep the queue long for longer. |
+| **Each byte that followers forward earns the leader one over their number** | It may spend that whatever its window says, and save up 32 KiB. If followers are starved it earns nothing. |
+
+In the simulator, with two of six followers flooding a narrow link and a bulk writer on the leader, these are the
+commits in each of six seconds, after the first two. It has not been run on real machines.
+
+| Build | The leader's own | Followers' |
+| --- | --- | --- |
+| Old | 42 to 158 | 1,126 to 2,290 |
+| New | 347 to 517 | 1,330 to 1,856 |
+
+## A step of the cluster's clock
+
+After a store pause of 7.5 s, the new leader's clock was that far behind, and stepped once it had heard from the
+nodes (F7). Deadlines were in cluster time, so every write on its way got `OVERLOADED` at once. Three of four
+audits on MinIO failed on it.
+
+| Option | Verdict |
+| --- | --- |
+| Sending a write again if it was refused as late, and still has time | Not built. Its connection's later writes may have committed meanwhile (W5). |
+| **Deadlines on the steady clock** | A write has the time that it would have had with no step. |
+
+A node sends to an epoch only after it has a reading of that leader's clock. The reading carries what the clock had
+gained, so it gives the same steady time before a step as after. A cold start's step comes before any reading. An
+older node's deadline would never pass, so the peer protocol has a new version.
 
 ## A backlog of reads
 

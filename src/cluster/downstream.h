@@ -33,6 +33,7 @@ class Downstream : public Census {
   void Push(const Confirmation& confirmation);
   void AnnounceLull(Instant end);
 
+  size_t links() const { return peers_.size(); }
   // The followers that have lately been heard from.
   std::vector<Member> live_followers() const;
 

@@ -30,6 +30,7 @@ Error Overloaded(std::string_view why) {
 Forwarder::Forwarder(const ViewCell& views, const Tuning& tuning)
     : views_(views),
       limit_bytes_(tuning.queue_bytes),
+      most_share_(static_cast<int64_t>(tuning.window_spare_bytes)),
       origin_(Executor::Current().Random()),
       window_(tuning),
       link_window_(tuning) {
@@ -63,10 +64,17 @@ void Forwarder::Connect(Channel channel, Route route) {
   route_ = route;
   connected_at_ = Now();
   push_delay_ = {};
+  share_ = 0;
   window_.OnNewLink();
   link_window_.OnNewLink();
   link_window_.OnSent(pending_bytes_);
   SendFrom(0);
+}
+
+void Forwarder::AddShare(size_t bytes) {
+  share_ += static_cast<int64_t>(bytes);
+  if (!held_.empty()) SendFrom(last_sequence_ + 1);
+  share_ = std::min(share_, most_share_);
 }
 
 void Forwarder::OnCarried(uint64_t mark, Duration least_round_trip) {
@@ -91,7 +99,8 @@ bool Forwarder::WillBeParked(const Proposal& next) {
 }
 
 bool Forwarder::HasRoom() const {
-  return window_used_ < window_.bytes() && (route_ == Route::kLocal || link_window_.has_room());
+  const bool fits = window_used_ < window_.bytes();
+  return route_ == Route::kLocal ? fits || share_ > 0 : fits && link_window_.has_room();
 }
 
 void Forwarder::FillWindow() {
@@ -112,6 +121,7 @@ void Forwarder::FillWindow() {
       passed_over_.push_back(std::move(next));
     } else if (HasRoom()) {
       held_bytes_ -= next.bytes;
+      if (share_ > 0) share_ -= static_cast<int64_t>(next.bytes);
       next.in_window = !WillBeParked(next.submission.proposal);
       Number(std::move(next));
     } else {

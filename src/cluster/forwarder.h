@@ -45,6 +45,9 @@ class Forwarder {
   // On the leader, whose own verdicts skip the queue that its pushes are in. Until the next
   // Connect.
   void SetPushDelay(Duration delay) { push_delay_ = delay; }
+  // On the leader, whose window shrinks faster than its followers'. It may send as much as their
+  // average whatever the window says.
+  void AddShare(size_t bytes);
 
   const LinkWindow& link_window() const { return link_window_; }
   void OnCarried(uint64_t mark, Duration least_round_trip);
@@ -86,6 +89,7 @@ class Forwarder {
 
   const ViewCell& views_;
   size_t limit_bytes_;
+  int64_t most_share_;
   uint64_t origin_;
   uint64_t last_sequence_ = 0;
   std::deque<Pending> held_;  // They have no sequence yet.
@@ -104,6 +108,7 @@ class Forwarder {
   Route route_ = Route::kLocal;
   Instant connected_at_;
   Duration push_delay_{};
+  int64_t share_ = 0;  // Negative after a commit that was larger than what was left.
   Signal submitted_;
   TaskScope tasks_;
 };

@@ -21,7 +21,7 @@ Leader::Leader(NodeContext& node)
     : node_(node),
       epoch_(node.replica.view().leadership->epoch),
       downstream_(
-          node, {.on_forward = [this](Forward forward) { OnForward(std::move(forward)); },
+          node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
                  .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); }}),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, node.shared.tuning,
@@ -85,6 +85,14 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
                             Forwarder::Route::kLocal);
   }
+}
+
+void Leader::OnFollowersForward(Forward forward) {
+  size_t bytes = 0;
+  for (const Proposal& proposal : forward.proposals) bytes += proposal.bytes();
+  const size_t share = bytes / downstream_.links();
+  OnForward(std::move(forward));
+  node_.forwarder.AddShare(share);
 }
 
 void Leader::OnForward(Forward forward) {

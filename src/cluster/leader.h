@@ -28,6 +28,7 @@ class Leader : public Role {
 
  private:
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed);
+  void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
   Task<> WatchReach();
   Task<> YieldIfUnreachable();

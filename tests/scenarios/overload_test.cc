@@ -201,6 +201,27 @@ TEST_F(NarrowLink, OutOfTheLeaderSlowsWritersBehindRelays) {
   EXPECT_GT(tally.outcomes["OK"], 10 * 1000);
 }
 
+TEST_F(NarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
+  TestClient bulk = cluster_.leader().Connect();
+  cluster_.network().NarrowOutOf(cluster_.leader().name(), 3'000'000);
+  SetStoreLatency(cluster_, 20ms);
+  std::list<Pending<Result<Receipt>>> answers;
+  for (int second = 0; second < 8; ++second) {
+    int own = 0;
+    int others = 0;
+    for (int round = 0; round < 10; ++round) {
+      while (answers.size() < 500) answers.push_back(bulk.SubmitAsync(Row(round)));
+      others += crowd_.Offer(3000, 100ms).outcomes["OK"];
+      for (; !answers.empty() && answers.front().ready(); answers.pop_front()) {
+        own += answers.front().get().ok() ? 1 : 0;
+      }
+    }
+    if (second < 2) continue;
+    EXPECT_GT(own, others / 6) << "less than the average follower, in second " << second;
+    EXPECT_GT(others, 1000) << second;
+  }
+}
+
 // How long the leader takes over a long pipeline, while its pushes to some followers stall.
 Duration TimeWithStalledPushes(size_t stalled) {
   TestCluster cluster;
