@@ -108,6 +108,14 @@ void AddStalls(const Results& results, Json& summary) {
   }
 }
 
+Json ReadP99BySecond(const Results& results, size_t node) {
+  Json series = Json::array();
+  for (const Results::Second& second : results.seconds) {
+    series.push_back(node < second.reads.size() ? second.reads[node].PercentileMs(0.99) : 0);
+  }
+  return series;
+}
+
 void AddNodes(const Results& results, Json& summary) {
   Histogram lag;
   std::optional<double> pickups;
@@ -127,6 +135,7 @@ void AddNodes(const Results& results, Json& summary) {
                      {"pickups", std::lround(own_pickups)},
                      {"longest_lag_ms", node.lag.LongestMs()},
                      {"read_p99_ms", results.total.Waits(nodes.size(), kReads).PercentileMs(0.99)},
+                     {"read_p99_ms_by_second", ReadP99BySecond(results, nodes.size())},
                      {"longest_wait_ms", waits.LongestMs()},
                      {"failed", waits.failures()}});
     lag.Merge(node.lag);

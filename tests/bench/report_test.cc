@@ -88,6 +88,8 @@ TEST_F(Verdict, OneBadSecondIsEnoughThoughTheWholeRunHidesIt) {
   EXPECT_LT(summary["waits"]["reads"]["p99_9_ms"], 2);
   EXPECT_EQ(summary["worst_second"]["second"], 42);
   EXPECT_EQ(summary["worst_second_on_a_node"]["node"], "node1");
+  EXPECT_EQ(summary["nodes"][1]["read_p99_ms_by_second"][41], 250);
+  EXPECT_LT(summary["nodes"][0]["read_p99_ms_by_second"][41], 2);
 }
 
 TEST_F(Verdict, SlowTailOfReadsIsNotHeld) {
