@@ -248,8 +248,10 @@ void Sequencer::MarkCut(const View& view) {
       cut_wanted_) {
     horizons_moved_at_ = sealed_at_;
     AdvanceHorizons(open_.closed, state_);
-    const Timestamp oldest_open =
-        std::max(census_.holds().oldest_blob_ticket, open_.closed.ts - tuning_.ticket_patience);
+    Timestamp oldest_open = census_.holds().oldest_blob_ticket;
+    // A ticket from before a step only looks old (F7).
+    const Timestamp overdue = open_.closed.ts - tuning_.ticket_patience;
+    if (overdue >= state_.last_step_ts) oldest_open = std::max(oldest_open, overdue);
     state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
     state_changed_ = true;
     open_.cut = view.generations.size() + cuts_in_flight_ < kMaxGenerations;

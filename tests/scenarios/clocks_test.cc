@@ -84,6 +84,22 @@ TEST(ClockStep, RefusesNothingThatIsOnItsWay) {
   for (auto& answer : answers) ASSERT_EQ(Outcome(answer.get()), "OK");
 }
 
+TEST(ClockStep, ClosesNoTicketThatIsInUse) {
+  TestCluster cluster;
+  cluster.RunFor(3s);
+  Pause pause("write.uploaded");
+  auto write = cluster.follower().SubmitAsync(Write(OpKind::kPut, "k", Large('x')));
+  pause.WaitUntilReached();
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  cluster.WaitUntil([&] { return cluster.probe("clock.majority_step") > 0; }, "a step");
+  cluster.Cycle();
+  pause.Release();
+
+  EXPECT_EQ(Outcome(write.get()), "OK");
+  CollectWithoutStragglers(cluster);
+  cluster.ExpectMatchesOracle();
+}
+
 // Whether or not its node had heard of the step when it sent it.
 TEST(ClockStep, GivesALateWriteNoMoreTime) {
   for (const Duration since_step : {0ms, 1000ms}) {
