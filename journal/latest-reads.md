@@ -128,3 +128,7 @@ round trip, as with probes.
 - Longer lulls were expected to suit a slow network. They bought 0.5 ms of a read for 3.6 ms of a write.
 - Any 1,000 probes a second used to start lulls. One client that polled then doubled every lone write's
   wait, so the probes must now come from several followers.
+- Every probe was assumed to get a reply, or to be cleared by the next that did. But a leader whose lease has lapsed
+  answers only the newest, and a follower with 16 unanswered replaced its newest every 100 ms. With a longer round
+  trip no reply ever matched again, and that node stayed `LAGGING` on a healthy link. A review found it. Any reply
+  now clears the probes before it.

@@ -68,12 +68,13 @@ void Prober::OnLinkBroken() {
 }
 
 std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
-  const auto probe = std::ranges::find(unanswered_, reply.id, &SentProbe::id);
-  if (probe == unanswered_.end()) return std::nullopt;
+  // Earlier probes will get no reply, and must make room even if this one has been forgotten.
+  while (!unanswered_.empty() && unanswered_.front().id < reply.id) unanswered_.pop_front();
+  if (unanswered_.empty() || unanswered_.front().id != reply.id) return std::nullopt;
   const Instant now = Now();
-  const Instant sent_at = probe->at;
-  const uint64_t forwarded = probe->forwarded;
-  unanswered_.erase(unanswered_.begin(), probe + 1);
+  const Instant sent_at = unanswered_.front().at;
+  const uint64_t forwarded = unanswered_.front().forwarded;
+  unanswered_.pop_front();
   spacing_ = reply.spacing;
   leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
