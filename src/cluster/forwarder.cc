@@ -11,7 +11,10 @@ Counter shed_writes("shed_writes", "Writes refused early because the cluster was
 // The leader's deadline is this much earlier, so that its refusal is back before ours.
 constexpr Duration kVerdictTime = 600ms;
 constexpr Duration kExpiryInterval = 100ms;
-// Commits are passed over only while others are missing their deadlines.
+// A commit with this long left is always sent, since the leader's queue may have drained.
+constexpr Duration kMostTimeToJudge = 300ms;
+// While others are missing their deadlines, a commit needs twice the usual time, up to this.
+constexpr Duration kMostTimeAfterMiss = 1s;
 constexpr Duration kMissMemory = 1s;
 // So that probes and other connections' writes get turns on the link.
 constexpr size_t kMessageBytes = 1 * kMiB;
@@ -103,20 +106,25 @@ bool Forwarder::HasRoom() const {
   return route_ == Route::kLocal ? fits || share_ > 0 : fits && link_window_.has_room();
 }
 
+Duration Forwarder::TimeToJudge(Instant now) const {
+  const Duration usual = window_.time_to_judge();
+  return now < missed_at_ + kMissMemory ? std::min(2 * usual, kMostTimeAfterMiss)
+                                        : std::min(usual, kMostTimeToJudge);
+}
+
 void Forwarder::FillWindow() {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
     const Instant judge_by = next.submission.deadline - kVerdictTime;
-    const auto sheds = [&] { return window_.Sheds(Elapsed(next.submitted_at, now), now); };
-    const bool doomed = now < missed_at_ + kMissMemory && now + window_.time_to_judge() >= judge_by;
     if (now >= judge_by) {
       missed_at_ = now;
       Refuse(next, TooLate(next));
-    } else if (next.submission.surplus && sheds()) {
+    } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
-    } else if (doomed && sheds()) {
+    } else if (now + TimeToJudge(now) >= judge_by) {
+      PROBE("forwarder.passed_over");
       missed_at_ = now;
       passed_over_.push_back(std::move(next));
     } else if (HasRoom()) {

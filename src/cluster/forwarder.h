@@ -80,6 +80,8 @@ class Forwarder {
   // for.
   void SendFrom(uint64_t sequence);
   bool HasRoom() const;
+  // A commit with less time left than this is passed over.
+  Duration TimeToJudge(Instant now) const;
   void FillWindow();
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;

@@ -9,7 +9,6 @@ namespace {
 // The distance to the leader may grow, by one part in this many of the time that passes.
 constexpr int kDistanceCreep = 200;
 constexpr Duration kMostDistance = 250ms;
-constexpr Duration kMostTimeToJudge = 1s;
 
 // Overload is a delay of this many times the intended queue, which still grows after this long.
 constexpr int kLateQueues = 3;
@@ -33,7 +32,11 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   const Duration farthest = distance_ ? *distance_ + gap / kDistanceCreep : kMostDistance;
   distance_ = std::min({to_judge, farthest, kMostDistance});
   const Duration queued = to_judge - *distance_;
-  time_to_judge_ = std::min(2 * to_judge, kMostTimeToJudge);
+  if (now - own >= round_began_) {
+    round_began_ = now;
+    earlier_to_judge_ = to_judge_;
+  }
+  to_judge_ = to_judge - trip.push_delay;
 
   // By Little's law, this many bytes would have queued for as long as they should.
   const auto scaled = [&](size_t bytes, Duration time) {

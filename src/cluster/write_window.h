@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "leader/tuning.h"
@@ -28,11 +29,15 @@ class WriteWindow {
   explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}
 
   size_t bytes() const { return bytes_; }
-  // What to allow a commit that is sent now.
-  Duration time_to_judge() const { return time_to_judge_; }
+  // What a commit that is sent now can be expected to need. It is the lesser of the last two round
+  // trips' times, so one stall does not count.
+  Duration time_to_judge() const { return std::min(to_judge_, earlier_to_judge_); }
 
   void OnVerdict(const Trip& trip, Instant now);
-  void OnNewLink() { distance_.reset(); }
+  void OnNewLink() {
+    distance_.reset();
+    to_judge_ = earlier_to_judge_ = {};
+  }
 
   // Whether to give up a commit that has been held this long. Only once waits have grown
   // while verdicts kept coming, so the backlog of a failover or a stall is served.
@@ -48,7 +53,9 @@ class WriteWindow {
 
   const Tuning& tuning_;
   size_t bytes_ = SIZE_MAX;
-  Duration time_to_judge_{};
+  Duration to_judge_{};
+  Duration earlier_to_judge_{};  // Of the last verdict before this round trip.
+  Instant round_began_ = kLongAgo;
   std::optional<Duration> distance_;  // The least `to_judge` of late.
   Instant verdict_at_ = kLongAgo;
   Duration stall_{};  // The longest of late that a commit waited with no verdict coming.

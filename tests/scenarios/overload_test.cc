@@ -222,6 +222,18 @@ TEST_F(NarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
   }
 }
 
+// The stall puts off shedding, so the oldest write that is held is always about to expire.
+TEST_F(NarrowLink, CarriesNoWritesThatWouldArriveTooLate) {
+  cluster_.network().NarrowInto(cluster_.leader().name(), 300'000);
+  crowd_.Offer(3000, 500ms);
+  cluster_.store().SetStalled(true);
+  crowd_.Offer(3000, 2s);
+  cluster_.store().SetStalled(false);
+  for (int second = 0; second < 6; ++second) {
+    EXPECT_GT(crowd_.Offer(3000, 1s).outcomes["OK"], 150) << second;
+  }
+}
+
 // How long the leader takes over a long pipeline, while its pushes to some followers stall.
 Duration TimeWithStalledPushes(size_t stalled) {
   TestCluster cluster;
