@@ -60,6 +60,8 @@ class Stream final : private Pollable {
   // Makes closing an open stream, or the end of the process, discard what the kernel has not yet
   // delivered. It would otherwise go on trying for minutes.
   void ResetOnClose();
+  // For the socket's options. Negative while there is no connection.
+  int socket_number() const { return descriptor().number(); }
 
   // Moves an open stream to another loop: Leave gives its socket, for Join to take there. Nothing
   // else may be called between the two.

@@ -53,6 +53,8 @@ void TcpLink::Send(Bytes message) {
     held_.push_back(std::move(message));
     return;
   }
+  // The cache's links stay as they are, and so give way to records and probes.
+  if (service() != PeerService::kCache) congestion_.Review(stream_->socket_number(), Now());
   std::array<unsigned char, kSizeBytes> size{};
   boost::endian::store_little_u32(size.data(), message.size());
   sent_bytes.Add(message.size());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/transport.h"
+#include "net/congestion_control.h"
 #include "net/peer_handshake.h"
 #include "net/stream.h"
 
@@ -75,6 +76,7 @@ class TcpLink final : public Link, private Stream::Handler {
   size_t held_bytes_ = 0;
   std::string incoming_;  // Part of a size, or of the message after it.
   std::optional<size_t> incoming_size_;
+  CongestionControl congestion_;
   Descriptor moving_socket_;
   std::unique_ptr<Stream> stream_;  // Null once closed.
 };
