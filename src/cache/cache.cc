@@ -72,6 +72,8 @@ class TieredCache : public Cache {
     if (disk_ && server_ && !stocked_.exchange(true)) peers_.Spawn(disk_->Stock());
   }
 
+  void SparePeerLinks() override { peers_.SpareLinks(); }
+
   void MeetAt(std::string address) override { peers_.MeetAt(std::move(address)); }
 
   Task<std::optional<Bytes>> FindRecord(std::string name) override {

@@ -74,7 +74,7 @@ class Cache {
   // For stored bytes that failed their check: drops the cached copies, and reads the store's.
   virtual Task<Result<Bytes>> Refetch(Piece piece) = 0;
 
-  // The next seven do nothing without a disk cache.
+  // The next eight do nothing without a disk cache.
   // Takes a table that this node has just written, so that it need not fetch it back.
   virtual void Keep(ObjectId table, const Bytes& bytes) = 0;
   // Tells the peers that the store now has that table, so that they can copy it at leisure before
@@ -89,6 +89,8 @@ class Cache {
   // The peer addresses of the live nodes, and of the leader. After the first call it prefetches all
   // the live tables.
   virtual void SetMembers(std::vector<std::string> addresses, std::string_view leader) = 0;
+  // For the next few seconds, large pieces come from the store and not from peers.
+  virtual void SparePeerLinks() = 0;
   // Until the first SetMembers, it learns of peers from the node at this address.
   virtual void MeetAt(std::string address) = 0;
   // A durable record of the log, unchecked, shared with those peers. It gives nothing after

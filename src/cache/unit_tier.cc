@@ -94,7 +94,7 @@ Task<Result<Bytes>> UnitTier::Peek(Piece piece, Lane lane) {
   TaskScope scope;
   std::vector<Future<PeerAnswer>> answers;
   answers.reserve(parts.size());
-  for (const UnitPart& part : parts) answers.push_back(Start(scope, FindAnywhere(part)));
+  for (const UnitPart& part : parts) answers.push_back(Start(scope, FindAnywhere(part, lane)));
 
   std::vector<Bytes> found;
   Piece rest = piece;
@@ -112,11 +112,13 @@ Task<Result<Bytes>> UnitTier::Peek(Piece piece, Lane lane) {
   co_return Joined(found, piece.size);
 }
 
-Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part) {
+Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part, Lane lane) {
   if (std::optional<Bytes> bytes = co_await units_->Read(part.unit, part.wanted, false)) {
     disk_hits.Add();
     co_return bytes;
   }
+  // A compaction asks for megabytes at once, which forwarded writes and probes would queue behind.
+  if (lane == Lane::kBulk && peers_.ring().spares_self()) co_return std::nullopt;
   co_return co_await peers_.Ask(peers_.Place(part.unit), {Want::kHeld, part.piece()});
 }
 

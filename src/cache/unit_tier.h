@@ -46,7 +46,7 @@ class UnitTier {
   // The home's answer, unless that is late and the store gives the piece sooner.
   Task<PeerAnswer> RaceHome(Future<PeerAnswer> answer, Piece piece);
   Task<> GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first);
-  Task<PeerAnswer> FindAnywhere(UnitPart part);
+  Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   // Drops the units among these whose tables are not live by then.
   Task<> DropLater(std::vector<Piece> units);
   // Those that belong on this node's disk.

@@ -228,6 +228,18 @@ Duration Downstream::PushDelay() const {
   return std::clamp<Duration>(delays[(delays.size() - 1) / 2], 0s, kMaxLag);
 }
 
+bool Downstream::Queues() const {
+  const Duration long_queue = node_.shared.tuning.queue_time / 2;
+  size_t live = 0;
+  size_t late = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.report || !IsLive(peer)) continue;
+    ++live;
+    if (peer.report->queued > long_queue) ++late;
+  }
+  return late >= 2 && 2 * late >= live;
+}
+
 bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }
 
 Holds Downstream::holds() const {

@@ -39,6 +39,8 @@ class Downstream : public Census {
 
   // How long pushes queue for most of the followers that get them, and never for just one (W7).
   Duration PushDelay() const;
+  // Whether the probes of half of the live followers are late, and never for just one.
+  bool Queues() const;
 
   bool settled() const override;
   Holds holds() const override;

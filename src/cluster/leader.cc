@@ -77,6 +77,8 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
   node_.forwarder.SetPushDelay(downstream_.PushDelay());
+  // Large values from peers would only lengthen the queue that forwarded writes and probes are in.
+  if (downstream_.Queues()) node_.shared.environment.storage.cache->SparePeerLinks();
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");

@@ -290,6 +290,35 @@ TEST_F(SharedCacheTest, ScanUsesWhatPeersHoldAndFillsNothing) {
   EXPECT_EQ(NewGets(), 0);
 }
 
+TEST_F(SharedCacheTest, LeaderTakesNothingFromPeersToCompact) {
+  AddHosts(4);
+  SetLeader(0);
+  ReadTable(1);
+  EXPECT_EQ(NewGets(), kUnits);
+  EXPECT_EQ(*box_.Run(hosts_[0].cache->ReadStored(table_, Lane::kClient)), ContentOf(table_));
+  EXPECT_EQ(NewGets(), 0);
+  EXPECT_EQ(*box_.Run(hosts_[0].cache->ReadStored(table_, Lane::kBulk)), ContentOf(table_));
+  EXPECT_EQ(NewGets(), 1);
+}
+
+TEST_F(SharedCacheTest, NodeThatSparesItsLinksTakesOnlyLargePiecesFromTheStore) {
+  AddHosts(4);
+  SetLeader(0);
+  const Piece small = Part(blob_, 0, 1000);
+  const Piece large = Part(blob_, 1000, 100'000);
+  Read(1, small);
+  Read(1, large);
+  EXPECT_EQ(NewGets(), 2);
+  hosts_[0].process->executor().Post([&] { hosts_[0].cache->SparePeerLinks(); });
+  Read(0, small);
+  EXPECT_EQ(NewGets(), 0);
+  Read(0, large);
+  EXPECT_EQ(NewGets(), 1);
+  box_.RunFor(3s);
+  Read(0, large);
+  EXPECT_EQ(NewGets(), 0);
+}
+
 TEST_F(SharedCacheTest, SilentPeerCostsOneShortWaitAndIsUsedAgainWhenItAnswers) {
   AddHosts(2);
   hosts_[1].process->Pause();

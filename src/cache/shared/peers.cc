@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kLinger = 5s;
 constexpr Duration kLongestMeeting = 30s;
 constexpr size_t kMostMet = 1024;
+constexpr Duration kSparedFor = 2s;
+// More than a slice of a copy, since copies slow down by themselves.
+constexpr uint64_t kLargeAnswerBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -48,8 +51,13 @@ Bytes Peers::Welcome(const std::string& address) {
   return Encode(addresses);
 }
 
+void Peers::SpareLinks() { spared_until_ = Now() + kSparedFor; }
+
 Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
-  if (!placement.peer) return Future<PeerAnswer>::Ready(std::nullopt);
+  const bool large = question.want != Want::kDiscard && question.piece.size >= kLargeAnswerBytes;
+  if (!placement.peer || (large && Now() < spared_until_.load())) {
+    return Future<PeerAnswer>::Ready(std::nullopt);
+  }
   const Instant deadline = Now() + question.patience();
   const Promise<PeerAnswer> answer;
   access_.executor->Post([this, address = *placement.peer, question = std::move(question), answer] {

@@ -27,6 +27,9 @@ class Peers {
   // longer.
   void SetCongested(bool congested) { congested_ = congested; }
 
+  // For a while, questions with large answers get nothing at once.
+  void SpareLinks();
+
   const Ring& ring() const { return ring_; }
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
   // Asks the placement's peer, if it has one. The answer comes within its patience.
@@ -52,6 +55,7 @@ class Peers {
   const PeerAccess access_;
   std::atomic<bool> meeting_ = false;
   std::atomic<bool> congested_ = false;
+  std::atomic<Instant> spared_until_ = kLongAgo;
   Ring ring_;
   std::map<std::string, Known> known_;
 };
