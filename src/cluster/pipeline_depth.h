@@ -12,23 +12,30 @@ namespace varve {
 // enough to slow it. The second goes deeper the longer it waits, and that surplus may be refused.
 class PipelineDepth {
  public:
-  using Place = std::list<Instant>::iterator;
+  struct Write {
+    Instant began;
+    Instant awaited_until;  // After this the client has been told UNKNOWN, and may send its next.
+  };
+  using Place = std::list<Write>::iterator;
 
-  size_t size() const { return began_.size(); }
+  size_t size() const { return writes_.size(); }
   // Whether the newest write is part of the surplus.
   bool surplus() const { return size() > chosen_; }
 
-  Place Add(Instant now) {
-    const auto place = began_.insert(began_.end(), now);
-    if (now < began_.front() + kFillTime) {
+  Place Add(Instant now, Instant awaited_until) {
+    const auto oldest = std::ranges::find_if(
+        writes_, [now](const Write& write) { return now < write.awaited_until; });
+    const bool filling = oldest == writes_.end() || now < oldest->began + kFillTime;
+    const auto place = writes_.insert(writes_.end(), {now, awaited_until});
+    if (filling) {
       chosen_ = size() >= kBulkDepth ? SIZE_MAX : std::max(chosen_, size());
     }
     return place;
   }
 
   void Remove(Place place) {
-    began_.erase(place);
-    if (began_.empty()) chosen_ = 0;
+    writes_.erase(place);
+    if (writes_.empty()) chosen_ = 0;
   }
 
  private:
@@ -36,7 +43,7 @@ class PipelineDepth {
   // A connection that fills this far is a bulk writer, which its socket will slow.
   static constexpr size_t kBulkDepth = 256;
 
-  std::list<Instant> began_;  // Of the unanswered writes, oldest first.
+  std::list<Write> writes_;  // The unanswered, oldest first.
   size_t chosen_ = 0;
 };
 

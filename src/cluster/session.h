@@ -72,8 +72,11 @@ class Session {
   Task<Result<std::vector<PinStatus>>> Pins();
   Task<Result<Settings>> GetSettings();
 
-  // Validates the command, and has the leader judge it.
-  Future<Result<Receipt>> Submit(Command command) { return writes_.Submit(std::move(command)); }
+  // Validates the command, and has the leader judge it. A caller that may answer its client
+  // without the verdict says when.
+  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max()) {
+    return writes_.Submit(std::move(command), awaited_until);
+  }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();
   // Succeeds once another node leads: `successor`, unless that is empty.

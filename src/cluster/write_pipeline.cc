@@ -27,20 +27,20 @@ size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
 
 }  // namespace
 
-Future<Result<Receipt>> WritePipeline::Submit(Command command) {
+Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until) {
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
-  return Start(tasks_, Write(std::move(command)));
+  return Start(tasks_, Write(std::move(command), awaited_until));
 }
 
 Task<> WritePipeline::Drain() {
   while (!idle()) co_await drained_.Wait();
 }
 
-Task<Result<Receipt>> WritePipeline::Write(Command command) {
+Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until) {
   const Instant now = Now();
-  const absl::Cleanup answered = [this, place = unanswered_.Add(now)] {
+  const absl::Cleanup answered = [this, place = unanswered_.Add(now, awaited_until)] {
     unanswered_.Remove(place);
     if (idle()) drained_.Notify();
   };

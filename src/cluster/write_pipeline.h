@@ -16,7 +16,7 @@ class WritePipeline {
  public:
   explicit WritePipeline(Gateway& gateway) : gateway_(gateway), session_(gateway.NextSessionId()) {}
 
-  Future<Result<Receipt>> Submit(Command command);
+  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
 
   bool idle() const { return unanswered_.size() == 0; }
   // Waits until every command has its answer.
@@ -28,7 +28,7 @@ class WritePipeline {
     std::optional<Submission> submission;  // Unset if preparing it failed.
   };
 
-  Task<Result<Receipt>> Write(Command command);
+  Task<Result<Receipt>> Write(Command command, Instant awaited_until);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   void Release();
 

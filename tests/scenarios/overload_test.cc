@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
+#include "cluster/pipeline_depth.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -232,6 +233,16 @@ TEST_F(NarrowLink, CarriesNoWritesThatWouldArriveTooLate) {
   for (int second = 0; second < 6; ++second) {
     EXPECT_GT(crowd_.Offer(3000, 1s).outcomes["OK"], 150) << second;
   }
+}
+
+TEST(PipelineDepth, IsNotDeepenedByAWriteThatItsClientGaveUp) {
+  const Instant start;
+  PipelineDepth depth;
+  depth.Add(start, start + 1s);
+  depth.Add(start + 2s, Instant::max());
+  EXPECT_FALSE(depth.surplus());
+  depth.Add(start + 3s, Instant::max());
+  EXPECT_TRUE(depth.surplus());
 }
 
 // How long the leader takes over a long pipeline, while its pushes to some followers stall.

@@ -16,7 +16,7 @@ inline Future<Result<Receipt>> SubmitBy(Instant deadline, Session& session, Comm
     return Future<Result<Receipt>>::Ready(
         Error{ErrorCode::kOverloaded, "the command ran out of time; nothing was applied"});
   }
-  return session.Submit(std::move(command))
+  return session.Submit(std::move(command), deadline + grace)
       .OrAt(deadline + grace,
             Error{ErrorCode::kUnknown, "no verdict came in time; the write may or may not commit"});
 }
