@@ -75,6 +75,33 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
   return nodes;
 }
 
+// Narrow links make an overload of few writes, which keeps it cheap.
+void AddOverload(Random& random, Plan& plan) {
+  // A node sheds only after seconds of queueing.
+  plan.duration = random.Between(6s, 10s);
+  plan.think = 2 * plan.duration / random.Spread(5, 20);
+  plan.fault_gap = 2 * plan.duration / random.Spread(2, 12);
+
+  const size_t writers = random.Between(2, 5);
+  const uint64_t writes_per_second = random.Between(30, 60);
+  const uint64_t carried = writes_per_second * Overload::kMeanValueBytes / random.Between(2, 5);
+  const bool inward = random.Chance(0.5);
+  const bool steady = random.Chance(0.5);
+  plan.overload = {.writers = writers,
+                   .write_gap = Duration(1s) * writers * (steady ? 3 : 1) / writes_per_second,
+                   .fixed_depth = steady ? 3 * writes_per_second / 2 : 0,
+                   .bytes_in_per_second = carried * (inward ? 1 : 100),
+                   .bytes_out_per_second = carried * (inward ? 100 : plan.nodes.size() - 1)};
+  for (NodeOptions& node : plan.nodes) {
+    // The values must cross the links, and wait rather than find a queue full.
+    node.storage.large_value_bytes = StorageTuning{}.large_value_bytes;
+    node.tuning.queue_bytes = std::max(node.tuning.queue_bytes, 256 * kKiB);
+    node.tuning.window_spare_bytes = random.Spread(100, 8 * kKiB);
+    // Or compacting them would outlast the time allowed for recovery.
+    node.storage.step_bytes = std::max(node.storage.step_bytes, 16 * kKiB);
+  }
+}
+
 }  // namespace
 
 Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec) {
@@ -112,6 +139,8 @@ Plan DrawPlan(Random& random, size_t nodes) {
   plan.stall_rate = random.OneOf({0.0, 0.01, 0.05});
   plan.calm = random.Chance(0.05);
   if (plan.calm) plan.store.fault_rate = 0;
+  const bool may_overload = nodes == 0 && plan.nodes.size() > 1 && !long_run && !plan.calm;
+  if (may_overload && random.Chance(0.15)) AddOverload(random, plan);
   return plan;
 }
 
@@ -123,6 +152,12 @@ std::string Describe(const Plan& plan) {
       FormatDuration(plan.settings.retention), FormatDuration(plan.settings.checkpoint_interval),
       FormatDuration(plan.settings.lease), FormatDuration(plan.store.most_latency),
       plan.store.fault_rate);
+  if (const std::optional<Overload>& overload = plan.overload) {
+    text += fmt::format(
+        "\n  overload: {} writers, each every {} ms, and one {} deep; bytes a second {} in, {} out",
+        overload->writers, overload->write_gap / 1ms, overload->fixed_depth,
+        overload->bytes_in_per_second, overload->bytes_out_per_second);
+  }
   for (const NodeOptions& node : plan.nodes) {
     const Tuning& tuning = node.tuning;
     text += fmt::format(

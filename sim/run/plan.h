@@ -1,10 +1,25 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "sim/cluster/deployment.h"
 
 namespace varve::sim {
+
+// Writers that offer more than the links between nodes carry.
+struct Overload {
+  static constexpr size_t kMeanValueBytes = 1 * kKiB;
+
+  size_t writers = 0;
+  // The mean time between one writer's commits.
+  Duration write_gap{};
+  // Of one more writer, which waits for its answers and so is never shed early. May be zero.
+  size_t fixed_depth = 0;
+  // For each node.
+  uint64_t bytes_in_per_second = 0;
+  uint64_t bytes_out_per_second = 0;
+};
 
 // The shape of one run. Each seed leaves some kinds of request and of fault out, and pushes some
 // settings to extremes, since a run that does everything evenly reaches few corners.
@@ -29,6 +44,8 @@ struct Plan {
   Duration longest_fault{};
   // The share of tasks that meet trouble at a pause point.
   double stall_rate = 0;
+
+  std::optional<Overload> overload;
 };
 
 // Draws the number of nodes too, if `nodes` is zero.

@@ -72,8 +72,12 @@ GetCall Requests::AnyGet(When when) {
 
 Bytes Requests::Value() {
   if (random_.Chance(0.3)) return Bytes(std::to_string(random_.Below(1'000'000)));
-  std::string value(random_.Spread(1, stage_.plan.most_value_bytes) - 1, '\0');
-  const size_t stride = random_.OneOf({1, 16});
+  const size_t size = random_.Spread(1, stage_.plan.most_value_bytes) - 1;
+  return Noise(size, random_.OneOf({1, 16}));
+}
+
+Bytes Requests::Noise(size_t size, size_t stride) {
+  std::string value(size, '\0');
   for (size_t i = 0; i < value.size(); i += stride) value[i] = static_cast<char>(random_.Next());
   return Bytes(std::move(value));
 }

@@ -19,6 +19,8 @@ class Requests {
   KeyRange AnyRange();
   RangeQuery AnyQuery();
   GetCall AnyGet(When when);
+  // Every `stride`th byte is random, and the rest are zero.
+  Bytes Noise(size_t size, size_t stride);
   Op AnyOp(std::string key);
   Commit AnyCommit();
   // A commit that writes nothing, whatever the state.

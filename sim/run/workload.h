@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/run/client.h"
+#include "sim/run/flood.h"
 #include "sim/run/requests.h"
 
 namespace varve::sim {
@@ -14,7 +15,7 @@ class Workload {
   explicit Workload(Stage& stage);
 
   // Whether they have stopped. Some answers may still be on their way.
-  bool finished() const { return scope_.empty(); }
+  bool finished() const { return scope_.empty() && flood_.finished(); }
 
  private:
   using Action = Task<> (Workload::*)(Client&);
@@ -40,6 +41,7 @@ class Workload {
   Stage& stage_;
   Random& random_;
   Requests requests_;
+  Flood flood_{stage_, requests_};
   std::deque<Client> clients_;
   TaskScope scope_;
 };

@@ -45,6 +45,11 @@ class SimNetwork {
   void NarrowOutOf(const std::string& address, uint64_t bytes_per_second) {
     outbound_[address] = {bytes_per_second};
   }
+  // Ends all narrowing. What was already sent is no faster.
+  void Widen() {
+    inbound_.clear();
+    outbound_.clear();
+  }
 
   // Changes the last byte of the next message that `from` sends to `to`.
   void DamageNext(const std::string& from, const std::string& to) { damaging_.emplace(from, to); }

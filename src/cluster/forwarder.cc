@@ -118,22 +118,27 @@ void Forwarder::FillWindow() {
     Pending& next = held_.front();
     const Instant judge_by = next.submission.deadline - kVerdictTime;
     if (now >= judge_by) {
+      PROBE("forwarder.held_too_long");
       missed_at_ = now;
       Refuse(next, TooLate(next));
     } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
+      PROBE("forwarder.surplus_shed");
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
+      if (PLANTED_BUG("shed_write_sent_anyway")) Number(std::move(next));
     } else if (now + TimeToJudge(now) >= judge_by) {
       PROBE("forwarder.passed_over");
       missed_at_ = now;
       passed_over_.push_back(std::move(next));
     } else if (HasRoom()) {
+      if (window_used_ >= window_.bytes()) PROBE("forwarder.sent_on_leaders_share");
       held_bytes_ -= next.bytes;
       if (share_ > 0) share_ -= static_cast<int64_t>(next.bytes);
       next.in_window = !WillBeParked(next.submission.proposal);
       Number(std::move(next));
     } else {
       PROBE("forwarder.window_full");
+      if (window_used_ < window_.bytes()) PROBE("forwarder.link_window_full");
       return;
     }
   }

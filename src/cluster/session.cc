@@ -155,6 +155,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience
     // A stalled reader's View may be stale while the node is not.
     if (view != gateway_.TakeView() && now < deadline) continue;
     if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
+    if (patience == 0s) PROBE("read.no_patience_to_catch_up");
     if (now >= deadline) co_return Lagging(patience, *view);
     view.reset();
     if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
@@ -185,6 +186,7 @@ Task<Result<T>> Session::Read(When when, Function read) {
       MemoryBudget::Share fetching(memory_);
       CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, to_catch_up));
       if (!opened) opened = Now();
+      if (patience == 0s) PROBE("read.no_patience_to_fetch");
       snapshot.ChargeTo(fetching);
       const auto deadline = [&] {
         return std::max(std::min(*opened + patience, began + kRequestTimeout),
