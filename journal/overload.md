@@ -103,6 +103,61 @@ Tried and taken out:
 - **Telling relayed followers the delay that direct ones report.** It comes 100 ms after they have left their relays.
 - **Passing over late writes whenever the node sheds.** It refused a bulk writer that would have been in time.
 
+## Flooded followers stalled together
+
+The audit still failed in 2 of 8 runs, four at a time on 16 cores. A follower acknowledged no write for 2.3 to 4.6 s.
+`ss -ti` on every node, a few times a second, showed three causes.
+
+| Cause | Fix |
+| --- | --- |
+| Late writes were passed over only while the node shed. Verdicts on a narrow link come in batches, and a gap between them counts as a stall, which puts off shedding. So from 2.9 s on the link carried only refusals. | They are passed over whether or not it sheds. The time to allow is the lesser of two round trips' times, so one stall does not count. |
+| The pushes' acknowledgements queued for 130 ms, while BBR went by a round trip of 10 µs. Its window fell from 167 packets to 36 with no loss, and 1 to 3 MB of pushes waited unsent. | A link that carries the log uses Reno while its round trips queue. |
+| The leader asked several peers for 1 to 2 MB each, for compactions and large values. That overflowed the link's queue, and followers lost whole windows. The answers came after the leader had gone to the store. | It compacts from its own disk and the store. While probes queue, other large pieces come from the store too. |
+
+Each row is floods of 6 s, from a copy of the audit that plays little else, with four or six clusters on 16 cores.
+The gap is the longest that a node acknowledged no write, and the audit allows 2 s.
+
+| Build | Floods | Worst gap, s | Gaps of 2 s or more | Slowest renewal, s |
+| --- | --- | --- | --- | --- |
+| Old, in the whole audit | 9 | 4.6 | 2 | 1.3 |
+| Reno on the log's links | 8 | 2.8 | 4 | 1.6 |
+| Reno on all peer links | 8 | 2.4 | 1 | 1.1 |
+| Passing over | 8 | 2.8 | 1 | 1.2 |
+| Passing over, and Reno on the log's links | 8 | 1.6 | 0 | 1.6 |
+| Passing over, and Reno on all | 8 | 2.1 | 1 | 0.9 |
+| **All three fixes** | 24 | 0.95 | 0 | 0.75 |
+| 24 Mbit/s both ways: old | 8 | 4.3 | 5 | 1.5 |
+| The same: **all three** | 8 | 1.2 | 0 | 0.5 |
+
+The whole audit then passed 25 times in 25: 12 on a directory, 8 on MinIO, and 5 on two to four cores. The worst gap was 0.86 s.
+
+Reno all the time is too dear. This is one stream of 8 MB/s through a tunnel that loses 2% of packets each way, for 8 s.
+Each cell has the MB/s carried, and the p99 of the delay in milliseconds.
+
+| MTU, round trip | BBR | Reno | **Reno only in a queue** |
+| --- | --- | --- | --- |
+| 1,500, 1 ms | 8.0, 115 | 7.4, 659 | 8.0, 128 |
+| 1,500, 6 ms | 8.0, 18 | 1.6, 6,375 | 8.0, 18 |
+| 60,000, 6 ms | 8.0, 12 | 8.0, 18 | 8.0, 12 |
+
+A link that both queues and loses packets at random gets Reno's rate. That was not measured.
+
+Wrong guesses, and what was taken out:
+
+- **That BBR was the whole cause.** With Reno alone the gaps still reached 2.8 s.
+- **Passing over every write with less than the usual time left.** It refused a bulk writer that had 936 ms left,
+  while the leader's queue was draining. Until some write has missed, one with 300 ms left is always sent.
+- **Resting the leader's window once it is under one commit.** One commit at a time can still outrun the pushes.
+  But the queue then swung between nothing and 1.3 s, and in the simulator followers' commits fell to 577 in one second.
+  Growing the window slowly did not cure that, and the audit needs neither.
+
+One trial also shed the write of a client that waits for its answers. Its transaction had timed out with `UNKNOWN`, and
+still counted toward the depth of its pipeline. Such a write no longer makes the next one surplus.
+
+Still open: a leader whose link is narrow both ways from the moment that it takes over a flood can be deposed 1 to 1.5 s
+later. That happened in 1 of the 25 audits, against 5 of 8 before, and breaks no check. The likely cause is that it
+pushes the backlog to every follower, having no relays yet.
+
 ## The leader's share
 
 On real machines, a new leader with a nearly full link refused all its own clients' writes for 2.5 s, while
