@@ -59,14 +59,40 @@ a direct test in `tests/scenarios/simulation_findings_test.cc`.
   needs a lost object, which no seed draws. `forward_crosses_epochs` is reached often, but hardly ever
   so that a client could notice. Scenario tests cover both.
 
+## Overload
+
+No seed of 3,000 used to shed a write, or run out of patience for the store. Real rates would cost too
+much, so the links are narrowed to tens of KB a second, and 30 to 60 writes a second overload them. The
+choice is a plan's last draw: of seeds 1 to 3,000, 381 changed, and the rest logged what they had before.
+A sweep takes about 15% more CPU. No check was changed, and no fault of the product was found.
+
+| Probe | Seeds of 3,000, before | After |
+| --- | --- | --- |
+| `forwarder.surplus_shed` | 0 | 92 |
+| `forwarder.sent_on_leaders_share` | 54 | 186 |
+| `forwarder.link_window_full` | 917 | 1,159 |
+| `read.no_patience_to_catch_up` | 3 | 23 |
+| `read.no_patience_to_fetch` | 0 | 46 |
+
+- **Writers that only deepen were not enough.** Their late writes are shed, and seldom passed over. A trial
+  bug that sent passed-over writes out of order survived 30,000 seeds. With a writer of fixed depth, 33 of
+  9,000 caught it. The planted `shed_write_sent_anyway` fails 72 of 3,000.
+- **The ordinary faults hardly ever used up the patience for fetches**, in 2 seeds of 3,000. So the reader's
+  node has its fetches held for 6 s, half the time.
+- **One failure was the plan's own.** Compaction in steps of 553 bytes needed over a minute for the flood's
+  rows, and held up flushes and collection past the limit for recovery. These seeds' steps are now at least 16 KiB.
+
+The checks do not ask whether a write deserved its `OVERLOADED`, or how much still commits. The scenarios do.
+
 ## Counts
 
-All on a 32-core machine that was busy (load 60 to 90).
+All on a 32-core machine that was busy (load 60 to 90, except for the run with overloads).
 
 | Run | Result |
 | --- | --- |
 | Seeds 3,000,001 to 3,100,000, after the fixes above, 12 jobs | No failure, in 9 min 24 s. 28.5 million requests, 5.9 million commits, 1.2 million faults, 352,000 epochs, 3.8 million checkpoints, 25 simulated days. All 59 probes fired, the rarest in 466 seeds. 6,250 seeds ran twice with equal traces. |
 | Seeds 1 to 100,000 at 1c76d0f, after the review's fixes and the first speed work | No failure. All 59 probes fired, the rarest in 427 seeds. |
+| Seeds 1 to 80,000 at f81d200, with overloads | No failure. 25.4 million requests, 6.2 million commits, 916,000 faults. Every probe fired, and 2,597 seeds shed writes. |
 | 256 nodes: seeds 1 to 4 before the last two fixes, and seed 3 after | No failure. Seed 3 takes 13 s of CPU. |
 | 16 nodes, 1,000 seeds | No failure. |
 | Under ASan and UBSan, 600 seeds | No failure. |
