@@ -59,8 +59,7 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
                                  ? co_await RaceHome(std::move(answer), part.piece())
                                  : co_await answer;
     if (bytes) {
-      // Large values never all fit, so only a hot one is worth a second place.
-      if (!table && misses_.Repeats(part.unit)) units_->Add(part.unit, *bytes);
+      KeepIfHot(part.unit, *bytes);
       co_return *bytes;
     }
     const Placement asked = std::exchange(placement, peers_.Place(part.unit));
@@ -69,7 +68,14 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   }
   if (placement.home) co_return co_await home_.Fetch(part);
   PROBE("cache.home_gave_nothing");
-  co_return co_await FetchPiece(store_, part.piece(), Lane::kClient);
+  CO_ASSIGN_OR_RETURN(Bytes stored, co_await FetchPiece(store_, part.piece(), Lane::kClient));
+  KeepIfHot(part.unit, stored);
+  co_return stored;
+}
+
+// Large values never all fit, so only a hot one is worth a second place.
+void UnitTier::KeepIfHot(const Piece& unit, const Bytes& bytes) {
+  if (unit.kind == ObjectKind::kBlob && misses_.Repeats(unit)) units_->Add(unit, bytes);
 }
 
 Task<PeerAnswer> UnitTier::RaceHome(Future<PeerAnswer> answer, Piece piece) {

@@ -43,6 +43,8 @@ class UnitTier {
   bool settled() const { return stocking_began_ && !home_.cold() && !home_.backlogged(); }
 
   Task<Result<Bytes>> Fetch(UnitPart part);
+  // For a large value whose home is elsewhere.
+  void KeepIfHot(const Piece& unit, const Bytes& bytes);
   // The home's answer, unless that is late and the store gives the piece sooner.
   Task<PeerAnswer> RaceHome(Future<PeerAnswer> answer, Piece piece);
   Task<> GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first);

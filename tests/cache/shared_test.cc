@@ -319,6 +319,14 @@ TEST_F(SharedCacheTest, NodeThatSparesItsLinksTakesOnlyLargePiecesFromTheStore) 
   EXPECT_EQ(NewGets(), 0);
 }
 
+TEST_F(SharedCacheTest, NodeThatSparesItsLinksStillKeepsAHotValue) {
+  AddHosts(4);
+  SetLeader(0);
+  hosts_[0].process->executor().Post([&] { hosts_[0].cache->SparePeerLinks(); });
+  for (int i = 0; i < 10; ++i) Read(0, Part(blob_, 0, 100'000));
+  EXPECT_EQ(NewGets(), 2);
+}
+
 TEST_F(SharedCacheTest, SilentPeerCostsOneShortWaitAndIsUsedAgainWhenItAnswers) {
   AddHosts(2);
   hosts_[1].process->Pause();
