@@ -151,6 +151,12 @@ Wrong guesses, and what was taken out:
   But the queue then swung between nothing and 1.3 s, and in the simulator followers' commits fell to 577 in one second.
   Growing the window slowly did not cure that, and the audit needs neither.
 
+A review found two faults in passing over. The two times were taken from either side of a round's start, and one stall
+could lengthen both: a pipeline 1,700 deep had 420 writes refused after a stall of 300 ms, and now has none. And writes
+were passed over with no younger one to send, so a node whose uploads were slow could refuse them all for as long as they
+kept coming. Passing over still has a price once waits near 2.9 s. After a stall of 1 s, a pipeline 1,400 deep has 258
+writes refused, against 56 with no passing over and 734 before these fixes.
+
 One trial also shed the write of a client that waits for its answers. Its transaction had timed out with `UNKNOWN`, and
 still counted toward the depth of its pipeline. Such a write no longer makes the next one surplus.
 

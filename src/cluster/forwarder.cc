@@ -106,18 +106,18 @@ bool Forwarder::HasRoom() const {
   return route_ == Route::kLocal ? fits || share_ > 0 : fits && link_window_.has_room();
 }
 
-Duration Forwarder::TimeToJudge(Instant now) const {
+bool Forwarder::IsLate(const Pending& held, Instant now) const {
   const Duration usual = window_.time_to_judge();
-  return now < missed_at_ + kMissMemory ? std::min(2 * usual, kMostTimeAfterMiss)
-                                        : std::min(usual, kMostTimeToJudge);
+  const Duration needed = now < missed_at_ + kMissMemory ? std::min(2 * usual, kMostTimeAfterMiss)
+                                                         : std::min(usual, kMostTimeToJudge);
+  return now + needed >= held.submission.deadline - kVerdictTime;
 }
 
 void Forwarder::FillWindow() {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
-    const Instant judge_by = next.submission.deadline - kVerdictTime;
-    if (now >= judge_by) {
+    if (now >= next.submission.deadline - kVerdictTime) {
       PROBE("forwarder.held_too_long");
       missed_at_ = now;
       Refuse(next, TooLate(next));
@@ -126,7 +126,7 @@ void Forwarder::FillWindow() {
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
       if (PLANTED_BUG("shed_write_sent_anyway")) Number(std::move(next));
-    } else if (now + TimeToJudge(now) >= judge_by) {
+    } else if (IsLate(next, now) && !IsLate(held_.back(), now)) {
       PROBE("forwarder.passed_over");
       missed_at_ = now;
       passed_over_.push_back(std::move(next));
@@ -161,6 +161,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
       pending.sent = true;
       pending.sent_at = now;
       pending.sent_ts = time.ts;
+      pending.earlier_to_judge = window_.last_to_judge();
       pending.submission.proposal.steady_deadline = time.steady() + left;
       forward.proposals.push_back(pending.submission.proposal);
       bytes += pending.bytes;
@@ -183,7 +184,8 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
            .held = Elapsed(decided.submitted_at, decided.sent_at),
            .to_judge = (verdict.refusal ? closed : verdict.receipt.ts) - decided.sent_ts,
            .to_verdict = Elapsed(decided.sent_at, now),
-           .push_delay = push_delay_},
+           .push_delay = push_delay_,
+           .earlier_to_judge = decided.earlier_to_judge},
           now);
     }
     if (verdict.refusal && verdict.refusal->code == ErrorCode::kOverloaded) missed_at_ = now;

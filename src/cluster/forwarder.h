@@ -66,6 +66,7 @@ class Forwarder {
     // Of its last sending.
     Instant sent_at;
     Timestamp sent_ts;
+    Duration earlier_to_judge{};
     // Whether it takes room in the window, and teaches it.
     bool in_window = false;
     size_t bytes_ahead = 0;
@@ -80,8 +81,9 @@ class Forwarder {
   // for.
   void SendFrom(uint64_t sequence);
   bool HasRoom() const;
-  // A commit with less time left than this is passed over.
-  Duration TimeToJudge(Instant now) const;
+  // Whether it would probably miss its deadline. It is then passed over, but only for one that
+  // would not: with nothing sent, no verdict could correct the estimate.
+  bool IsLate(const Pending& held, Instant now) const;
   void FillWindow();
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;

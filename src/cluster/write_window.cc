@@ -32,10 +32,7 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   const Duration farthest = distance_ ? *distance_ + gap / kDistanceCreep : kMostDistance;
   distance_ = std::min({to_judge, farthest, kMostDistance});
   const Duration queued = to_judge - *distance_;
-  if (now - own >= round_began_) {
-    round_began_ = now;
-    earlier_to_judge_ = to_judge_;
-  }
+  earlier_to_judge_ = trip.earlier_to_judge;
   to_judge_ = to_judge - trip.push_delay;
 
   // By Little's law, this many bytes would have queued for as long as they should.

@@ -23,14 +23,16 @@ class WriteWindow {
     // the leader's pushes, so their queue counts too.
     Duration to_judge{};
     Duration to_verdict{};
-    Duration push_delay{};  // What a follower would have waited on top of both.
+    Duration push_delay{};        // What a follower would have waited on top of both.
+    Duration earlier_to_judge{};  // What last_to_judge() gave when it was sent.
   };
 
   explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}
 
   size_t bytes() const { return bytes_; }
-  // What a commit that is sent now can be expected to need. It is the lesser of the last two round
-  // trips' times, so one stall does not count.
+  Duration last_to_judge() const { return to_judge_; }
+  // What a commit that is sent now can be expected to need. It is the lesser of two trips' times.
+  // The first ended before the second began, so one stall does not count.
   Duration time_to_judge() const { return std::min(to_judge_, earlier_to_judge_); }
 
   void OnVerdict(const Trip& trip, Instant now);
@@ -54,8 +56,7 @@ class WriteWindow {
   const Tuning& tuning_;
   size_t bytes_ = SIZE_MAX;
   Duration to_judge_{};
-  Duration earlier_to_judge_{};  // Of the last verdict before this round trip.
-  Instant round_began_ = kLongAgo;
+  Duration earlier_to_judge_{};
   std::optional<Duration> distance_;  // The least `to_judge` of late.
   Instant verdict_at_ = kLongAgo;
   Duration stall_{};  // The longest of late that a commit waited with no verdict coming.

@@ -112,6 +112,23 @@ TEST_F(Overload, ADeepPipelineIsOnlySlowed) {
   EXPECT_GT(cluster_.probe("forwarder.window_full"), 0);
 }
 
+// Its writes wait about 2.4 s, so the stall leaves them little time, but enough.
+TEST_F(Overload, AVeryDeepPipelineIsOnlySlowedByAShortStall) {
+  TestClient client = cluster_.follower().Connect();
+  std::list<Pending<Result<Receipt>>> answers;
+  for (int i = 0; i < 9000; ++i) {
+    answers.push_back(client.SubmitAsync(Row(i)));
+    if (i == 5000) {
+      cluster_.store().SetStalled(true);
+      cluster_.RunFor(300ms);
+      cluster_.store().SetStalled(false);
+    }
+    if (answers.size() < 1700) continue;
+    ASSERT_EQ(Outcome(answers.front().get()), "OK") << i;
+    answers.pop_front();
+  }
+}
+
 // Their evidence is older than the newest checkpoint by the time they are sent.
 TEST_F(Overload, ConditionalWritesThatWaitThroughPickupsStayInTheWindow) {
   cluster_.Set("checkpoint-interval", 300ms);
@@ -233,6 +250,32 @@ TEST_F(NarrowLink, CarriesNoWritesThatWouldArriveTooLate) {
   for (int second = 0; second < 6; ++second) {
     EXPECT_GT(crowd_.Offer(3000, 1s).outcomes["OK"], 150) << second;
   }
+}
+
+// Each of these has 700 ms left when its upload ends, and needs 400.
+TEST(SlowUploads, AreNotPassedOverForNobody) {
+  TestCluster cluster;
+  TestNode& node = cluster.follower();
+  cluster.network().conditions().least_latency = cluster.network().conditions().most_latency =
+      200ms;
+  for (int i = 0; i < 5; ++i) node.Put("k", "v");
+
+  std::deque<Pause> uploads;
+  std::vector<Pending<Result<Receipt>>> answers;
+  const auto begin_one = [&](Duration gap) {
+    uploads.emplace_back("write.uploaded");
+    answers.push_back(node.SubmitAsync(Write(OpKind::kPut, "k", Large('x'))));
+    cluster.RunFor(gap);
+  };
+  begin_one(800ms);
+  for (int i = 0; i < 4; ++i) begin_one(550ms);
+  uploads.pop_front();
+  for (int i = 0; i < 10; ++i) {
+    uploads.pop_front();
+    begin_one(550ms);
+  }
+  EXPECT_EQ(Outcome(answers[0].get()), "OVERLOADED");
+  for (int i = 1; i <= 10; ++i) EXPECT_EQ(Outcome(answers[i].get()), "OK") << i;
 }
 
 TEST(PipelineDepth, IsNotDeepenedByAWriteThatItsClientGaveUp) {
