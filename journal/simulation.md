@@ -81,6 +81,7 @@ A sweep takes about 15% more CPU. No check was changed, and no fault of the prod
   node has its fetches held for 6 s, half the time.
 - **One failure was the plan's own.** Compaction in steps of 553 bytes needed over a minute for the flood's
   rows, and held up flushes and collection past the limit for recovery. These seeds' steps are now at least 16 KiB.
+  Its tables were far larger than a step, so each step rewrote the rest of one. Given time, that seed recovers in 62 s.
 
 The checks do not ask whether a write deserved its `OVERLOADED`, or how much still commits. The scenarios do.
 
