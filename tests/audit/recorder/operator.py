@@ -84,6 +84,15 @@ class Operator(Client):
         replies = [self.ask("STEPDOWN") for _ in range(3)]
         self.world.journal.event("stepdowns", since=since, replies=replies)
 
+    def count_shed_writes(self) -> None:
+        for node in self.world.hosts:
+            self.ask_node(node, "INFO", "varve", "counters")
+
+    def probe_liveness(self, node: str) -> None:
+        since = time.monotonic()
+        status = self.probe(node, "/livez")
+        self.world.journal.event("livez", node=node, since=since, status=status)
+
     def probe(self, node: str, path: str) -> int | None:
         return http_status(self.world.hosts[node], PORT + 2000, path)
 

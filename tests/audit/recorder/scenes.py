@@ -112,6 +112,7 @@ class Director:
         self._operator.leave_reads(node)
         time.sleep(6.5)
         self._operator.await_refusal(node)
+        self._operator.probe_liveness(node)
 
     def _pause_follower(self, node: str) -> None:
         """Leaves writes waiting on a connection that the node has accepted, and on a new one."""
@@ -171,6 +172,7 @@ class Director:
             self._operator.await_recovery()
             with self._faults.staged("relief", None, nullcontext()):
                 time.sleep(2)
+        self._operator.count_shed_writes()
         self._overloaded_for += time.monotonic() - began
 
     def _overload_one_leader(self, began: float) -> str | None:
@@ -187,6 +189,7 @@ class Director:
                 wait_for(lambda: seen() or not self._operator.leads_after(epoch - 1, [leader]))
             if not seen():
                 return None
+            self._operator.count_shed_writes()
             self._operator.step_down(epoch, heir)
         return heir
 

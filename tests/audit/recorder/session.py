@@ -91,6 +91,16 @@ def watch_idle_horizon(world: World, operator: Operator, started: float) -> None
         time.sleep(settings.checkpoint_interval / 10)
 
 
+def name_false_heirs(cluster: Cluster, operator: Operator, aside: Client) -> None:
+    """Asks for the handovers that must not happen."""
+    since = time.monotonic()
+    leader, epoch = operator.leader()
+    for name in ["nobody", *(name for name in cluster.nodes if name not in cluster.electable)]:
+        examples.expect(aside, "heirs", "ERR", "STEPDOWN", name)
+    examples.expect(aside, "heirs", examples.ACCEPTED, "STEPDOWN", leader)
+    cluster.journal.event("false-heirs", since=since, epochs=[epoch, operator.leader()[1]])
+
+
 def record(folder: Path, journal: Journal) -> None:
     settings = load_settings(folder)
     cluster = Cluster(settings, folder, journal)
@@ -119,6 +129,7 @@ def record(folder: Path, journal: Journal) -> None:
     aside.patiences = (4 * PATIENT,)
     examples.try_limits(aside)
     watch_idle_horizon(world, operator, started)
+    name_false_heirs(cluster, operator, aside)
     brief_pin = aside.insist("PIN", "LATEST", 1)[0]
 
     historian, tools = Historian(world), ToolUser(world, cluster)

@@ -37,6 +37,23 @@ def new_leader_knows_no_successor(f: Forgery) -> None:
     f.change_events("stepdowns", replies=["OK", {"error": "ERR"}])
 
 
+@breaks("false-heirs")
+def unknown_heir_accepted(f: Forgery) -> None:
+    f.change_events("example", got="accepted")
+
+
+@breaks("false-heirs")
+def naming_the_leader_deposes_it(f: Forgery) -> None:
+    f.drop_events("stall")
+    f.change_events("false-heirs", epochs=[1, 2])
+
+
+@breaks("liveness")
+def lagging_node_asks_for_a_restart(f: Forgery) -> None:
+    f.drop_events("stall")
+    f.change_events("livez", status=503)
+
+
 @breaks("drain-ends")
 def drain_goes_on(f: Forgery) -> None:
     f.add_event(kind="exit", at=6, node="n0", code=0, signal="SIGTERM", signalled=0)

@@ -67,6 +67,32 @@ def read_shed_with_the_writes(f: Forgery) -> None:
     f.fail(middle(_accepted(f, "overload", 0, "GETAT", "-latest.")), "OVERLOADED")
 
 
+@breaks("overload-reads-promptly")
+def read_waits_behind_writes(f: Forgery) -> None:
+    f.drop_events("stall")
+    for read in _accepted(f, "overload", 0, "GETAT", "-latest."):
+        f.change(read, received=read.sent + 2.9)
+
+
+@breaks("shed-writes-counted")
+def shedding_is_not_counted(f: Forgery) -> None:
+    for commit in f.during("flood", 0, "COMMIT"):
+        if commit.error == "OVERLOADED":
+            f.change(commit, received=commit.sent + 0.2)
+    for request, info in f.real.timeline.infos:
+        if "shed_writes" in info:
+            f.change_info(request, shed_writes=0)
+
+
+@breaks("failover-is-no-overload")
+def backlog_of_a_failover_shed(f: Forgery) -> None:
+    f.drop_events("stall")
+    for lost in f.real.timeline.events("leader-lost"):
+        for put in f.real.answered("PUT"):
+            if lost.start < put.sent < lost.end:
+                f.fail(put, "OVERLOADED")
+
+
 @breaks("overload-renews-pins")
 def renewal_shed(f: Forgery) -> None:
     renewal = _accepted(f, "overload", 0, "REPIN", "pin-keeper")[0]

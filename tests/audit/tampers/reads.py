@@ -168,3 +168,9 @@ def horizon_stuck(f: Forgery) -> None:
 def answer_from_years_ahead(f: Forgery) -> None:
     read = middle(read for read in f.real.reads if read.request.error == "FUTURE")
     f.rewind(read, read.asked or 0)
+
+
+@breaks("lag-is-honest")
+def node_is_further_behind_than_it_says(f: Forgery) -> None:
+    for request, info in f.real.timeline.infos:
+        f.change_info(request, applied_ts=info["applied_ts"] - 10**6)

@@ -1,11 +1,13 @@
 """Promises about how new a read is, and about the order of one connection's commands."""
 
 from collections import defaultdict
+from typing import Any
 
 from audit.checker.evidence import Evidence
 from audit.checker.order import HighWater
 from audit.checker.promise import Verdict, promise
 from audit.checker.reads import Read
+from audit.checker.timeline import CLOCK_RATE
 from audit.record import Request
 
 STALENESS = 5
@@ -38,6 +40,21 @@ def recent(e: Evidence, v: Verdict) -> None:
             v.expect(read.ts >= oldest, "misses", oldest, read, tested=behind)
         elif read.when == "RECENT" and read.request.error == "LAGGING":
             v.expect(True)
+
+
+@promise()
+def lag_is_honest(e: Evidence, v: Verdict) -> None:
+    """An INFO's fields need not be of one instant, so the process's next INFO shows what it had."""
+    previous: dict[object, tuple[Request, dict[str, Any]]] = {}
+    for request, info in e.timeline.infos:
+        life = e.timeline.life(request)
+        if life in previous and previous[life][0].received < request.sent:
+            claim, claimed = previous[life]
+            lag = (min(claimed["lag_ms"], claimed["leader_lag_ms"]) + 1) / 1000 / CLOCK_RATE
+            due = e.order.acknowledged.before(claim.sent - lag)
+            behind = claimed["applied_ts"] < e.order.acknowledged.before(claim.sent)
+            v.expect(info["applied_ts"] >= due, "misses", due, lag, claim, request, tested=behind)
+        previous[life] = request, info
 
 
 @promise()

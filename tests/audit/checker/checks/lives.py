@@ -1,6 +1,7 @@
 """Promises about a node as it starts, takes the lead and stops."""
 
 from audit.checker.checks.nodes import DRAIN_SECONDS
+from audit.checker.checks.tools import expect_examples
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.timeline import CLOCK_RATE
@@ -9,6 +10,8 @@ from audit.record import CLOSED
 CLOSES_AFTER = 3.5
 CAUGHT_UP = 1
 HEARS_WITHIN = 2
+STUCK_FOR = 5
+PROBE_PATIENCE = 2
 
 
 @promise()
@@ -52,6 +55,26 @@ def new_leader_steps_down(e: Evidence, v: Verdict) -> None:
         accepted = all(reply == "OK" for reply in steps.replies)
         kept = accepted or e.timeline.excuses(HEARS_WITHIN / 2, steps.since, steps.at)
         v.expect(kept, steps, tested=accepted)
+
+
+@promise()
+def false_heirs(e: Evidence, v: Verdict) -> None:
+    """On a busy machine the leader may lose its lease meanwhile."""
+    expect_examples(e, v, "heirs")
+    lease = e.settings.lease
+    for asked in e.timeline.events("false-heirs"):
+        same = asked.epochs[0] == asked.epochs[1]
+        kept = same or e.timeline.excuses(lease / 2, asked.since - 2 * lease, asked.at)
+        v.expect(kept, asked, tested=same)
+
+
+@promise()
+def liveness(e: Evidence, v: Verdict) -> None:
+    """Judges nodes that have been without the leader or the store for over 5 s."""
+    for probe in e.timeline.events("livez"):
+        needed = STUCK_FOR if probe.status else PROBE_PATIENCE
+        kept = probe.status == 200 or e.timeline.excuses(needed / 2, probe.at - needed, probe.at)
+        v.expect(kept, probe, tested=probe.status)
 
 
 @promise()

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import groupby, pairwise, product
 from operator import attrgetter
 
+from audit.checker.checks.failures import ABOUT_ONE_LEASE
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.timeline import CLOCK_RATE
@@ -111,6 +112,45 @@ def overload_serves_reads(e: Evidence, v: Verdict) -> None:
         refused = read.error in (*SHED, "LAGGING", "UNAVAILABLE")
         excused = refused and e.timeline.excuses(2, read.sent - 5, read.received)
         v.expect(not refused or excused, read, tested=not read.error)
+
+
+@promise(nodes=3)
+def overload_reads_promptly(e: Evidence, v: Verdict) -> None:
+    """Judges LATEST reads of a few small rows, which need the leader's link and little else."""
+    reads = [r for r in e.answered("GETAT") if "-latest." in r.connection]
+    for spell in e.timeline.events("overload"):
+        for read in reads:
+            if spell.start < read.sent < spell.end - PROMPTLY:
+                v.expect(e.timeline.within(PROMPTLY, read.sent, read.received), read)
+
+
+@promise(nodes=3)
+def shed_writes_counted(e: Evidence, v: Verdict) -> None:
+    """Only shedding refuses a write before its time is up, so this judges one kept back too."""
+    refused = [copy for copy in _copies(e) if copy.error == "OVERLOADED"]
+    for request, info in e.timeline.infos:
+        if "shed_writes" in info:
+            life = e.timeline.life(request)
+            own = [c for c in refused if c.received < request.sent and e.timeline.life(c) == life]
+            early = sum(c.received - c.sent < GIVEN_UP_AFTER * CLOCK_RATE for c in own)
+            counted = info["shed_writes"]
+            v.expect(counted >= early, f"counted {counted} of {early}", request, tested=own)
+
+
+@promise(nodes=3)
+def failover_is_no_overload(e: Evidence, v: Verdict) -> None:
+    """With no flood, the writes that a failover held are served."""
+    copies = _copies(e)
+    for lost in e.timeline.events("leader-lost"):
+        if e.timeline.faults(["flood"], lost.node, lost.began - GIVEN_UP_AFTER, lost.at):
+            continue
+        for copy in copies:
+            if copy.node != lost.node and lost.start < copy.sent < lost.end:
+                shed = copy.error == "OVERLOADED"
+                spare = GIVEN_UP_AFTER - ABOUT_ONE_LEASE * e.settings.lease
+                excused = shed and e.timeline.excuses(spare, lost.start, copy.received)
+                held = copy.received - copy.sent > e.settings.lease / 4
+                v.expect(not shed or excused, copy, lost, tested=held and not copy.error)
 
 
 @promise(nodes=3)

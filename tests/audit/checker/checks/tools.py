@@ -5,7 +5,7 @@ from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 
 
-def _expect_examples(e: Evidence, v: Verdict, topic: str) -> None:
+def expect_examples(e: Evidence, v: Verdict, topic: str) -> None:
     for example in e.timeline.events("example"):
         if example.topic == topic:
             v.expect(example.got == example.expected, example)
@@ -13,17 +13,17 @@ def _expect_examples(e: Evidence, v: Verdict, topic: str) -> None:
 
 @promise()
 def limits(e: Evidence, v: Verdict) -> None:
-    _expect_examples(e, v, "limits")
+    expect_examples(e, v, "limits")
 
 
 @promise()
 def pins_expire(e: Evidence, v: Verdict) -> None:
-    _expect_examples(e, v, "expiry")
+    expect_examples(e, v, "expiry")
 
 
 @promise()
 def verify(e: Evidence, v: Verdict) -> None:
-    _expect_examples(e, v, "verify")
+    expect_examples(e, v, "verify")
 
 
 @promise()
