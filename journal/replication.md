@@ -31,7 +31,8 @@ is 95% of linear.
 
 **The tree stays, for its bytes**: they grew by 7 to 21%, and direct pushes by 340%. It did not beat direct
 compressed pushes on the leader's own CPU there, nor on write latency, and two runs as far apart as 23 and
-54 ms do not show that write latency is level.
+54 ms do not show that write latency is level. Three later runs at each size, with the shared cache's traffic counted, gave
+85 MB/s in all at 16 nodes and 98 at 64. The pushes alone, with the replies to probes, grew by 30%.
 
 One machine shows the cost of packets better, since the kernel's share falls on the sender's thread. Here
 all nodes shared 12 cores of a busy machine, with 20,000 reads and 2,000 writes a second in all, and plain
@@ -51,7 +52,7 @@ protocol thread is the fairer figure. Probing less often cost `LATEST` about 0.3
 
 **A fan-out of 15, and two levels.** The main job's 16 nodes then have no relay and no extra hop, the
 leader's work is the same at every larger size, and 256 nodes need 16 children for each relay. Beyond that,
-relays take more children. Other fan-outs were not compared.
+relays take more children. A fan-out of 4 at 16 nodes [gained nothing](separate-machines.md#the-peak-from-1-s-to-50-ms).
 
 **Probes and writes stay direct.** The first plan was for a relay to answer its children's probes. But
 followers already space their probes by the size of the cluster, and writes now wait for the same turn and

@@ -147,18 +147,64 @@ second.
 | Writes' p99, ms | 164, 108 | 109, 598 |
 | The longest write, ms | 368, 174 | 194, 841 |
 
-Retransmissions and the dip in records were no smaller, so it was left out. Pacing uploads by the log's own
-latency is the next thing to try.
+Retransmissions and the dip in records were no smaller, so it was left out. [Pacing](pacing.md) cured it.
+
+## The peak: from 1 s to 50 ms
+
+The first five-minute run at the peak carried the rates, with a `LATEST` p99 of 1,032 ms and writes' of 1,491. At 1.5
+times the peak half the writes failed. The leader's tunnel was 90% busy, so the first guess was its steady load of pushes and
+reads.
+
+| Tried, with 2 million rows; the median driver's p50 / p99 in ms | `LATEST` | Writes |
+| --- | --- | --- |
+| As it was | 20 / 133 | 49 / 827 |
+| No clients on the leader | | p99 893 |
+| `--fan-out 4` | No better | No better |
+| [Uploads paced](pacing.md) | 18 to 21 / 82 to 315 | 49 to 71 / 229 to 901 |
+| The same, with `--fan-out 4` | 21 / 91 to 104 | 49 to 52 / 188 to 475 |
+| The same, with followers not spacing their writes | 18 / 87 | 45 / 434 |
+| Uploads paced, and no clients on the leader | 12 / 41 | 27 / 76 |
+
+So that guess was only half right. Taking load off the leader did nothing until the bursts had gone: in each flush the log
+fell to between 9 and 35 records a second, with 100 to 600 retransmissions. Without Varve, one upload at line rate cut bare creates
+from 130 a second to 80, three cut them to 33, and one paced at 20 MB/s did no harm.
+
+The same held for every other burst: [copies of new tables](shared-cache.md#copies-on-a-narrow-link), scans that asked one
+node for large pages, and [writes that nothing held back](overload.md). With all of those paced, the five-minute run gave
+53 and 115 ms, and twice the peak was carried. The two runs had different machines, and the later one reads its scans as
+many ranges, so the ratio is not all Varve's.
+
+Holding a follower's writes until the next lull saved an eighth of the leader's packets and no time, and was taken out.
+Two more ideas were dropped on paper. Lulls that slide with each record gain nothing at the median once the clocks'
+uncertainty is counted. Pushing records before they are durable would need a second message to confirm each.
+
+**What is left is mostly the network.** An echo in Python, at the same rate and with as many connections, has a p99 of
+21 ms. Cubic was no better than BBR. That should have been measured first: an idle round trip of 1 ms had suggested that
+the limit was within reach.
+
+**A longer run is worse.** The second five minutes met heavy compaction, and two slow machines could not carry its copies
+beside their reads. Compaction's pace grows while it runs without a break, and takes no account of followers. Then the
+store's 24 GB filled, so this was seen only once.
+
+## The 6 s waits
+
+After some losses of a leader, `LATEST` reads waited 6.1 to 6.5 s, always on a few connections. The wait ended close to
+when the driver stops sending, at 1,024 unanswered, which suggested that the server held replies until its input paused.
+Reading the code showed no such path, and a read that is held for 3.5 s fails, which none had.
+
+So a leader was paused 50 times for 1.4 s, with 250 connections to one follower from another machine, and `ss` watched
+the sockets. The follower answered 46,000 held reads at once, in packets of 60 KB. In 92 samples a socket had lost the same
+packet three or four times, many in step with each other, and the longest wait was 2.6 s. Six losses would explain the rest,
+but were not seen. `TCP_RTO_MAX_MS` could cap the doubling at 1 s, but would also end a connection after seconds of silence,
+not minutes. It was not tried.
 
 ## Mistakes of the experiments
 
 - Three runs reported wrong answers because the next experiment had put a new, empty cluster at the same
   addresses during their final scan. None had counted any before that. For the last two, the first keys reported
-  missing were then found in the old stores. The benchmark does not notice that a cluster's id has changed.
-- One driver reported 949 wrong answers in a `--rerun` at twice the peak. The 20 that it printed fit writes to its own
-  keys, committed within 7 ms during its opening scan, before it had sent any. The run before had just ended with 58,000
-  `UNKNOWN`s and a backlog of 15 s, so a dropped connection's writes most likely arrived late, as they may. Reports keep
-  no record of single writes, so this is not proven.
+  missing were then found in the old stores. The benchmark now checks the cluster's id.
+- One driver reported 949 wrong answers in a `--rerun` at twice the peak. They were the previous run's writes in doubt,
+  delivered late by its closed sockets. [The main job](main-job.md) has the proof.
 - The first comparison with a slow follower sent it no reads, so it held no lease and showed nothing.
 - Sixteen drivers each kept 32 batches in flight and scanned every key. They now share one bound and scan their
   own, and one load serves many runs.
@@ -170,8 +216,6 @@ latency is the next thing to try.
 
 - Packets cost more than bytes here, and each tunnel had one core. A network without tunnels is needed to learn what
   Varve itself can hold.
-- Every hit in the disk cache goes through a worker thread: 9,000 a second on each node at the peak, for half a core.
-- Pipelined reads that time out do so one after another. In one collapse the last was answered after 248 s.
-- The 6 s waits after a lost leader lasted 6.1 to 6.5 s each time, which is five of TCP's doubling timeouts. That is
-  only a guess.
+- Let followers that fall behind with their copies slow compaction, and run the peak for an hour.
+- Write latency at 4, 16 and 64 nodes was last measured before uploads were paced.
 - Not tried: 400,000 documents, and MinIO on several machines.
