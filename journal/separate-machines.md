@@ -203,8 +203,8 @@ not minutes. It was not tried.
 - Three runs reported wrong answers because the next experiment had put a new, empty cluster at the same
   addresses during their final scan. None had counted any before that. For the last two, the first keys reported
   missing were then found in the old stores. The benchmark now checks the cluster's id.
-- One driver reported 949 wrong answers in a `--rerun` at twice the peak. They were the previous run's writes in doubt,
-  delivered late by its closed sockets. [The main job](main-job.md) has the proof.
+- One driver reported 949 wrong answers in a `--rerun` at twice the peak. [The same was then reproduced](main-job.md):
+  the previous run's closed sockets delivered its writes in doubt up to 13 s late.
 - The first comparison with a slow follower sent it no reads, so it held no lease and showed nothing.
 - Sixteen drivers each kept 32 batches in flight and scanned every key. They now share one bound and scan their
   own, and one load serves many runs.
