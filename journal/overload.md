@@ -164,6 +164,55 @@ Still open: a leader whose link is narrow both ways from the moment that it take
 later. That happened in 1 of the 25 audits, against 5 of 8 before, and breaks no check. The likely cause is that it
 pushes the backlog to every follower, having no relays yet.
 
+## A follower on a narrow link
+
+After a `STEPDOWN` under a flood, the old leader's link was still narrow, and it did not become current with the new
+one for up to 6 s. Its reads got `LAGGING`, and a pin expired. The new leader's socket to it held 1.3 to 1.6 MB, with
+up to 5 MB more behind that, and the replies to its probes came last. It had those records already, from the store.
+
+| Cause | Fix |
+| --- | --- |
+| The new leader commits every node's held writes at once. The old leader connected 100 to 300 ms later, and was sent 2.4 to 5.4 MB ahead of its first reply. | A follower that connects is sent pieces, each once its link is clear, less what its probes say it has. |
+| The others' writes outran its link. One slow follower slows no writer (W7), so the queue only grew. | Pushes are withheld from a follower whose link stays full while most do not. It catches up by the same pieces. |
+
+A reply that comes ahead of its records sends the follower to the store. One that cannot read the store is still pushed
+every record that the leader has kept. A relay may now skip records, so a child that lacks one goes back to the leader.
+
+Floods from a copy of the audit that plays nothing else, on three nodes. The lag is the worst `leader_lag_ms` of any node
+before the leader is killed, and includes the second in which the heir's own link is narrow.
+
+| Build | Floods | Worst lag in each, s |
+| --- | --- | --- |
+| Old | 2 | 5.5, 6.1 |
+| Withholding alone, and then sending all that is owed | 10 | 1.6 to 6.1 |
+| **Withholding, and pieces** | 6 | 1.1 to 2.0 |
+
+Wrong guesses:
+
+- **That the old leader resent megabytes of its own commits.** Its socket to the new leader never held 64 KiB.
+- **That the queue grew only by steady pushes.** Most of it was there before the first probe.
+
+The whole audit then ran 12 times: six on three nodes, and six on seven with relays, two of those on MinIO. No promise
+was broken, and the worst lag in a flood was 2.5 s. One run failed for testing too little. A follower was cut off 2 s
+after another's cut had ended, the leader counted two complaints and handed over, and so the scene did not count.
+Seven floods in a row on three nodes also passed, with a worst lag of 3.1 s.
+
+Still open:
+
+- **A heir whose own link stays narrow both ways.** Over 8 s on seven nodes, the worst lag in four floods was 3.6 to
+  5.9 s, against 5.8 to 7.5 s before, and reads got `LAGGING` when the heir was then killed. Most links are full, so
+  nothing is withheld. Withholding also from any follower whose probes are 750 ms late, and sending pieces to one that
+  leaves its relay, gave 2.0 to 6.0 s and starved writers in the `NarrowLink` scenarios, so it was taken out.
+- **The reply to a `STEPDOWN` under such a flood** took up to 7 s, though the heir led within 10 ms. It waits for the
+  heir's first cut. The heir was five checkpoints behind and slow to pick them up, probably because it warmed them from
+  the old leader over the narrow link.
+
+## Busy, or out of reach
+
+A follower that the leader could not hear, or whose store had stopped, kept its link, and so refused held writes with
+`OVERLOADED`. It now says `NOLEADER` unless it has been current with a leaseholder in the last 1.5 s. Going by verdicts
+was not built: a leader that holds writers for its checkpoints gives none for 2.9 s, and that is overload.
+
 ## The leader's share
 
 On real machines, a new leader with a nearly full link refused all its own clients' writes for 2.5 s, while

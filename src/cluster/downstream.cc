@@ -27,6 +27,11 @@ constexpr Duration kRosterSpacingPerFollower = 4ms;
 constexpr Duration kBackedUpSpacing = 2ms;
 // What has just left the leader may still be queued in the network.
 constexpr Duration kBackedUpTime = 200ms;
+constexpr Duration kPaceSpacing = 10ms;
+// A link that has been backed up for this long is too narrow for the pushes.
+constexpr Duration kLongestFull = 100ms;
+// A new leader commits megabytes of held writes at once, before a follower's first probe can come.
+constexpr size_t kLeastPieceBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -48,7 +53,7 @@ void Downstream::Push(const Confirmation& confirmation) {
   const LogPosition position = confirmation.record.position;
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
   for (Peer& peer : peers_) {
-    if (peer.subscribed) Send(peer, message);
+    if (peer.subscribed && !peer.withheld_from) Send(peer, message);
     if (peer.awaits_reply) Reply(peer);
   }
   backlog_.push_back({position.slot, message});
@@ -57,6 +62,7 @@ void Downstream::Push(const Confirmation& confirmation) {
     backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
     backlog_.pop_front();
   }
+  for (Peer& peer : peers_) PacePushes(peer);
 }
 
 void Downstream::AnnounceLull(Instant end) {
@@ -96,11 +102,16 @@ void Downstream::On(Peer& peer, Hello hello) {
   peer.member = std::move(hello.member);
   tree_.Add(peer.member->peer_address);
   roster_ = {};
-  On(peer, Subscribe{hello.next_slot});
+  peer.subscribed = true;
+  peer.withheld_from = hello.next_slot;
+  peer.piece_bytes = kLeastPieceBytes;
+  SendPiece(peer);
 }
 
 void Downstream::On(Peer& peer, Subscribe subscribe) {
   peer.subscribed = true;
+  peer.withheld_from.reset();
+  peer.full_since.reset();
   for (auto pushed = std::ranges::lower_bound(backlog_, subscribe.next_slot, {}, &Pushed::slot);
        pushed != backlog_.end(); ++pushed) {
     Send(peer, pushed->message);
@@ -117,11 +128,47 @@ void Downstream::On(Peer& peer, const Probe& probe) {
   if (!peer.report) membership_.Notify();
   peer.report = probe;
   if (probe.for_read && peer.member) handlers_.on_read_waited(peer.member->name);
+  PacePushes(peer);
   Reply(peer);
 }
 
 void Downstream::On(Peer& /*peer*/, Forward forward) const {
   handlers_.on_forward(std::move(forward));
+}
+
+void Downstream::PacePushes(Peer& peer) {
+  if (!peer.link || !peer.subscribed) return;
+  const Instant now = Now();
+  if (now < peer.looked_at + kPaceSpacing) return;
+  peer.looked_at = now;
+  if (!peer.link->backed_up()) {
+    peer.full_since.reset();
+    SendPiece(peer);
+  } else if (!peer.full_since) {
+    peer.full_since = now;
+  } else if (now >= *peer.full_since + kLongestFull) {
+    peer.piece_bytes = kLeastPieceBytes;
+    // If most links are full, the leader's own is the narrow one, and their queue slows writers.
+    if (peer.withheld_from || BackedUp()) return;
+    PROBE("downstream.pushes_withheld");
+    peer.withheld_from = node_.replica.applied_slot() + 1;
+  }
+}
+
+void Downstream::SendPiece(Peer& peer) {
+  if (!peer.withheld_from) return;
+  auto pushed = std::ranges::lower_bound(backlog_, *peer.withheld_from, {}, &Pushed::slot);
+  for (size_t bytes = 0; pushed != backlog_.end(); ++pushed) {
+    if (peer.report && pushed->slot <= peer.report->applied) continue;
+    if (bytes >= peer.piece_bytes) {
+      peer.withheld_from = pushed->slot;
+      peer.piece_bytes *= 2;
+      return;
+    }
+    bytes += pushed->message.size();
+    Send(peer, pushed->message);
+  }
+  peer.withheld_from.reset();
 }
 
 void Downstream::Reply(Peer& peer) {
@@ -147,7 +194,7 @@ bool Downstream::BackedUp() {
   for (const Peer& peer : peers_) {
     if (!peer.subscribed || !IsLive(peer)) continue;
     ++links;
-    if (peer.link->backed_up()) ++full;
+    if (peer.withheld_from || peer.link->backed_up()) ++full;
   }
   backed_up_ = full >= 2 && 2 * full > links;
   backed_up_until_ = Now() + (backed_up_ ? kBackedUpTime : kBackedUpSpacing);

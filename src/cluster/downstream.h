@@ -17,7 +17,7 @@ namespace varve {
 
 // The leader's links to its followers. It pushes records to some, and has those relay them to the
 // rest. It answers every follower's probes, and keeps what each reports. A follower that cannot
-// keep up is dropped, and catches up later (W7).
+// keep up is left to read the store, or dropped, and catches up later (W7).
 class Downstream : public Census {
  public:
   struct Handlers {
@@ -55,6 +55,11 @@ class Downstream : public Census {
     Instant heard_at;
     bool awaits_reply = false;
     bool subscribed = false;
+    Instant looked_at = kLongAgo;
+    std::optional<Instant> full_since;  // Its link has been backed up at every look since.
+    // While new records are withheld, the first that it was not sent.
+    std::optional<Slot> withheld_from;
+    size_t piece_bytes = 0;
   };
 
   struct Pushed {
@@ -70,6 +75,11 @@ class Downstream : public Census {
   void On(Peer& peer, Subscribe subscribe);
   static void On(Peer& peer, Unsubscribe unsubscribe);
   void On(Peer& peer, const RelayFailed& failed);
+  // Withholds pushes from a follower whose own link stays full, since its replies would wait behind
+  // them. It reads the store meanwhile.
+  void PacePushes(Peer& peer);
+  // Sends some of the withheld records that it still lacks, and twice as much the next time.
+  void SendPiece(Peer& peer);
   void Reply(Peer& peer);
   void Send(Peer& peer, const Bytes& message);
   void Drop(Peer& peer);

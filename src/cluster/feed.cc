@@ -90,6 +90,12 @@ void Feed::OnRelayMessage(const Bytes& message) {
     debt_.reset();
     handlers_.send(Unsubscribe{});
   }
+  // The leader withheld records from the relay, and this node may be unable to read the store.
+  if (push != nullptr &&
+      push->position.slot > std::max(newest_, node_.replica.applied_slot()) + 1) {
+    AbandonRelay();
+    return;
+  }
   if (push == nullptr || !Take(*push).ok()) {
     spdlog::warn("the relay at {} sent a damaged record", relay_address_);
     AbandonRelay();

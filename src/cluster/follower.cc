@@ -85,7 +85,7 @@ Instant Follower::PollTime() const {
   const Tailer::Pushes& pushes = tailer_.pushes();
   const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease / 2);
   const Instant pushed_until =
-      upstream_ && upstream_->established() && !tail.handover
+      upstream_ && upstream_->established() && !upstream_->withheld() && !tail.handover
           ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
           : kLongAgo;
   return std::min(std::max(due, pushed_until), ElectionTime());

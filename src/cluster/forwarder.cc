@@ -16,6 +16,8 @@ constexpr Duration kMostTimeToJudge = 300ms;
 // While others are missing their deadlines, a commit needs twice the usual time, up to this.
 constexpr Duration kMostTimeAfterMiss = 1s;
 constexpr Duration kMissMemory = 1s;
+// Longer than probes take on a full link, and shorter than a held write outlasts a default lease.
+constexpr Duration kOutOfTouchTime = 1500ms;
 // So that probes and other connections' writes get turns on the link.
 constexpr size_t kMessageBytes = 1 * kMiB;
 
@@ -230,10 +232,13 @@ void Forwarder::Refuse(const Pending& held, Error error) {
 }
 
 Error Forwarder::TooLate(const Pending& unsent) const {
-  if (channel_ && connected_at_ <= unsent.submitted_at) {
+  const ViewPtr view = views_.Load();
+  // A link can stay up though the leader cannot hear this node, or has lost the store.
+  const bool in_touch = Now() < view->freshness.vouched_at + kOutOfTouchTime;
+  if (channel_ && connected_at_ <= unsent.submitted_at && in_touch) {
     return Overloaded("the leader was too busy to be sent the write in time");
   }
-  return views_.Load()->damage.value_or(
+  return view->damage.value_or(
       Error{ErrorCode::kNoLeader,
             "this node could not reach a leader in time; nothing was applied. Send it again, to "
             "any node"});

@@ -145,6 +145,8 @@ void Upstream::OnReply(const ProbeReply& reply) {
   // With no relay, the reply came behind the pushes.
   prober_.CreditLink(feed_->relayed() ? feed_->newest() : reply.confirmed);
   feed_->Expect(reply.confirmed, *round_trip, reply.backed_up);
+  withheld_ = !feed_->relayed() && reply.confirmed > node_.replica.applied_slot();
+  if (withheld_) on_trouble_();
   // Only now is the cluster's clock known well enough to set deadlines by.
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();

@@ -22,6 +22,8 @@ class Upstream {
 
   // Whether a leaseholder has replied on the current link.
   bool established() const { return established_; }
+  // Whether the last reply came ahead of records that the leader would otherwise have pushed.
+  bool withheld() const { return withheld_; }
   // When it last did, or when this object was made.
   Instant replied_at() const { return replied_at_; }
 
@@ -51,6 +53,7 @@ class Upstream {
   std::unique_ptr<Link> link_;
   std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
+  bool withheld_ = false;
   Instant heard_at_;
   Instant replied_at_;
   Instant pushed_at_ = kLongAgo;

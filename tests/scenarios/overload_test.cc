@@ -252,6 +252,60 @@ TEST_F(NarrowLink, CarriesNoWritesThatWouldArriveTooLate) {
   }
 }
 
+// The others' writes outrun its link, so it must take the records from the store.
+TEST(NarrowFollower, StaysCurrentAfterHandingOverAFlood) {
+  TestCluster cluster;
+  Crowd crowd(cluster);
+  TestNode& old_leader = cluster.leader();
+  crowd.Offer(3000, 1s);
+  cluster.network().NarrowInto(old_leader.name(), 1'000'000);
+  cluster.Promote(cluster.follower());
+  for (int round = 0; round < 6; ++round) {
+    auto write = old_leader.SubmitAsync(Write(OpKind::kPut, "own", "row"));
+    auto read = old_leader.GetAsync("absent");
+    crowd.Offer(3000, 1500ms);
+    ASSERT_TRUE(write.ready() && read.ready()) << round;
+    EXPECT_EQ(Outcome(write.get()), "OK");
+    EXPECT_EQ(read.get(), kAbsent);
+  }
+}
+
+TEST(NarrowFollower, WithNoStoreIsPushedEveryRecordInTheEnd) {
+  TestCluster cluster;
+  Crowd crowd(cluster);
+  TestNode& narrow = cluster.AddNode();
+  cluster.CatchUp();
+  narrow.CutOffFromStore();
+  cluster.network().NarrowInto(narrow.name(), 1'000'000);
+  crowd.Offer(3000, 1s);
+  crowd.Offer(0, 4s);
+  cluster.Put("last", "row");
+  EXPECT_EQ(narrow.Get("last"), "row");
+  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+}
+
+// Its link stays up, since it still hears the leader. The first writes fill its window.
+TEST(HeldWrites, GetNoLeaderOnAFollowerThatTheLeaderCannotHear) {
+  TestCluster cluster;
+  TestNode& node = cluster.follower();
+  TestClient client = node.Connect();
+  cluster.Block(node, cluster.leader());
+  std::vector<Pending<Result<Receipt>>> answers;
+  answers.reserve(200);
+  for (int i = 0; i < 200; ++i) answers.push_back(client.SubmitAsync(Row(i)));
+  std::map<std::string, int> outcomes;
+  for (auto& answer : answers) ++outcomes[Outcome(answer.get())];
+  EXPECT_THAT(outcomes, ElementsAre(Key("NOLEADER"), Key("UNKNOWN")));
+}
+
+TEST_F(Overload, HeldWritesGetNoLeaderWhileTheStoreIsStopped) {
+  crowd_.Offer(500, 1s);
+  cluster_.store().SetStalled(true);
+  Crowd::Tally tally = crowd_.Offer(500, 6s);
+  EXPECT_GT(tally.outcomes["NOLEADER"], 0);
+  EXPECT_EQ(tally.outcomes["OVERLOADED"], 0);
+}
+
 // Each of these has 700 ms left when its upload ends, and needs 400.
 TEST(SlowUploads, AreNotPassedOverForNobody) {
   TestCluster cluster;
