@@ -14,6 +14,8 @@ namespace {
 
 Counter pushed_bytes("pushed_bytes", "Bytes that this node has sent to followers");
 Counter forwarded_bytes("peer_received_bytes", "Bytes that this node has received from followers");
+Counter pushes_withheld("pushes_withheld",
+                        "Times this node stopped pushing to a follower whose link stayed full");
 
 // Followers probe ten times a second.
 constexpr Duration kLiveWithin = 1s;
@@ -151,6 +153,7 @@ void Downstream::PacePushes(Peer& peer) {
     // If most links are full, the leader's own is the narrow one, and their queue slows writers.
     if (peer.withheld_from || BackedUp()) return;
     PROBE("downstream.pushes_withheld");
+    pushes_withheld.Add();
     peer.withheld_from = node_.replica.applied_slot() + 1;
   }
 }

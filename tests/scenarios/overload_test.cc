@@ -284,6 +284,81 @@ TEST(NarrowFollower, WithNoStoreIsPushedEveryRecordInTheEnd) {
   EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
 }
 
+TEST(NarrowFollower, WithNoStoreIsNeverStaleWhenWithheldRecordsLeaveTheBacklog) {
+  TestCluster cluster({.node = {.tuning = {.backlog_bytes = 256 * kKiB}}});
+  Crowd crowd(cluster);
+  TestNode& narrow = cluster.AddNode();
+  cluster.CatchUp();
+  narrow.CutOffFromStore();
+  cluster.network().NarrowInto(narrow.name(), 1'000'000);
+  crowd.Offer(3000, 1s);
+  cluster.Put("last", "row");
+  crowd.Offer(0, 1s);
+  EXPECT_EQ(narrow.Get("last"), "LAGGING");
+  const Epoch epoch = cluster.leader().view()->leadership->epoch;
+  cluster.Heal();
+  cluster.RunFor(1s);
+  EXPECT_EQ(narrow.Get("last"), "row");
+  EXPECT_EQ(cluster.leader().view()->leadership->epoch, epoch);
+}
+
+TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
+  TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 1}}});
+  Crowd crowd(cluster);
+  TestNode& narrow = cluster.AddNode();
+  cluster.CatchUp();
+  cluster.network().NarrowInto(narrow.name(), 1'000'000);
+  std::vector<Pending<std::string>> reads;
+  for (int i = 0; i < 200; ++i) {
+    crowd.Offer(5000, kTick);
+    const std::string key = fmt::format("new{}", i);
+    cluster.Put(key, "row");
+    for (TestNode& node : cluster.nodes()) reads.push_back(node.GetAsync(key));
+  }
+  for (auto& read : reads) ASSERT_EQ(read.get(), "row");
+  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+  EXPECT_GT(cluster.probe("lulls.began"), 0);
+  EXPECT_EQ(cluster.probe("follower.complained"), 0);
+}
+
+// Its link has only a little room to spare.
+TEST(NarrowFollower, WithNoStoreCatchesUpDuringAFloodAfterABurst) {
+  TestCluster cluster;
+  Crowd crowd(cluster);
+  TestNode& narrow = cluster.AddNode();
+  cluster.CatchUp();
+  narrow.CutOffFromStore();
+  cluster.network().NarrowInto(narrow.name(), 4'000'000);
+  crowd.Offer(6000, 500ms);
+  crowd.Offer(3000, 5s);
+  cluster.Put("last", "row");
+  auto read = narrow.GetAsync("last");
+  crowd.Offer(3000, 50ms);
+  ASSERT_TRUE(read.ready());
+  EXPECT_EQ(read.get(), "row");
+  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+}
+
+TEST(NarrowFollower, ThatRelaysLeavesNoGapInAChildWithNoStore) {
+  const NodeOptions options{.tuning = {.fan_out = 3}};
+  TestCluster cluster({.nodes = 4, .node = options});
+  Crowd crowd(cluster);
+  TestNode& child = cluster.AddNode(options);
+  cluster.RunFor(2s);
+  ASSERT_EQ(cluster.probe("feed.relayed"), 1);
+  child.CutOffFromStore();
+  for (size_t i = 0; i < 3; ++i) {
+    cluster.network().NarrowInto(cluster.follower(i).name(), 1'000'000);
+    crowd.Offer(3000, 2s);
+    const std::string key = fmt::format("new{}", i);
+    cluster.Put(key, "row");
+    EXPECT_EQ(child.Get(key), "row");
+    cluster.network().NarrowInto(cluster.follower(i).name(), 1'000'000'000);
+    crowd.Offer(0, 2s);
+  }
+  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+}
+
 // Its link stays up, since it still hears the leader. The first writes fill its window.
 TEST(HeldWrites, GetNoLeaderOnAFollowerThatTheLeaderCannotHear) {
   TestCluster cluster;
