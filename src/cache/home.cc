@@ -97,12 +97,17 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   if (peers_.ring().spares_self()) co_return Error{ErrorCode::kOverloaded, "this node leads"};
   std::vector<Bytes> slices;
   bool former_has_it = true;
+  Duration waited{};
   for (uint64_t done = 0; done < unit.size; done += slices.back().size()) {
     const bool hurried = (waiting_ > 0 || cold_) && !pace_.yielding();
     UnitPart next{unit, {done, std::min(unit.size - done, kSliceBytes)}};
     if (!hurried) co_await pace_.Turn(next.wanted.size);
     PeerAnswer slice;
-    if (former_has_it) slice = co_await AskFormerHome(next, waiting_ > 0);
+    if (former_has_it) {
+      const Instant asked_at = Now();
+      slice = co_await AskFormerHome(next, waiting_ > 0, waited);
+      waited += Elapsed(asked_at, Now());
+    }
     former_has_it = slice.has_value();
     if (!slice) {
       if (hurried) next.wanted.size = unit.size - done;
@@ -124,13 +129,18 @@ Task<Result<Bytes>> Home::GetAlone(UnitPart part) {
   co_return *std::move(bytes);
 }
 
-Task<PeerAnswer> Home::AskFormerHome(UnitPart part, bool for_reader) {
+Task<PeerAnswer> Home::AskFormerHome(UnitPart part, bool for_reader, Duration used) {
   const Ring& ring = peers_.ring();
   const Placement former = for_reader ? ring.PlaceFormerly(part.unit) : ring.Place(part.unit);
-  PeerAnswer bytes = co_await peers_.Ask(former, {Want::kHeld, part.piece()});
+  const Instant began = Now() - used;
+  const Instant deadline = began + head_starts_.For(former, part.unit.size);
+  auto answer = peers_.Ask(former, {Want::kHeld, part.piece()}).OrAt(deadline, std::nullopt);
+  PeerAnswer bytes = co_await answer;
   if (bytes) {
     PROBE("cache.former_home_had_it");
     brought_at_ = Now();
+  } else {
+    head_starts_.DidWithout(former, part.unit.size, Elapsed(began, Now()));
   }
   co_return bytes;
 }

@@ -5,6 +5,7 @@
 #include "cache/copy_pace.h"
 #include "cache/fill_queue.h"
 #include "cache/flights.h"
+#include "cache/head_starts.h"
 #include "cache/recent_misses.h"
 #include "cache/share.h"
 #include "cache/unit_part.h"
@@ -17,8 +18,14 @@ namespace varve {
 class Home {
  public:
   Home(Store& store, UnitStore& units, Peers& peers, const Share& share, RecentMisses& misses,
-       CopyPace& pace)
-      : store_(store), units_(units), peers_(peers), share_(share), misses_(misses), pace_(pace) {}
+       CopyPace& pace, HeadStarts& head_starts)
+      : store_(store),
+        units_(units),
+        peers_(peers),
+        share_(share),
+        misses_(misses),
+        pace_(pace),
+        head_starts_(head_starts) {}
 
   // For a reader who missed the disk. It keeps the whole unit if that is worth it now.
   Task<Result<Bytes>> Fetch(UnitPart part);
@@ -41,8 +48,9 @@ class Home {
   Task<Result<Bytes>> FillAlone(Piece unit);
   // It keeps what is a whole unit.
   Task<Result<Bytes>> GetAlone(UnitPart part);
-  // Only a reader may trouble the leader.
-  Task<PeerAnswer> AskFormerHome(UnitPart part, bool for_reader);
+  // Only a reader may trouble the leader. The peer has one head start for the whole unit, of which
+  // earlier slices have `used` some.
+  Task<PeerAnswer> AskFormerHome(UnitPart part, bool for_reader, Duration used = {});
   Task<Result<Bytes>> AskStore(UnitPart part);
   Task<> TryStore(Piece piece);
 
@@ -52,6 +60,7 @@ class Home {
   const Share& share_;
   RecentMisses& misses_;
   CopyPace& pace_;
+  HeadStarts& head_starts_;
   FillQueue fills_{[this](Piece unit) { return FillAlone(unit); }};
   Flights gets_;
   std::atomic<int> waiting_ = 0;  // Readers who wait for a unit.

@@ -13,8 +13,6 @@ Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered
 
 // A home whose disk has given nothing for this long leaves its askers to try the store.
 constexpr Duration kDiskPatience = 250ms;
-// A home can answer pings and yet be stuck, and a read that waits for it holds up its connection.
-constexpr Duration kHeadStart = 150ms;
 // Time for the nodes that start together to enter the roster.
 constexpr Duration kStockAfter = 1s;
 // As long as the leader waits for nodes that still read an older checkpoint (G2).
@@ -55,9 +53,8 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
     Future<PeerAnswer> answer = peers_.Ask(placement, {want, part.piece()});
     if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
-    const PeerAnswer bytes = want == Want::kPieceSoon
-                                 ? co_await RaceHome(std::move(answer), part.piece())
-                                 : co_await answer;
+    const PeerAnswer bytes =
+        co_await RaceHome(placement, std::move(answer), part.piece(), Lane::kClient);
     if (bytes) {
       KeepIfHot(part.unit, *bytes);
       co_return *bytes;
@@ -78,19 +75,28 @@ void UnitTier::KeepIfHot(const Piece& unit, const Bytes& bytes) {
   if (unit.kind == ObjectKind::kBlob && misses_.Repeats(unit)) units_->Add(unit, bytes);
 }
 
-Task<PeerAnswer> UnitTier::RaceHome(Future<PeerAnswer> answer, Piece piece) {
+Task<PeerAnswer> UnitTier::RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece,
+                                    Lane lane) {
+  if (answer.ready()) co_return answer.Take();
   const Promise<PeerAnswer> first;
+  const Instant began = Now();
   TaskScope racers;
   racers.Spawn(Pass(std::move(answer), first));
-  racers.Spawn(GetAfterHeadStart(piece, first));
-  co_return co_await first.future();
+  racers.Spawn(GetAfterHeadStart(home, piece, lane, first));
+  PeerAnswer bytes = co_await first.future();
+  if (!bytes) head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
+  co_return bytes;
 }
 
-Task<> UnitTier::GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first) {
-  co_await Sleep(kHeadStart);
+Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
+                                   Promise<PeerAnswer> first) {
+  const Instant began = Now();
+  co_await Sleep(head_starts_.For(home, piece.size));
+  // When all are cold, a home may rightly take seconds, and more gets would only slow it.
   if (!settled()) co_return;
   PROBE("cache.store_raced_home");
-  if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, Lane::kClient); bytes.ok()) {
+  if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane); bytes.ok()) {
+    head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
     first.Set(*bytes);
   }
 }
@@ -125,7 +131,9 @@ Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part, Lane lane) {
   }
   // A compaction asks for megabytes at once, which forwarded writes and probes would queue behind.
   if (lane == Lane::kBulk && peers_.ring().spares_self()) co_return std::nullopt;
-  co_return co_await peers_.Ask(peers_.Place(part.unit), {Want::kHeld, part.piece()});
+  const Placement placement = peers_.Place(part.unit);
+  Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kHeld, part.piece()});
+  co_return co_await RaceHome(placement, std::move(answer), part.piece(), lane);
 }
 
 void UnitTier::Discard(const Piece& piece) {

@@ -46,8 +46,8 @@ class UnitTier {
   // For a large value whose home is elsewhere.
   void KeepIfHot(const Piece& unit, const Bytes& bytes);
   // The home's answer, unless that is late and the store gives the piece sooner.
-  Task<PeerAnswer> RaceHome(Future<PeerAnswer> answer, Piece piece);
-  Task<> GetAfterHeadStart(Piece piece, Promise<PeerAnswer> first);
+  Task<PeerAnswer> RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece, Lane lane);
+  Task<> GetAfterHeadStart(Placement home, Piece piece, Lane lane, Promise<PeerAnswer> first);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   // Drops the units among these whose tables are not live by then.
   Task<> DropLater(std::vector<Piece> units);
@@ -61,7 +61,8 @@ class UnitTier {
   RecentMisses misses_{units_->budget() / table_unit_bytes_};
   Share share_{peers_, *units_};
   CopyPace pace_;
-  Home home_{store_, *units_, peers_, share_, misses_, pace_};
+  HeadStarts head_starts_;
+  Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_};
   Copier copier_{*units_, peers_, home_, pace_};
   std::atomic<bool> stocking_began_ = false;
   LiveTables live_tables_;

@@ -391,6 +391,90 @@ TEST_F(SharedCacheTest, HomeWithAStuckUnitCostsEachReadAMoment) {
   EXPECT_FALSE(hung.caught().empty());
 }
 
+// The second of two nodes has a narrow link, on which it still answers pings in time.
+class SlowPeerTest : public SharedCacheTest {
+ protected:
+  SlowPeerTest() {
+    unit_bytes_ = kMiB;
+    box_.objects().Write(NameOf(large_), ContentOf(large_));
+    AddHosts(2);
+    ring_.SetPresent("n1", true);
+  }
+
+  // Gives n1 the object's pieces whose home is n0, or else its own, and narrows its link.
+  std::vector<Piece> HeldBySlowPeer(const Piece& object, uint64_t size, bool home_is_reader) {
+    std::vector<Piece> units;
+    for (uint64_t offset = 0; offset < object.size; offset += size) {
+      const Piece unit = Part(object, offset, size);
+      if (ring_.Place(unit).home != home_is_reader) continue;
+      hosts_[1].disk->Add(unit, ContentOf(unit));
+      units.push_back(unit);
+    }
+    EXPECT_GE(units.size(), 4);
+    network_.NarrowOutOf("n1", 1 * kMiB);
+    return units;
+  }
+  // Reads one after another, as the rounds of a request do, and gives the time that it took.
+  Duration ReadInRounds(const std::vector<Piece>& pieces) {
+    const Instant began = Now();
+    for (const Piece& piece : pieces) {
+      const Result<Bytes> bytes = box_.Run(RunOn(hosts_[0].process->executor(), [&] {
+        return hosts_[0].cache->ReadStored(piece, Lane::kClient);
+      }));
+      EXPECT_TRUE(bytes.ok() && *bytes == ContentOf(piece));
+    }
+    return Elapsed(began, Now());
+  }
+  // Its disk answers nobody, so each question gets nothing after a quarter of a second.
+  void StallPeer() { hosts_[1].disk->Stall(); }
+
+  const Piece large_ = WholeObject(3, 16 * kMiB);
+  Ring ring_{"n0"};
+};
+
+TEST_F(SlowPeerTest, HomeDoesNotWaitForEverySliceFromAFormerHome) {
+  const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/true).front();
+  const Instant began = Now();
+  Read(0, Part(large_, unit.offset, 100));
+  EXPECT_LT(Now() - began, 300ms);
+  EXPECT_EQ(NewGets(), 1);
+  EXPECT_TRUE(hosts_[0].disk->Contains(unit));
+}
+
+TEST_F(SlowPeerTest, RoundsOfValuesWaitOnceForAFormerHome) {
+  const std::vector<Piece> values = HeldBySlowPeer(blob_, kUnit, /*home_is_reader=*/true);
+  StallPeer();
+  EXPECT_LT(ReadInRounds(values), 1500ms);
+}
+
+TEST_F(SlowPeerTest, RoundsOfValuesWaitOnceForTheirHome) {
+  const std::vector<Piece> values = HeldBySlowPeer(blob_, kUnit, /*home_is_reader=*/false);
+  StallPeer();
+  EXPECT_LT(ReadInRounds(values), 1500ms);
+}
+
+TEST_F(SlowPeerTest, RoundsOfAScanWaitOnce) {
+  const std::vector<Piece> units = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false);
+  StallPeer();
+  EXPECT_LT(ReadInRounds(units), 700ms);
+}
+
+TEST_F(SlowPeerTest, StillServesWhileTheStoreFails) {
+  const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
+  const SimStore::Trap failing(box_.objects(), {.process = "n0"}, Fate::kFail);
+  EXPECT_GT(ReadInRounds({Part(large_, unit.offset, 190 * kKiB)}), 170ms);
+}
+
+TEST_F(SlowPeerTest, SparesTheStoreAgainAsSoonAsItIsFast) {
+  const std::vector<Piece> units = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false);
+  ReadInRounds({units.front()});
+  network_.Widen();
+  box_.RunFor(1500ms);
+  NewGets();
+  ReadInRounds(units);
+  EXPECT_EQ(NewGets(), 0);
+}
+
 TEST_F(SharedCacheTest, SlowHomeHoldsUpOnlyTheCopiesOfItsOwnUnits) {
   AddHosts(8);
   hosts_[1].disk->Stall();
