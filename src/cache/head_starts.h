@@ -15,10 +15,13 @@ namespace varve {
 class HeadStarts {
  public:
   Duration For(const Placement& asked, uint64_t bytes) const {
+    return WasLate(asked) ? Whole(bytes) / kShortening : Whole(bytes);
+  }
+
+  bool WasLate(const Placement& asked) const {
     const std::lock_guard lock(mutex_);
     const auto found = asked.peer ? late_until_.find(*asked.peer) : late_until_.end();
-    const bool late = found != late_until_.end() && Now() < found->second;
-    return late ? Whole(bytes) / kShortening : Whole(bytes);
+    return found != late_until_.end() && Now() < found->second;
   }
 
   // Missing a shortened head start does not count, or a healthy peer might never recover its own.

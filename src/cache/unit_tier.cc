@@ -51,7 +51,7 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   const Want want = table && settled() ? Want::kPieceSoon : Want::kPiece;
   // A home that fails leaves the ring, and the next one is asked. But not a third.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
-    Future<PeerAnswer> answer = peers_.Ask(placement, {want, part.piece()});
+    Future<PeerAnswer> answer = AskHome(placement, {want, part.piece()});
     if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
     const PeerAnswer bytes =
         co_await RaceHome(placement, std::move(answer), part.piece(), Lane::kClient);
@@ -73,6 +73,14 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
 // Large values never all fit, so only a hot one is worth a second place.
 void UnitTier::KeepIfHot(const Piece& unit, const Bytes& bytes) {
   if (unit.kind == ObjectKind::kBlob && misses_.Repeats(unit)) units_->Add(unit, bytes);
+}
+
+// Answers that come too late still cross the asker's link, and the leader's carries the writes.
+Future<PeerAnswer> UnitTier::AskHome(const Placement& home, Question question) {
+  if (head_starts_.WasLate(home) && peers_.ring().spares_self()) {
+    return Future<PeerAnswer>::Ready(std::nullopt);
+  }
+  return peers_.Ask(home, std::move(question));
 }
 
 Task<PeerAnswer> UnitTier::RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece,
@@ -132,7 +140,7 @@ Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part, Lane lane) {
   // A compaction asks for megabytes at once, which forwarded writes and probes would queue behind.
   if (lane == Lane::kBulk && peers_.ring().spares_self()) co_return std::nullopt;
   const Placement placement = peers_.Place(part.unit);
-  Future<PeerAnswer> answer = peers_.Ask(placement, {Want::kHeld, part.piece()});
+  Future<PeerAnswer> answer = AskHome(placement, {Want::kHeld, part.piece()});
   co_return co_await RaceHome(placement, std::move(answer), part.piece(), lane);
 }
 

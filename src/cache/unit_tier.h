@@ -45,6 +45,7 @@ class UnitTier {
   Task<Result<Bytes>> Fetch(UnitPart part);
   // For a large value whose home is elsewhere.
   void KeepIfHot(const Piece& unit, const Bytes& bytes);
+  Future<PeerAnswer> AskHome(const Placement& home, Question question);
   // The home's answer, unless that is late and the store gives the piece sooner.
   Task<PeerAnswer> RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece, Lane lane);
   Task<> GetAfterHeadStart(Placement home, Piece piece, Lane lane, Promise<PeerAnswer> first);

@@ -475,6 +475,19 @@ TEST_F(SlowPeerTest, SparesTheStoreAgainAsSoonAsItIsFast) {
   EXPECT_EQ(NewGets(), 0);
 }
 
+TEST_F(SharedCacheTest, LeaderAsksNothingOfLateHomesForAWhile) {
+  AddHosts(4);
+  SetLeader(0);
+  const auto read_values = [this](size_t host) {
+    const Instant began = Now();
+    for (uint64_t value = 0; value < 50; ++value) Read(host, Part(blob_, value * 10, 10));
+    return Elapsed(began, Now());
+  };
+  read_values(1);
+  for (size_t host = 1; host < hosts_.size(); ++host) hosts_[host].disk->Stall();
+  EXPECT_LT(read_values(0), 3 * 150ms + 50 * 3ms) << "a head start for each, and the store's time";
+}
+
 TEST_F(SharedCacheTest, SlowHomeHoldsUpOnlyTheCopiesOfItsOwnUnits) {
   AddHosts(8);
   hosts_[1].disk->Stall();
