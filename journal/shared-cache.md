@@ -176,8 +176,56 @@ These were measured only together, on the rig with each node's queue cut to 300 
 The rig's backlog is under the 1 GiB that keeps the longer patience in force once a home has its units. All four runs
 later had seconds with a p99 of 2 to 4 s, whose cause was not found.
 
+## Peers that are slow but alive
+
+**A home that came back (f93adcc).** On 16 separate machines at the peak, with 2 million rows, a follower was cut off
+for some seconds and then healed. It answered pings while its own gets still hung, so it stayed in the ring. Other
+nodes' reads of its units timed out, with waits of up to 13 s, and about 520,000 requests failed. Since then a node
+that has its own units gives a home a head start of 0.15 s, and then asks the store too. Copies had gathered at that
+home as well, so each home has a share of them.
+
+A review measured the race's price in the simulator. With a store of 200 ms, 8 nodes that read the same 16 uncached
+pieces made 128 gets, not 16. The race has no cap of its own, beyond each node's window at the store.
+
+**A former home on a narrow link.** An audit held one follower's link to 24 Mbit/s for 8 s, and two reads failed at
+another node. Reads there stood still for 4.3 s and then ended in the same millisecond, while other nodes went on.
+That fits one fill. A home asked the node that ranks second for a unit in eight slices, with 1 s of patience for each,
+and its own readers raced nothing. A traced build showed such fills of 1.7 and 1.8 s.
+
+| Change | In a simulated test, before | After |
+| --- | --- | --- |
+| A former home has one head start for the whole unit | 1.0 s for a block | Under 0.3 s |
+| Large values and scans race the store too, with 0.1 s more for each MiB. A peer that was late has an eighth of its head start for 2 s. | 7.8 s for about 30 values in turn, and 2.0 s for a scan | Under 1.5 s and 0.7 s |
+
+The same scenes were run again, three at a time on 14 cores. The failure did not recur, even without the fix, so the
+table counts slow reads: those at a fixed timestamp, at other nodes, while the link was narrow. The last column also
+has an unrelated change to how followers push writes.
+
+| | Before | Head starts | And the leader skips late homes |
+| --- | --- | --- | --- |
+| Runs | 7 | 6 | 3 |
+| Reads that took over 1 s | 35 | 2 | 0 |
+| The slowest, s | 1.5 | 1.1 | 0.36 |
+| The longest that a node committed nothing under the flood, s | 1.3 | 3.4 | 1.1 |
+
+Taking a late peer out of the ring would change homes, and cost gets of whole units. Not asking it at all would
+send the store even what it holds, after one hiccup. With a short head start, a peer that has recovered wins at once.
+
+Wrong guesses:
+
+- **That the slow node was the home,** and large values or many rounds were to blame. Those gaps were real, but do
+  not explain one node's reads ending together.
+- **That a read should start to race once its node has its own units.** A cold start with a slow store then made 90
+  gets where 68 are allowed, so cold nodes wait as before.
+- **That a short head start costs only gets.** Late answers still cross the asker's link. Once, 300 pipelined reads at a
+  narrowed leader took 0.5 s, not about 2 s, and two followers then committed nothing for 2.4 and 3.4 s. So the leader
+  does not ask a late home. That cause is inferred from one case, and a gap of 1.9 s had no such pipeline.
+
 ## What is left
 
+- A node in its first second, or that still lacks its own units, cannot tell a slow home from a cold one. Its reads can
+  wait past their deadline.
+- A home that always answers just within its head start is never counted late, and about 25 rounds of that fail a read.
 - Machines that the peak already saturates have nothing to spare for 11.5 GB of copies. Until those are
   in, up to a third of a node's misses go to a peer, at 10 to 20 ms each there.
 - With every disk empty, requests fail until the store has sent the tables once. `/readyz` does not wait for that.
