@@ -207,6 +207,17 @@ Still open:
   heir's first cut. The heir was five checkpoints behind and slow to pick them up, probably because it warmed them from
   the old leader over the narrow link.
 
+A review looked for false alarms. One of two followers was behind a delay line that lost 2% of packets each way, with
+4 MB/s of pushes and a local directory as the store. Each cell is one run of 20 s: the share of the time in which that
+follower read the store, and the p99 of its `LATEST` reads.
+
+| The leader's TCP, and the round trip | Old | Withholding, and pieces |
+| --- | --- | --- |
+| BBR, 2 ms | 0%, 64 ms | Under 1%, 64 ms |
+| BBR, 5 ms | 0%, 75 ms | 2%, for 0.2 s at most, 74 ms |
+| Cubic, 2 ms, which carries 3 MB/s | 87%, and reads failed | 62%, 213 ms |
+| Cubic, 5 ms, which carries 1.7 MB/s | 100%, and reads failed | 86%, 392 ms |
+
 ## Busy, or out of reach
 
 A follower that the leader could not hear, or whose store had stopped, kept its link, and so refused held writes with

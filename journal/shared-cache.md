@@ -225,6 +225,7 @@ Wrong guesses:
 
 - A node in its first second, or that still lacks its own units, cannot tell a slow home from a cold one. Its reads can
   wait past their deadline.
+- A home gives up a slow former home before it asks the store. If the store then fails it too, so does the read.
 - A home that always answers just within its head start is never counted late, and about 25 rounds of that fail a read.
 - Machines that the peak already saturates have nothing to spare for 11.5 GB of copies. Until those are
   in, up to a third of a node's misses go to a peer, at 10 to 20 ms each there.
