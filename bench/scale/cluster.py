@@ -18,6 +18,8 @@ from .plan import BINARY, Plan
 Options = Mapping[str, object]
 
 PATIENCE_S = 120
+# A loopback address of this run's own, so that no other run takes a port that it found free.
+HOST = "127.{}.{}.{}".format(*random.sample(range(1, 255), 3))
 
 
 def flags(options: Options) -> list[str]:
@@ -38,19 +40,19 @@ def _free_port() -> int:
         port = random.randrange(16_000, 17_000)
         with contextlib.suppress(OSError):
             for offset in (0, 1000, 2000):
-                socket.create_server(("127.0.0.1", port + offset)).close()
+                socket.create_server((HOST, port + offset)).close()
             return port
 
 
 class Node:
     def __init__(self, directory: Path, name: str, options: Options) -> None:
         self._port = _free_port()
-        self.address = f"127.0.0.1:{self._port}"
+        self.address = f"{HOST}:{self._port}"
         self._log = directory / f"{name}.log"
         self._flags = flags(
             {"store": directory / "store", "name": name, "listen": self.address, **options}
         )
-        self._client: Any = redis.Redis("127.0.0.1", self._port, socket_timeout=PATIENCE_S)
+        self._client: Any = redis.Redis(HOST, self._port, socket_timeout=PATIENCE_S)
         self._process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> float:
