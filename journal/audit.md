@@ -41,6 +41,20 @@ No write was lost, reordered, or applied after a refusal. These promises were br
 | A follower with a narrow link gave `UNAVAILABLE` to `DIGEST`, from a sound store | Once, in a trial of the third option |
 | When the cluster's clock stepped about 8 s, some seconds after an outage, the writes in flight got `OVERLOADED` at once | In 3 of 5 runs on MinIO, with or without a flood |
 
+Those were [fixed](overload.md). A fresh reading of the docs then added six checks, and ran 14 audits, five of them with scenes
+made harsher for the purpose. None lost a write or gave a wrong value. Four failed:
+
+| Finding | Outcome |
+| --- | --- |
+| After a handover under a flood, the old leader lagged for 5 s, and a pin expired. It showed in an unchanged scene with 3 nodes. | Fixed, by withholding pushes |
+| A cut-off follower said `OVERLOADED`, which blames the leader | Fixed: it says `NOLEADER` |
+| A healthy node gave `UNAVAILABLE` because a peer's link was narrow | [Fixed](shared-cache.md), except on a node that is still filling its disk |
+| With a new leader's link narrow both ways for 8 s, a follower lagged over 5 s | Shortened, but not cured. The docs state it, and that scene is not in the audit. |
+
+Two faults of the audit itself remain. `reads-fail-together` counts the time for which a node was paused, which no present
+scene combines with it. And one run ended with promises untested, apparently because a complaint left from a storm, with a
+new one, made the leader hand over just as a follower was cut off. A node could withdraw its complaints once it is answered again.
+
 ## Changes to its checks
 
 Each was read by someone who had not written it.
