@@ -115,17 +115,18 @@ TEST_F(ClientTest, AnswerFromAnotherClusterIsNeverTaken) {
 }
 
 TEST_F(ClientTest, WriteThatWasGivenUpIsNotLeftForTheKernelToDeliver) {
-  const Promise<Unit> accepted;
   Descriptor unread;
   const auto listener = *Listener::Open({"127.0.0.1", 0});
   listener->Start([&](Descriptor socket) {
     unread = std::move(socket);
-    accepted.Set({});
+    constexpr std::string_view kPong = "+PONG\r\n";
+    send(unread.number(), kPong.data(), kPong.size(), 0);
   });
   Connection connection(listener->address().ToString(), {});
+  // Otherwise a slow build gives the write up before the connection is open.
+  ASSERT_TRUE(Await(connection.Call({"PING"})).ok());
   auto reply = connection.Call({"PUT", "k", std::string(16 * kMiB, 'v')}, 100ms);
-  Await(accepted.future());
-  ASSERT_FALSE(Await(std::move(reply)).ok());
+  ASSERT_TRUE(Await(std::move(reply)).Is(ErrorCode::kUnknown));
 
   pollfd reset{.fd = unread.number()};
   EXPECT_EQ(poll(&reset, 1, 10'000), 1);
