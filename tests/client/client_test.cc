@@ -115,18 +115,20 @@ TEST_F(ClientTest, AnswerFromAnotherClusterIsNeverTaken) {
 }
 
 TEST_F(ClientTest, WriteThatWasGivenUpIsNotLeftForTheKernelToDeliver) {
+  const Promise<Unit> accepted;
   Descriptor unread;
   const auto listener = *Listener::Open({"127.0.0.1", 0});
   listener->Start([&](Descriptor socket) {
     unread = std::move(socket);
-    constexpr std::string_view kPong = "+PONG\r\n";
-    send(unread.number(), kPong.data(), kPong.size(), 0);
+    accepted.Set({});
   });
   Connection connection(listener->address().ToString(), {});
-  // Otherwise a slow build gives the write up before the connection is open.
-  ASSERT_TRUE(Await(connection.Call({"PING"})).ok());
-  auto reply = connection.Call({"PUT", "k", std::string(16 * kMiB, 'v')}, 100ms);
-  ASSERT_TRUE(Await(std::move(reply)).Is(ErrorCode::kUnknown));
+  // The first is small, or a slow build would give it up before the connection is open.
+  auto small = connection.Call({"PUT", "k", "v"}, 1s);
+  Await(accepted.future());
+  auto large = connection.Call({"PUT", "k", std::string(16 * kMiB, 'v')});
+  ASSERT_TRUE(Await(std::move(small)).Is(ErrorCode::kUnknown));
+  ASSERT_TRUE(Await(std::move(large)).Is(ErrorCode::kUnknown));
 
   pollfd reset{.fd = unread.number()};
   EXPECT_EQ(poll(&reset, 1, 10'000), 1);
