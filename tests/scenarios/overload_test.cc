@@ -252,6 +252,13 @@ TEST_F(NarrowLink, CarriesNoWritesThatWouldArriveTooLate) {
   }
 }
 
+TestNode& AddNarrowNode(TestCluster& cluster, uint64_t bytes_per_second) {
+  TestNode& node = cluster.AddNode();
+  cluster.CatchUp();
+  cluster.network().NarrowInto(node.name(), bytes_per_second);
+  return node;
+}
+
 // The others' writes outrun its link, so it must take the records from the store.
 TEST(NarrowFollower, StaysCurrentAfterHandingOverAFlood) {
   TestCluster cluster;
@@ -273,10 +280,8 @@ TEST(NarrowFollower, StaysCurrentAfterHandingOverAFlood) {
 TEST(NarrowFollower, WithNoStoreIsPushedEveryRecordInTheEnd) {
   TestCluster cluster;
   Crowd crowd(cluster);
-  TestNode& narrow = cluster.AddNode();
-  cluster.CatchUp();
+  TestNode& narrow = AddNarrowNode(cluster, 1'000'000);
   narrow.CutOffFromStore();
-  cluster.network().NarrowInto(narrow.name(), 1'000'000);
   crowd.Offer(3000, 1s);
   crowd.Offer(0, 4s);
   cluster.Put("last", "row");
@@ -287,10 +292,8 @@ TEST(NarrowFollower, WithNoStoreIsPushedEveryRecordInTheEnd) {
 TEST(NarrowFollower, WithNoStoreIsNeverStaleWhenWithheldRecordsLeaveTheBacklog) {
   TestCluster cluster({.node = {.tuning = {.backlog_bytes = 256 * kKiB}}});
   Crowd crowd(cluster);
-  TestNode& narrow = cluster.AddNode();
-  cluster.CatchUp();
+  TestNode& narrow = AddNarrowNode(cluster, 1'000'000);
   narrow.CutOffFromStore();
-  cluster.network().NarrowInto(narrow.name(), 1'000'000);
   crowd.Offer(3000, 1s);
   cluster.Put("last", "row");
   crowd.Offer(0, 1s);
@@ -305,9 +308,7 @@ TEST(NarrowFollower, WithNoStoreIsNeverStaleWhenWithheldRecordsLeaveTheBacklog) 
 TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
   TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 1}}});
   Crowd crowd(cluster);
-  TestNode& narrow = cluster.AddNode();
-  cluster.CatchUp();
-  cluster.network().NarrowInto(narrow.name(), 1'000'000);
+  AddNarrowNode(cluster, 1'000'000);
   std::vector<Pending<std::string>> reads;
   for (int i = 0; i < 200; ++i) {
     crowd.Offer(5000, kTick);
@@ -325,10 +326,8 @@ TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
 TEST(NarrowFollower, WithNoStoreCatchesUpDuringAFloodAfterABurst) {
   TestCluster cluster;
   Crowd crowd(cluster);
-  TestNode& narrow = cluster.AddNode();
-  cluster.CatchUp();
+  TestNode& narrow = AddNarrowNode(cluster, 4'000'000);
   narrow.CutOffFromStore();
-  cluster.network().NarrowInto(narrow.name(), 4'000'000);
   crowd.Offer(6000, 500ms);
   crowd.Offer(3000, 5s);
   cluster.Put("last", "row");
