@@ -1,6 +1,7 @@
 #include "cache/fetch.h"
 
 #include "base/counter.h"
+#include "base/hooks.h"
 
 namespace varve {
 namespace {
@@ -13,6 +14,10 @@ Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
   Result<Bytes> stored =
       co_await store.Get(ObjectName(piece.kind, piece.object),
                          {.lane = lane, .offset = piece.offset, .size = piece.size});
+  if (stored.Is(ErrorCode::kNotFound) && PLANTED_BUG("read_trips_over_collection")) {
+    // Only kNotFound makes a reader try a newer checkpoint (V6).
+    co_return Error{ErrorCode::kUnavailable, stored.error().message};
+  }
   if (stored.ok() && stored->size() != piece.size) {
     co_return MakeError(ErrorCode::kCorrupt, "{} is cut short: it ends before byte {}",
                         ObjectName(piece.kind, piece.object), piece.offset + piece.size);

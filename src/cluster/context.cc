@@ -1,5 +1,7 @@
 #include "cluster/context.h"
 
+#include "base/hooks.h"
+
 namespace varve {
 
 NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
@@ -49,7 +51,10 @@ NodeContext::NodeContext(NodeShared& shared)
                    }}) {}
 
 Holds NodeContext::holds() {
-  return {replica.OldestHeld(), shared.open_tickets.Oldest(replica.view().applied_ts())};
+  // Collection then waits for no reader (G2). The other half of this bug is in FetchPiece.
+  const bool holds_none = PLANTED_BUG("read_trips_over_collection");
+  return {holds_none ? CheckpointId::Max() : replica.OldestHeld(),
+          shared.open_tickets.Oldest(replica.view().applied_ts())};
 }
 
 }  // namespace varve
