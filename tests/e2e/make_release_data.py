@@ -1,0 +1,121 @@
+"""Writes the stores that test_release_data.py opens, with the release that VARVE_BINARY names.
+
+    VARVE_BINARY=/path/to/varve python3 tests/e2e/make_release_data.py tests/data/VERSION
+
+Run it once for each release, and never again: the point is that no later build wrote these bytes.
+
+| Folder         | Holds                                                                    |
+| store          | A cluster that was killed, with records after its last checkpoint        |
+| backups        | Three backups of it                                                      |
+| restored       | The last backup, restored and never served                               |
+| restored-older | The same for the second                                                  |
+| stranger       | A cluster that has nothing to do with those                              |
+| mixed-backups  | `backups` and then one of `stranger`, if the release lets that through   |
+"""
+
+import contextlib
+import hashlib
+import json
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from harness import Cluster, varve
+
+
+def fingerprint(value):
+    return None if value is None else hashlib.sha256(value).hexdigest()[:12]
+
+
+@contextlib.contextmanager
+def new_cluster(store):
+    varve("init", "--store", store, "--retention=1h", "--checkpoint-interval=1h")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(Cluster(Path(directory), store, {}, {})) as cluster,
+    ):
+        yield cluster.add_node()
+
+
+class Story:
+    """Drives one node, and notes what was sent and acknowledged. Keys are kept as Latin-1."""
+
+    def __init__(self, node, backups):
+        self.node, self.backups = node, backups
+        self.expected = {"commits": [], "tokens": [], "backups": []}
+
+    def commit(self, rows):
+        ops = [
+            ("DEL", key) if value is None else ("PUT", key, value) for key, value in rows.items()
+        ]
+        self._note(self.node.call("COMMIT", *(word for op in ops for word in op)), rows)
+
+    def put_with_token(self, token):
+        command = ["PUT", f"token/{token}", "once", "TOKEN", token]
+        ts = self.node.call(*command)
+        self._note(ts, {command[1].encode(): b"once"})
+        self.expected["tokens"].append([command, ts])
+
+    def back_up(self):
+        ts = self.node.call("NOW")
+        varve("backup", "--node", self.node.address, "--to", self.backups, "--at", ts)
+        self.expected["backups"].append(ts)
+
+    def _note(self, ts, rows):
+        noted = {key.decode("latin-1"): fingerprint(value) for key, value in rows.items()}
+        self.expected["commits"].append([ts, noted])
+
+
+def tell(story):
+    node, values = story.node, random.Random(1)
+    story.commit({b"row/%03d" % key: values.randbytes(40) for key in range(150)})
+    story.commit({b"\x00\xff": b"", b"blob": values.randbytes(34_000), b"hot": b"0"})
+    node.call("CHECKPOINT")
+    story.expected["pin"] = node.call("PIN", "LATEST", 86_400)
+    story.back_up()
+
+    node.restart()
+    story.commit({b"row/%03d" % key: None for key in range(10, 30)})
+    story.commit({b"blob": values.randbytes(4200), b"text": b"varve " * 500, b"hot": b"1"})
+    story.put_with_token("checkpointed")
+    node.call("CHECKPOINT")
+    story.back_up()
+
+    node.stop()
+    node.start()
+    story.commit({b"row/015": b"back again", b"added": b"only in the last backup"})
+    node.call("CONFIG", "SET", "retention", "2h")
+    node.call("CHECKPOINT")
+    story.back_up()
+
+    # From here on, only the log has it. A batch of over 512 KiB is compressed.
+    story.commit({b"wide/%03d" % key: b"%03d " % key * 1000 for key in range(140)})
+    node.restart()
+    story.commit({b"logged blob": values.randbytes(4200), b"hot": b"2", b"row/000": None})
+    story.put_with_token("logged")
+    node.kill()
+
+
+def main(data):
+    backups = data / "backups"
+    with new_cluster(data / "store") as node:
+        story = Story(node, backups)
+        tell(story)
+    (data / "expected.json").write_text(json.dumps(story.expected) + "\n")
+
+    second = story.expected["backups"][1]
+    varve("restore", "--from", backups, "--store", data / "restored")
+    varve("restore", "--from", backups, "--store", data / "restored-older", "--at", second)
+    with new_cluster(data / "stranger") as node:
+        node.call("PUT", "hot", "a stranger's")
+        mixed = shutil.copytree(backups, data / "mixed-backups")
+        if varve("backup", "--node", node.address, "--to", mixed, check=False).returncode != 0:
+            shutil.rmtree(mixed)
+    for temporaries in data.glob("*/.*"):
+        shutil.rmtree(temporaries)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]).resolve())

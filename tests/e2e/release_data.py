@@ -1,0 +1,45 @@
+"""The stores that releases wrote, in tests/data. make_release_data.py says what each holds."""
+
+import json
+import shutil
+
+from harness import ROOT
+from make_release_data import fingerprint
+
+DATA = ROOT / "tests" / "data"
+
+
+class Release:
+    """A copy of one release's stores, which a test may change, and what they should hold."""
+
+    def __init__(self, version, directory):
+        self.directory = shutil.copytree(DATA / version, directory / version)
+        self.expected = json.loads((self.directory / "expected.json").read_text())
+
+    def __truediv__(self, name):
+        return self.directory / name
+
+    def histories(self):
+        """For each key, [version, fingerprint] from the newest to the oldest."""
+        histories = {}
+        for ts, rows in self.expected["commits"]:
+            for key, value in rows.items():
+                histories.setdefault(key.encode("latin-1"), []).insert(0, [ts, value])
+        return histories
+
+    def rows_at(self, ts):
+        rows = []
+        for key, history in sorted(self.histories().items()):
+            version, value = next((entry for entry in history if entry[0] <= ts), (0, None))
+            if value is not None:
+                rows.append([key, value, version])
+        return rows
+
+
+def rows_at(node, when):
+    """As Release.rows_at gives them."""
+    ts, after, rows = node.call("RANGE", when)
+    while after is not None:
+        _, after, page = node.call("RANGE", ts, "AFTER", after)
+        rows += page
+    return [[key, fingerprint(value), version] for key, value, version in rows]

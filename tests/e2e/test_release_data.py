@@ -1,0 +1,74 @@
+"""Every build opens the stores and backups that earlier releases wrote, whole.
+
+Their timestamps are far in the past. The cluster's clock steps to the present when a node starts,
+and a step ages no pin, token or history.
+"""
+
+import pytest
+from harness import varve
+from make_release_data import fingerprint
+from release_data import DATA, Release, rows_at
+
+
+@pytest.fixture(params=sorted(path.name for path in DATA.iterdir()))
+def release(request, tmp_path):
+    return Release(request.param, tmp_path)
+
+
+def expect_whole_past(node, release):
+    for ts, _ in release.expected["commits"]:
+        for at in (ts - 1, ts):
+            assert rows_at(node, at) == release.rows_at(at)
+    for key, history in release.histories().items():
+        assert [[ts, fingerprint(value)] for ts, value in node.call("HISTORY", key)] == history
+    assert release.expected["pin"] in [pin[:2] for pin in node.call("PINS")]
+    assert node.client().config_get("retention") == {"retention": "2h"}
+
+
+@pytest.mark.parametrize("store", ["store", "backups", "restored"])
+def test_store_is_sound(release, store):
+    varve("verify", "--store", release / store)
+
+
+def test_cluster_keeps_its_past_and_goes_on(release, start_cluster):
+    cluster = start_cluster(nodes=2, store=release / "store")
+    for command, ts in release.expected["tokens"]:
+        assert cluster.follower().call(*command) == ts
+    for node in cluster.nodes:
+        expect_whole_past(node, release)
+
+    last = release.expected["commits"][-1][0]
+    version = cluster.follower().call("INSERT", b"\xff new", b"v" * 5000)
+    assert version > last
+    cluster.checkpoint()
+    for node in cluster.nodes:
+        node.kill()
+    varve("verify", "--store", release / "store")
+
+    node = cluster.add_node()
+    expect_whole_past(node, release)
+    new_row = [b"\xff new", fingerprint(b"v" * 5000), version]
+    assert rows_at(node, "LATEST") == [*release.rows_at(last), new_row]
+
+
+def test_restored_cluster_serves_the_last_backup(release, start_cluster):
+    node = start_cluster(nodes=1, store=release / "restored").nodes[0]
+    assert rows_at(node, "LATEST") == release.rows_at(release.expected["backups"][-1])
+
+
+@pytest.mark.parametrize("source", [None, "store", "restored"])
+def test_backups_restore_before_and_after_another(release, start_cluster, new_store, source):
+    backups = release / "backups"
+    expected = [release.rows_at(ts) for ts in release.expected["backups"]]
+    if source:
+        node = start_cluster(nodes=1, store=release / source).nodes[0]
+        node.call("COMMIT", "PUT", "hot", "newer", "DEL", "row/100")
+        varve("backup", "--node", node.address, "--to", backups)
+        varve("verify", "--store", backups)
+        expected.append(rows_at(node, "LATEST"))
+
+    listed = varve("restore", "--from", backups, "--list").stdout.splitlines()
+    for line, rows in zip(listed, expected, strict=True):
+        store = new_store()
+        varve("restore", "--from", backups, "--store", store, "--at", line.split()[0])
+        assert rows_at(start_cluster(nodes=1, store=store).nodes[0], "LATEST") == rows
