@@ -16,6 +16,7 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
+#include "base/added.h"
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/types.h"
@@ -58,6 +59,17 @@ struct Filler {
   char* next = nullptr;
 };
 
+// How many fields there are up to the last that differs from its default.
+template <typename Fields>
+size_t FieldsInUse(const Fields& fields) {
+  const Fields defaults{};
+  size_t count = 0;
+  boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<Fields>>>([&](auto i) {
+    if (boost::pfr::get<i>(fields) != boost::pfr::get<i>(defaults)) count = i + 1;
+  });
+  return count;
+}
+
 template <typename Sink, typename T>
 void Emit(Sink& sink, const T& value) {
   if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
@@ -76,6 +88,14 @@ void Emit(Sink& sink, const T& value) {
   } else if constexpr (kIsA<T, std::variant>) {
     sink.Number(value.index());
     std::visit([&sink](const auto& held) { Emit(sink, held); }, value);
+  } else if constexpr (kIsA<T, Added>) {
+    const size_t count = FieldsInUse(value.fields);
+    if (count == 0) return;
+    sink.Number(0);
+    sink.Number(count);
+    boost::pfr::for_each_field(value.fields, [&](const auto& field, size_t index) {
+      if (index < count) Emit(sink, field);
+    });
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&sink](const auto& field) { Emit(sink, field); });
   }
@@ -111,6 +131,13 @@ class Decoder {
       constexpr size_t kKinds = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kKinds>(Number(kKinds - 1),
                                          [&](auto kind) { Read(value.template emplace<kind>()); });
+    } else if constexpr (kIsA<T, Added>) {
+      if (!rest_.starts_with('\0')) return;
+      rest_.remove_prefix(1);
+      const uint64_t count = Number(boost::pfr::tuple_size_v<decltype(value.fields)>);
+      boost::pfr::for_each_field(value.fields, [&](auto& field, size_t index) {
+        if (index < count) this->Read(field);
+      });
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
     }
@@ -157,7 +184,7 @@ class Decoder {
 }  // namespace internal
 
 // The size of the encoding of `value`: an integer, enum (with a kLast), Duration, string,
-// string_view, Bytes, or an optional, vector, variant or aggregate of those.
+// string_view, Bytes, or an optional, vector, variant, Added or aggregate of those.
 template <typename T>
 size_t EncodedSize(const T& value) {
   internal::Measurer measurer;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/added.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -43,7 +44,23 @@ struct Pin {
   Timestamp steady_expiry;
 };
 
+// The timestamps from `from` up to, but not including, `until`.
+struct TimeSpan {
+  friend bool operator==(const TimeSpan&, const TimeSpan&) = default;
+
+  bool Contains(Timestamp ts) const { return ts >= from && ts < until; }
+
+  Timestamp from;
+  Timestamp until;
+};
+
+struct AddedState {
+  // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
+  TimeSpan doubtful_dates;
+};
+
 struct ClusterState {
+  Added<AddedState> added;  // The retention, which comes next, is never zero.
   Settings settings;
   // The oldest readable timestamp.
   Timestamp horizon;

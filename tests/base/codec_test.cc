@@ -33,6 +33,29 @@ TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
   EXPECT_FALSE(Decode<Sample>(Bytes(std::string(whole.view()) + "x")).ok());
 }
 
+TEST(Codec, AddedFieldsTakeBytesOnlyUpToTheLastInUse) {
+  struct Fields {
+    int first = 0;
+    std::string second;
+  };
+  struct Grown {
+    Added<Fields> added;
+    int old = 7;
+  };
+  using std::string_view_literals::operator""sv;
+  for (const auto& [fields, bytes] : {std::pair{Fields{}, "\7"sv},
+                                      {{.first = 5}, "\0\1\5\7"sv},
+                                      {{.second = "x"}, "\0\2\0\1x\7"sv}}) {
+    EXPECT_EQ(Encode(Grown{{fields}}).view(), bytes);
+    const Result<Grown> decoded = Decode<Grown>(Bytes::Copy(bytes));
+    ASSERT_TRUE(decoded.ok());
+    EXPECT_EQ(decoded->added->first, fields.first);
+    EXPECT_EQ(decoded->added->second, fields.second);
+  }
+  // From a release that has more fields.
+  EXPECT_FALSE(Decode<Grown>(Bytes::Copy("\0\3\0\0\1\7"sv)).ok());
+}
+
 TEST(Envelope, OpensOnlyUnderItsOwnNameAndCluster) {
   const Bytes object = Seal({1}, "a", kSample);
   EXPECT_TRUE(Unseal<Sample>({1}, "a", object).ok());
