@@ -113,7 +113,7 @@ TEST(RequestParser, RefusesAFramePastALimitFromItsHeader) {
 TEST(RequestParser, SkipsARequestThatHasNoRoomAndReadsTheNext) {
   const std::string stream = Frame({"SET", std::string(200, 'k'), "v"}) + Frame({"PING"});
   EXPECT_THAT(Transcript(stream, 7, {.room_bytes = 100}),
-              ElementsAre(Words{"<skipped>"}, Words{"PING"}));
+              ElementsAre(Words{"SET", "<skipped>"}, Words{"PING"}));
 }
 
 TEST(RequestParser, StopsAtTheFirstLineOfHttp) {

@@ -62,6 +62,7 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
     // RunReads answers it.
   } else if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
     client_.reply.Fail("NOAUTH Authentication required.");
+    FailSafe(request);
   } else if (spec == nullptr) {
     Refuse(request, admitted.error());
   } else if (Queues(*spec)) {
@@ -81,7 +82,7 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
 
 Result<const CommandSpec*> Interpreter::Admit(const Request& request,
                                               absl::FunctionRef<bool()> is_stale) const {
-  if (request.size() == 0) return client_.service.memory.Refusal();
+  if (request.skipped()) return client_.service.memory.Refusal();
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
   if (Queues(*spec)) {
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
@@ -126,14 +127,24 @@ void Interpreter::RunReads() {
   if (running_) ahead_.Warm(client_.session);
 }
 
-// As in Redis, a refusal dooms an open transaction, and a refused EXEC ends it.
 void Interpreter::Refuse(const Request& request, const Error& error) {
   client_.reply.Fail(error);
-  if (!client_.multi) return;
-  client_.multi = Multi{.failed = true};
-  if (request.size() > 0 && IsWord(request[0], "exec")) {
+  FailSafe(request);
+}
+
+// A client that pipelines has sent its next commands before it sees a refusal. They must not run
+// with less protection than it asked for.
+void Interpreter::FailSafe(const Request& request) {
+  const std::string_view name = request[0];
+  if (IsWord(name, "watch")) client_.watches.failed = true;
+  if (IsWord(name, "readwrite")) client_.read_only = false;
+  // An open transaction would keep out the AUTH that must come next.
+  if (client_.needs_login()) return;
+  if (client_.multi && IsWord(name, "exec")) {
     client_.multi.reset();
     client_.watches = {};
+  } else if (client_.multi || IsWord(name, "multi")) {
+    client_.multi = Multi{.failed = true};
   }
 }
 
@@ -224,7 +235,7 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   const Status status =
       co_await (spec.Has(kTransacts) ? RunInTransaction(spec, request)
                                      : std::get<Waiting>(spec.handler)(MakeCall(request)));
-  if (!status.ok()) client_.reply.Fail(status.error());
+  if (!status.ok()) Refuse(request, status.error());
   request.Clear();
   running_ = false;
   client_.on_progress();

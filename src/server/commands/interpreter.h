@@ -31,8 +31,8 @@ class Interpreter {
   size_t bytes() const;
 
   // False if the request must wait for the writes or the gathered reads before it. Otherwise it is
-  // cleared when it is done with, which is before the next ready(). An empty request stands for one
-  // that was skipped for lack of memory. A stale one may not change the cluster (W6).
+  // cleared when it is done with, which is before the next ready(). A stale one may not change
+  // the cluster (W6).
   bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
 
   // Gathered reads wait until the caller has no request to add to them, and calls RunReads.
@@ -56,6 +56,7 @@ class Interpreter {
   std::optional<PointRead> AsPointRead(const CommandSpec* spec, const Request& request);
 
   void Refuse(const Request& request, const Error& error);
+  void FailSafe(const Request& request);
   void Enqueue(const CommandSpec& spec, Request& request);
   void Submit(Planner plan, const Request& request);
   void PlaceReads();

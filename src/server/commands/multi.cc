@@ -50,7 +50,10 @@ Task<Status> Execute(Call call, const Multi& multi, Watches watches) {
     call.reply.Fail("EXECABORT Transaction discarded because of previous errors.");
     co_return kOk;
   }
-  CO_ASSIGN_OR_RETURN(auto replies, co_await Transact(call.client, multi.steps, watches));
+  std::optional<Reply> replies;
+  if (!watches.failed) {
+    CO_ASSIGN_OR_RETURN(replies, co_await Transact(call.client, multi.steps, watches));
+  }
   if (replies) {
     call.reply.Array(multi.steps.size());
     call.reply.bytes().Splice(replies->bytes());

@@ -35,6 +35,14 @@ void Request::Append(std::string_view part) {
   }
 }
 
+void Request::Skip() {
+  const std::string name(size() > 0 ? (*this)[0].substr(0, kSharedBytes) : "");
+  Clear();
+  Begin(name.size());
+  Append(name);
+  skipped_ = true;
+}
+
 void Request::Clear() {
   if (spans_.size() > kKeptSpans) {
     *this = {};
@@ -44,6 +52,7 @@ void Request::Clear() {
   shared_.clear();
   own_.clear();
   bytes_ = 0;
+  skipped_ = false;
 }
 
 }  // namespace varve::resp

@@ -25,10 +25,13 @@ class Request {
   Bytes Value(size_t index) const;
   // The memory held, counting arguments that have only begun to arrive.
   size_t bytes() const { return bytes_; }
+  // There was no room for it, so it has at most its first word, and must be refused.
+  bool skipped() const { return skipped_; }
 
   // Starts an argument, which calls to Append then fill.
   void Begin(size_t size);
   void Append(std::string_view part);
+  void Skip();
   void Clear();
 
  private:
@@ -45,6 +48,7 @@ class Request {
   absl::InlinedVector<char, 64> shared_;
   std::vector<std::shared_ptr<std::string>> own_;
   size_t bytes_ = 0;
+  bool skipped_ = false;
 };
 
 // Whether an argument is that keyword, in either case.

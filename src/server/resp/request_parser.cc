@@ -84,7 +84,7 @@ Outcome RequestParser::ReadLine(std::string_view& input, const FrameLimits& limi
 
 Outcome RequestParser::ReadBody(std::string_view& input) {
   const std::string_view part = input.substr(0, bytes_left_);
-  if (!skipping_) request_.Append(part);
+  if (!request_.skipped()) request_.Append(part);
   input.remove_prefix(part.size());
   bytes_left_ -= part.size();
   if (bytes_left_ > 0) return Outcome::kIncomplete;
@@ -102,7 +102,7 @@ Outcome RequestParser::ReadTerminator(std::string_view& input) {
   }
   state_ = --arguments_left_ > 0 ? State::kMarker : State::kStart;
   if (state_ == State::kMarker) return Outcome::kIncomplete;
-  return std::exchange(skipping_, false) ? Outcome::kSkipped : Outcome::kRequest;
+  return request_.skipped() ? Outcome::kSkipped : Outcome::kRequest;
 }
 
 Outcome RequestParser::OnInline(std::string_view line) {
@@ -141,11 +141,8 @@ Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits
   if (declared_bytes_ > limits.request_bytes) {
     return Fail(fmt::format("the request is over the limit of {} bytes", limits.request_bytes));
   }
-  if (request_.bytes() + bytes_left_ > limits.room_bytes) {
-    skipping_ = true;
-    request_.Clear();
-  }
-  if (!skipping_) request_.Begin(bytes_left_);
+  if (request_.bytes() + bytes_left_ > limits.room_bytes) request_.Skip();
+  if (!request_.skipped()) request_.Begin(bytes_left_);
   state_ = State::kBody;
   return Outcome::kIncomplete;
 }

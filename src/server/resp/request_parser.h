@@ -30,7 +30,7 @@ class RequestParser {
   enum class Outcome : uint8_t {
     kIncomplete,  // The input is used up.
     kRequest,     // request() is whole, and not empty.
-    kSkipped,     // A request has ended for which there was no room.
+    kSkipped,     // A request has ended for which there was no room. Only its name is kept.
     kMalformed,   // See error(). The rest of the stream has no meaning.
     kHttp,        // Likewise. A web page can make a browser send this, with commands in the body.
   };
@@ -59,7 +59,6 @@ class RequestParser {
   Outcome Fail(std::string_view reason);
 
   State state_ = State::kStart;
-  bool skipping_ = false;
   size_t arguments_left_ = 0;
   size_t bytes_left_ = 0;  // Of the argument, or of its terminator.
   size_t declared_bytes_ = 0;

@@ -211,7 +211,8 @@ class Client:
 
     def execute(self, command: str, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
-        if command.upper() in _STATEFUL:
+        # redis-py splits a command at its spaces.
+        if _STATEFUL.intersection(command.upper().split()[:1]):
             raise ValueError(f"{command} needs a connection of its own: use redis.Redis for it")
         return self._call_once([command, *arguments])
 
