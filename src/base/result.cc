@@ -28,6 +28,8 @@ std::string_view ErrorWord(ErrorCode code) {
       return "CORRUPT";
     case ErrorCode::kNoPin:
       return "NOPIN";
+    case ErrorCode::kFull:
+      return "FULL";
     case ErrorCode::kInvalid:
     case ErrorCode::kExists:
       break;

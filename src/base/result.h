@@ -29,7 +29,8 @@ enum class ErrorCode : uint8_t {
   kNotYet,       // Above a View's applied timestamp: wait for a newer View.
   kNotFound,     // The store has no such object. Never means that a key is absent.
   kExists,       // The store already has an object of that name.
-  kLast = kExists,
+  kFull,         // The store has no room.
+  kLast = kFull,
 };
 
 // The first word of the error reply that a client sees.

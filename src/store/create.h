@@ -9,7 +9,7 @@ namespace varve {
 
 // Creates an object through lost replies and passing faults, by sending the same bytes again for up
 // to `patience`. Succeeds once these bytes are durable under the name. Fails with kExists if the
-// name holds, or held, anything else.
+// name holds, or held, anything else, and at once with kFull if the store has no room.
 Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lane,
                            Duration patience);
 

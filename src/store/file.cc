@@ -27,8 +27,9 @@ auto NewBuffer(size_t size) { return std::make_shared_for_overwrite<char[]>(size
 }  // namespace
 
 Error SystemError(std::string_view action, std::string_view path) {
-  return MakeError(ErrorCode::kUnavailable, "cannot {} {}: {}", action, path,
-                   std::system_category().message(errno));
+  const bool full = errno == ENOSPC || errno == EDQUOT;
+  return MakeError(full ? ErrorCode::kFull : ErrorCode::kUnavailable, "cannot {} {}: {}", action,
+                   path, std::system_category().message(errno));
 }
 
 Result<File> File::OpenDirectory(const std::string& path, bool create) {

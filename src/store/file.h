@@ -13,7 +13,7 @@
 
 namespace varve {
 
-// The error for a system call that has just failed: kUnavailable, with errno's words.
+// The error for a system call that has just failed: kFull or kUnavailable, with errno's words.
 Error SystemError(std::string_view action, std::string_view path);
 
 // An open file or directory. Calls may block unless they say otherwise, and any thread may make

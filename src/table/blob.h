@@ -25,10 +25,10 @@ class BlobPacker {
 
   virtual ~BlobPacker() = default;
 
-  // Ready once the value is durable. Fails with kUnavailable, or with kOverloaded if too many bytes
-  // are waiting already. A value whose turn comes after `start_by` fails without being uploaded,
-  // so that a backlog does not spend the store's time on writes that have given up. Any thread may
-  // call.
+  // Ready once the value is durable. Fails with kUnavailable or kFull, or with kOverloaded if too
+  // many bytes are waiting already. A value whose turn comes after `start_by` fails without being
+  // uploaded, so that a backlog does not spend the store's time on writes that have given up. Any
+  // thread may call.
   virtual Future<Result<BlobPointer>> Add(Bytes value, Instant start_by) = 0;
 };
 

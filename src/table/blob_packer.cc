@@ -20,6 +20,12 @@ constexpr size_t kUploadsInFlight = 4;
 constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
 constexpr size_t kTurnBytes = 1 * kMiB;
 
+Error Refusal(const Error& failure) {
+  if (failure.code != ErrorCode::kFull) return {ErrorCode::kUnavailable, failure.message};
+  return MakeError(ErrorCode::kFull, "the store is full; nothing was applied ({})",
+                   failure.message);
+}
+
 class Packer final : public BlobPacker {
  public:
   Packer(const Storage& storage, Executor& executor, std::function<Timestamp()> ticket)
@@ -105,7 +111,7 @@ class Packer final : public BlobPacker {
     if (created.ok()) written_bytes.Add(size);
     for (size_t i = 0; i < batch.size(); ++i) {
       batch[i].stored.Set(created.ok() ? Result<BlobPointer>(pointers[i])
-                                       : Error{ErrorCode::kUnavailable, created.error().message});
+                                       : Refusal(created.error()));
     }
   }
 

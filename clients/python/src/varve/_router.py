@@ -24,6 +24,7 @@ _CURABLE = (
     errors.NoLeaderError,
     errors.OverloadedError,
     errors.UnavailableError,
+    errors.FullError,
 )
 
 

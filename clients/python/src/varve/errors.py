@@ -64,6 +64,12 @@ class UnavailableError(VarveError):
     word = "UNAVAILABLE"
 
 
+class FullError(VarveError):
+    """The store has no room for the write. Reads and deletes go on."""
+
+    word = "FULL"
+
+
 class CorruptError(VarveError):
     """The store gave damaged bytes."""
 
