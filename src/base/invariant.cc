@@ -1,13 +1,11 @@
 #include "base/invariant.h"
 
-#include <cstdio>
-#include <cstdlib>
+#include "base/logging.h"
 
 namespace varve {
 
 void InvariantFailed(const char* file, int line, std::string_view test, std::string_view fact) {
-  fmt::print(stderr, "{}:{}: invariant failed: {}: {}\n", file, line, fact, test);
-  std::abort();
+  Abort(fmt::format("{}:{}: invariant failed: {}: {}", file, line, fact, test));
 }
 
 }  // namespace varve

@@ -1,11 +1,12 @@
 #include <array>
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
 #include <map>
 
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/logging.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
 
@@ -43,7 +44,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},
 });
 
-int Main(int argc, char** argv) {
+int Main(int argc, char** argv) try {
   CLI::App app("Varve: a replicated key-value store that reads at any timestamp", "varve");
   app.set_version_flag("--version", "varve " VARVE_VERSION);
   app.require_subcommand(0, 1);
@@ -66,24 +67,27 @@ int Main(int argc, char** argv) {
   }
 
   const CLI::App* command = app.get_subcommands().front();
+  // Nodes must outlast whatever reads their output. The other commands wait for it, and lose none.
+  if (command->get_name() == "serve" || command->get_name() == "up") LogInBackground();
   const Status status = actions.at(command)();
   if (status.ok()) return 0;
-  std::ignore = std::fflush(stdout);
   const bool invalid = status.Is(ErrorCode::kInvalid);
-  fmt::print(stderr, "varve {}: {}\n", command->get_name(),
-             invalid ? status.error().message : fmt::format("{}", status.error()));
-  if (status.error().message.starts_with("NOAUTH")) fmt::print(stderr, "Use --password-file.\n");
+  PrintLine(stderr,
+            fmt::format("varve {}: {}", command->get_name(),
+                        invalid ? status.error().message : fmt::format("{}", status.error())));
+  if (status.error().message.starts_with("NOAUTH")) PrintLine(stderr, "Use --password-file.");
   return invalid ? kBadUsage : kFailure;
+} catch (const std::exception& error) {
+  spdlog::critical("{}", error.what());
+  return kFailure;
 }
 
 }  // namespace
 }  // namespace varve
 
-int main(int argc, char** argv) try {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("varve"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
-  return varve::Main(argc, argv);
-} catch (const std::exception& error) {
-  spdlog::critical("{}", error.what());
-  return varve::kFailure;
+int main(int argc, char** argv) {
+  varve::StartLogging();
+  const int code = varve::Main(argc, argv);
+  if (!varve::DrainLog()) std::_Exit(code);
+  return code;
 }

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "base/async.h"
+#include "base/logging.h"
 #include "cli/options.h"
 #include "cli/serve_options.h"
 #include "cli/subcommands.h"
@@ -30,17 +31,17 @@ std::vector<std::string> PassedOn(const CLI::App& group) {
 }
 
 void Announce(const LocalCluster& cluster, const LocalClusterOptions& options) {
-  fmt::print("The cluster in {} is up.\n\n", cluster.store_url());
+  std::string text = fmt::format("The cluster in {} is up.\n\n", cluster.store_url());
   for (size_t node = 0; node < options.nodes; ++node) {
-    fmt::print("  {}  {}\n", LocalCluster::name(node), cluster.addresses()[node].ToString());
+    text +=
+        fmt::format("  {}  {}\n", LocalCluster::name(node), cluster.addresses()[node].ToString());
   }
   const Address& first = cluster.addresses().front();
-  fmt::print("\nConnect:      redis-cli -p {}{}{}\n", first.port, options.tls ? " --tls" : "",
-             options.password.empty() ? "" : " --askpass");
-  fmt::print("Status page:  http://{}:{}/\n", first.host, first.port + kHttpPortOffset);
-  fmt::print("Logs:         {}\n", (options.directory / "node*" / "node.log").native());
-  fmt::print("Press Ctrl-C to stop.\n");
-  std::ignore = std::fflush(stdout);
+  text += fmt::format("\nConnect:      redis-cli -p {}{}{}\n", first.port,
+                      options.tls ? " --tls" : "", options.password.empty() ? "" : " --askpass");
+  text += fmt::format("Status page:  http://{}:{}/\n", first.host, first.port + kHttpPortOffset);
+  text += fmt::format("Logs:         {}\n", (options.directory / "node*" / "node.log").native());
+  PrintLine(stdout, text + "Press Ctrl-C to stop.");
 }
 
 // The other nodes go on when one exits, so that a user can kill the leader and watch.
@@ -52,7 +53,7 @@ Task<Status> Run(LocalClusterOptions options) {
     for (size_t node = 0; node < options.nodes; ++node) {
       const Status alive = cluster->CheckAlive(node);
       if (alive.ok()) continue;
-      fmt::print(stderr, "{}\n", alive.error().message);
+      PrintLine(stderr, alive.error().message);
       cluster->Kill(node);
       --running;
     }
