@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "sim/world/sim_disk.h"
+#include "cache/unit_guard.h"
 
 namespace varve::sim {
 
@@ -11,6 +11,7 @@ struct Machine::Run {
   Executor* serving = nullptr;
   std::unique_ptr<Store> store;
   std::unique_ptr<Transport> transport;
+  std::shared_ptr<SimDisk> disk;
   std::unique_ptr<Cache> cache;
   std::unique_ptr<Node> node;
   std::unique_ptr<Gateway> gateway;
@@ -30,6 +31,11 @@ Node& Machine::node() const {
   return *run_->node;
 }
 
+SimDisk& Machine::disk() const {
+  INVARIANT(running() && run_->disk, "only a process with a disk cache has a disk");
+  return *run_->disk;
+}
+
 void Machine::Start() {
   INVARIANT(!running(), "a machine runs one process at a time");
   process_ = &deployment_.world().AddProcess(name_, options_.clock);
@@ -44,12 +50,12 @@ void Machine::Start() {
   run.serving = thread();
   run.store = deployment_.store().Connect(*process_);
   run.transport = deployment_.network().Listen(*process_);
-  run.cache = Cache::Over(
-      *run.store, cluster,
-      {.memory_bytes = options_.cache_bytes,
-       .disk_unit_bytes = options_.disk_unit_bytes,
-       .peers = {run.transport.get(), &protocol, name_}},
-      options_.disk_bytes > 0 ? std::make_unique<SimDisk>(options_.disk_bytes) : nullptr);
+  if (options_.disk_bytes > 0) run.disk = std::make_shared<SimDisk>(options_.disk_bytes);
+  run.cache = Cache::Over(*run.store, cluster,
+                          {.memory_bytes = options_.cache_bytes,
+                           .disk_unit_bytes = options_.disk_unit_bytes,
+                           .peers = {run.transport.get(), &protocol, name_}},
+                          run.disk ? GuardAgainstHangs(run.disk) : nullptr);
   run.node = std::make_unique<Node>(
       NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},
                       .transport = run.transport.get(),

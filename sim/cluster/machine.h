@@ -6,6 +6,7 @@
 #include "cluster/gateway.h"
 #include "cluster/node.h"
 #include "sim/cluster/deployment.h"
+#include "sim/world/sim_disk.h"
 
 namespace varve::sim {
 
@@ -33,6 +34,7 @@ class Machine {
   bool serving() const;
   // The newest process, even if it has ended.
   Process& process() const { return *process_; }
+  SimDisk& disk() const;
   // These need serving().
   Node& node() const;
   ViewPtr view() const { return node().view(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <vector>
 
 #include "cache/piece_key.h"
 #include "cache/unit_store.h"
@@ -17,10 +18,9 @@ class SimDisk : public UnitStore {
 
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool /*reward*/) override {
     const auto found = Find(unit);
-    if (stalled_ && found != units_.end()) return Promise<std::optional<Bytes>>().future();
-    std::optional<Bytes> bytes;
-    if (found != units_.end()) bytes = found->second.Slice(wanted.offset, wanted.size);
-    return Future<std::optional<Bytes>>::Ready(bytes);
+    if (found == units_.end()) return Future<std::optional<Bytes>>::Ready(std::nullopt);
+    ++reads_;
+    return Answer(std::optional(found->second.Slice(wanted.offset, wanted.size)));
   }
 
   bool Accepts(const Piece& unit) const override { return unit.size <= budget_; }
@@ -31,6 +31,8 @@ class SimDisk : public UnitStore {
     units_.emplace_back(PieceKey(unit), std::move(bytes));
     while (bytes_ > budget_) Erase(units_.begin());
   }
+
+  Future<Unit> Written() override { return Answer(Unit()); }
 
   void Discard(const Piece& unit) override {
     if (const auto found = Find(unit); found != units_.end()) Erase(found);
@@ -46,8 +48,14 @@ class SimDisk : public UnitStore {
   uint64_t bytes() const override { return bytes_; }
   uint64_t budget() const override { return budget_; }
 
-  // Reads of what it holds never end.
+  // Writes, and reads of what it holds, do not end until Resume.
   void Stall() { stalled_ = true; }
+  void Resume() {
+    stalled_ = false;
+    for (Callback& answer : std::exchange(held_, {})) answer();
+  }
+  // Those of units that it held.
+  uint64_t reads() const { return reads_; }
   // Spoils every unit, in a way that only its readers' checks can find.
   void Damage() {
     for (auto& [key, bytes] : units_) bytes = Bytes(std::string(bytes.size(), '?'));
@@ -55,6 +63,14 @@ class SimDisk : public UnitStore {
 
  private:
   using Units = std::list<std::pair<PieceKey, Bytes>>;
+
+  template <typename T>
+  Future<T> Answer(T value) {
+    if (!stalled_) return Future<T>::Ready(std::move(value));
+    const Promise<T> promise;
+    held_.emplace_back([promise, value = std::move(value)] { promise.Set(value); });
+    return promise.future();
+  }
 
   Units::const_iterator Find(const Piece& unit) const {
     return std::ranges::find(units_, PieceKey(unit), &Units::value_type::first);
@@ -67,7 +83,9 @@ class SimDisk : public UnitStore {
 
   const uint64_t budget_;
   uint64_t bytes_ = 0;
+  uint64_t reads_ = 0;
   bool stalled_ = false;
+  std::vector<Callback> held_;
   Units units_;
 };
 

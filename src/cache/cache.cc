@@ -10,6 +10,7 @@
 #include "cache/memory_cache.h"
 #include "cache/shared/piece_server.h"
 #include "cache/shared/record_cache.h"
+#include "cache/unit_guard.h"
 #include "cache/unit_tier.h"
 
 namespace varve {
@@ -136,9 +137,9 @@ std::optional<Bytes> Cache::Find(const Piece& piece) { return memory().Find(Piec
 Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
                                            const CacheOptions& options) {
   if (options.disk_bytes == 0) return Over(store, cluster, options, nullptr);
-  Result<std::unique_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
+  Result<std::shared_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
   if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
-  return Over(store, cluster, options, *std::move(disk));
+  return Over(store, cluster, options, GuardAgainstHangs(*std::move(disk)));
 }
 
 std::unique_ptr<Cache> Cache::Over(Store& store, ClusterId cluster, const CacheOptions& options,

@@ -1,6 +1,8 @@
 #include "cache/disk/disk_cache.h"
 
 #include <algorithm>
+#include <future>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -16,26 +18,41 @@ constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 constexpr uint64_t kMaxUnits = 1 << 20;
 constexpr uint64_t kMostLeftFree = 256 * kMiB;
 constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
+// How long a node that starts or stops waits for the disk.
+constexpr Duration kHungAfter = 3s;
 
 uint64_t ExpectedUnits(const CacheOptions& options) {
   return std::min(options.disk_bytes / options.disk_unit_bytes, kMaxUnits);
 }
 
+// Destruction waits for the workers, and nothing can interrupt one that the disk holds.
+void CloseOrLeave(DiskCache* cache) {
+  std::packaged_task<void()> close([cache] { delete cache; });
+  const std::future<void> closed = close.get_future();
+  std::thread closer(std::move(close));
+  if (closed.wait_for(kHungAfter) == std::future_status::ready) {
+    closer.join();
+  } else {
+    closer.detach();
+  }
+}
+
 }  // namespace
 
-Result<std::unique_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const CacheOptions& options) {
+Result<std::shared_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const CacheOptions& options) {
   if (options.directory.empty()) {
     return Error{ErrorCode::kInvalid, "a disk cache needs a directory: give --cache-dir"};
   }
-  std::unique_ptr<DiskCache> cache(new DiskCache(cluster, options));
-  RETURN_IF_ERROR(cache->directory_.Claim());
-  ASSIGN_OR_RETURN(const std::vector<Piece> units, cache->directory_.ListUnits());
-  for (const Piece& unit : units) {
-    const std::lock_guard lock(cache->mutex_);
-    if (cache->Insert(unit) == nullptr) cache->directory_.Remove(unit);
-  }
-  cache->FitBudget();
+  std::shared_ptr<DiskCache> cache(new DiskCache(cluster, options), CloseOrLeave);
+  std::packaged_task<Status()> load([&cache = *cache] { return cache.Load(); });
+  std::future<Status> loaded = load.get_future();
+  cache->writer_.Post(std::move(load));
   cache->TidyLater();
+  if (loaded.wait_for(kHungAfter) == std::future_status::ready) {
+    RETURN_IF_ERROR(loaded.get());
+  } else {
+    spdlog::warn("the node starts without its disk cache, until {} answers", options.directory);
+  }
   return cache;
 }
 
@@ -90,6 +107,12 @@ void DiskCache::Add(const Piece& unit, Bytes bytes) {
   });
 }
 
+Future<Unit> DiskCache::Written() {
+  const Promise<Unit> promise;
+  writer_.Post([promise] { promise.Set({}); });
+  return promise.future();
+}
+
 void DiskCache::Discard(const Piece& unit) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(PieceKey(unit));
@@ -136,6 +159,19 @@ void DiskCache::EvictDownTo(uint64_t charge) {
     entries_.erase(PieceKey(unit));
     writer_.Post([this, unit] { directory_.Remove(unit); });
   }
+}
+
+Status DiskCache::Load() {
+  RETURN_IF_ERROR(directory_.Claim());
+  ASSIGN_OR_RETURN(const std::vector<Piece> units, directory_.ListUnits());
+  for (const Piece& unit : units) {
+    std::unique_lock lock(mutex_);
+    if (Insert(unit) != nullptr) continue;
+    lock.unlock();
+    directory_.Remove(unit);
+  }
+  FitBudget();
+  return kOk;
 }
 
 void DiskCache::Write(const Piece& unit, const Bytes& bytes) {

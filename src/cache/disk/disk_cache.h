@@ -15,15 +15,16 @@
 namespace varve {
 
 // Units on the local disk, within a budget. Once it is open, trouble with the disk only makes it
-// miss. Any thread may call, and only Open blocks.
+// miss. Any thread may call. Only Open and destruction block, and they leave a hung disk behind.
 class DiskCache : public UnitStore {
  public:
-  static Result<std::unique_ptr<DiskCache>> Open(ClusterId cluster, const CacheOptions& options);
+  static Result<std::shared_ptr<DiskCache>> Open(ClusterId cluster, const CacheOptions& options);
 
   bool Contains(const Piece& unit) const override;
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override;
   bool Accepts(const Piece& unit) const override;
   void Add(const Piece& unit, Bytes bytes) override;
+  Future<Unit> Written() override;
   void Discard(const Piece& unit) override;
   std::vector<Piece> List() const override;
   uint64_t bytes() const override;
@@ -42,6 +43,7 @@ class DiskCache : public UnitStore {
   Entry* Insert(const Piece& unit);
   void EvictDownTo(uint64_t charge);
   // These run on the writer.
+  Status Load();
   void Write(const Piece& unit, const Bytes& bytes);
   Status ClaimAgain();
   void FitBudget();

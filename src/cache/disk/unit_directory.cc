@@ -24,11 +24,12 @@ Status UnitDirectory::Claim() {
   return kOk;
 }
 
-bool UnitDirectory::Vanished() const { return directory()->Deleted(); }
+bool UnitDirectory::Vanished() const { return !directory() || directory()->Deleted(); }
 
 std::optional<uint64_t> UnitDirectory::FreeBytes() const {
   struct statvfs status{};
-  if (fstatvfs(directory()->fd(), &status) != 0 || status.f_blocks == 0) return std::nullopt;
+  if (!directory() || fstatvfs(directory()->fd(), &status) != 0 || status.f_blocks == 0)
+    return std::nullopt;
   return status.f_bavail * status.f_frsize;
 }
 
@@ -74,6 +75,7 @@ Status UnitDirectory::Write(const Piece& unit, std::string_view bytes) {
 }
 
 void UnitDirectory::Remove(const Piece& unit) {
+  if (!directory()) return;
   const std::string name = UnitName(cluster_, unit);
   // Whoever lets go of a deleted file last waits for the disk. So this holds it until readers that
   // must not block have done with it.

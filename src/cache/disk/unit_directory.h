@@ -21,7 +21,7 @@ class UnitDirectory {
 
   // Makes the directory if it is missing, and locks it. Fails if another node holds it.
   Status Claim();
-  // Whether the claimed directory has been deleted.
+  // Whether the directory has been deleted, or was never claimed.
   bool Vanished() const;
   // In its file system, if that says.
   std::optional<uint64_t> FreeBytes() const;
@@ -38,6 +38,7 @@ class UnitDirectory {
   void CloseDeleted() { open_files_.CloseDeleted(); }
 
  private:
+  // Null until Claim has succeeded.
   std::shared_ptr<const File> directory() const;
 
   const std::string path_;

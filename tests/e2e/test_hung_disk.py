@@ -1,0 +1,87 @@
+"""A cache disk that hangs is a miss."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+
+
+@pytest.fixture(autouse=True)
+def _preload(tmp_path, monkeypatch):
+    library, source = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")
+    subprocess.run(["clang-19", "-O1", "-shared", "-fPIC", source, "-o", library], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+
+
+def hang(node):
+    """Gives the file whose removal ends the hang."""
+    flag = node.cache_dir.with_suffix(".hung")
+    flag.touch()
+    return flag
+
+
+def write_run(cluster):
+    values = {f"k{i:03}": os.urandom(1000) for i in range(300)}
+    cluster.leader().client().mset(values)
+    cluster.checkpoint()
+    return values
+
+
+def scan(node):
+    """Unlike a point read, it leaves nothing in the memory cache."""
+    return {key.decode(): value for key, value, _ in node.call("RANGE", "LATEST")[2]}
+
+
+def wait_until_the_disk_is_read(node, values):
+    hits = node.info()["varve_cache_disk_hits"]
+
+    def hit():
+        assert scan(node) == values
+        return node.info()["varve_cache_disk_hits"] > hits
+
+    wait_until(hit, "a read from the disk")
+
+
+def start_with_a_filled_disk(start_cluster, nodes):
+    cluster = start_cluster(nodes=nodes)
+    leader, values = cluster.leader(), write_run(cluster)
+    wait_until(
+        lambda: any(unit.stat().st_size > 300_000 for unit in leader.cache_dir.glob("units/*")),
+        "the disk cache to fill",
+    )
+    return cluster, leader, values
+
+
+def test_the_leader_goes_on_and_uses_its_disk_again(start_cluster):
+    cluster, leader, _ = start_with_a_filled_disk(start_cluster, nodes=2)
+    flag = hang(leader)
+    # Flushes wait for compaction once there are more than 16 runs.
+    for _ in range(20):
+        values = write_run(cluster)
+    assert [scan(node) for node in cluster.nodes] == [values, values]
+    assert cluster.leader() is leader
+    wait_until(lambda: "stopped filling" in leader.log(), "the hung write to be logged")
+    assert leader.log().count("the disk cache has stopped reading") == 1
+    assert leader.log().count("the disk cache has stopped filling") == 1
+
+    flag.unlink()
+    wait_until(lambda: "filling again" in leader.log() and "reading again" in leader.log())
+    values, units = write_run(cluster), set(leader.cache_dir.glob("units/*"))
+    wait_until_the_disk_is_read(leader, values)
+    write_run(cluster)
+    wait_until(lambda: set(leader.cache_dir.glob("units/*")) - units, "a new unit")
+
+
+def test_a_node_stops_and_starts(start_cluster):
+    _, node, values = start_with_a_filled_disk(start_cluster, nodes=1)
+    flag = hang(node)
+    assert scan(node) == values
+    node.stop()
+    node.start()
+    assert scan(node) == values
+    assert "starts without its disk cache" in node.log()
+
+    flag.unlink()
+    wait_until_the_disk_is_read(node, values)
