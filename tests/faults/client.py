@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 
 from .history import (
     ABANDONED,
-    DOCUMENTS,
     LOST,
     SECOND,
     TIMEOUT,
@@ -21,8 +20,8 @@ from .history import (
 
 PORT = 7400
 PASSWORD = "only-in-this-network-namespace"
-# Longer than any pause, so that requests that sat in a paused node's sockets are checked too.
-PATIENCE_SECONDS = 18
+# Longer than the longest pause and the time allowed for the largest value together.
+PATIENCE_SECONDS = 50
 
 Word = str | bytes | int
 _connection_ids = itertools.count()
@@ -45,6 +44,12 @@ def _encode(words: list[Word]) -> bytes:
         data = word if isinstance(word, bytes) else str(word).encode("latin-1")
         parts += (b"$%d\r\n" % len(data), data, b"\r\n")
     return b"".join(parts)
+
+
+def _bytes_in(item: Any) -> int:
+    if isinstance(item, list):
+        return sum(map(_bytes_in, item))
+    return len(item) if isinstance(item, bytes) else 0
 
 
 async def _read_reply(stream: asyncio.StreamReader) -> Any:
@@ -93,9 +98,9 @@ class Client:
         def record(reply: Any) -> None:
             nonlocal turn
             request = requests[len(events)]
-            large = any(isinstance(w, str) and w.startswith(DOCUMENTS) for w in request.words)
+            moved = _bytes_in([request.words, reply])
             error = reply if isinstance(reply, ErrorReply) else ErrorReply("", "")
-            call = Call(self._node, self._id, self._opened, sent, turn, now(), large, *error)
+            call = Call(self._node, self._id, self._opened, sent, turn, now(), moved, *error)
             turn = call.done
             events.append(request.event(call, None if call.error else reply))
             self._recorder.add(events[-1])

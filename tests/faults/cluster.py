@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import signal
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator
@@ -12,7 +13,7 @@ from typing import Any
 from . import commands, network
 from .client import PASSWORD, PORT, Client, Request
 from .clocks import WallClocks
-from .history import Info, Mishap, Outage, Recorder, now
+from .history import Info, Mishap, Outage, Recorder, Recovered, now
 from .system import spawn
 
 RECOVERY_SECONDS = 30
@@ -105,6 +106,13 @@ class Cluster:
         for node in nodes:
             self._running[node].send_signal(how)
 
+    async def pause(self, nodes: list[str]) -> None:
+        """Returns once every thread has stopped. On a busy machine they run on for a while."""
+        self.send_signal(nodes, signal.SIGSTOP)
+        for node in nodes:
+            while not os.waitid(os.P_PID, self._running[node].pid, os.WSTOPPED | os.WNOHANG):
+                await asyncio.sleep(0.001)
+
     async def recover(self) -> None:
         """Waits until every node has committed a write and served a LATEST read."""
 
@@ -114,6 +122,7 @@ class Cluster:
             self._infos[node] = await self.insist(node, commands.info())
 
         await asyncio.gather(*map(serves, self.nodes))
+        self.recorder.add(Recovered(now()))
 
     async def insist(self, node: str, request: Request) -> Any:
         """Repeats a request until it succeeds."""

@@ -23,7 +23,7 @@ def commit(token: str, changes: list[Change], read_at: int = 0) -> Request:
 def get(when: When, keys: list[str]) -> Request:
     def event(call: Call, reply: Any) -> history.Read:
         if reply is None:
-            return history.Read(call, when, 0, [])
+            return history.Read(call, when, 0, [(key, None, 0) for key in keys])
         pairs = zip(keys, reply[1], strict=True)
         rows = [(key, checksum(value), version) for key, (value, version) in pairs]
         return history.Read(call, when, reply[0], rows)

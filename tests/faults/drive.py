@@ -16,7 +16,7 @@ from .client import Client, record_stalls
 from .cluster import RECOVERY_SECONDS, Cluster, StuckError
 from .history import DOCUMENTS, MIB, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, Space, now
 from .nemesis import Nemesis
-from .stores import Disk, Minio, size_of_files
+from .stores import Disk, Minio, record_slow_disk, size_of_files
 from .system import CommandError, call, spawn
 
 _READERS_PER_PROCESS = 700
@@ -71,7 +71,7 @@ async def _audit(cluster: Cluster) -> None:
     async def in_time() -> bool:
         return now() < deadline
 
-    for prefix in (RECEIPTS, load.ROWS, DOCUMENTS):
+    for prefix in (RECEIPTS, load.ROWS, load.COLD, DOCUMENTS):
         if not await load.scan(client, pin.ts, load.bounds(prefix), 2000, between_pages=in_time):
             cluster.recorder.add(Mishap("durability", now(), f"cannot scan {prefix} at {pin.ts}"))
             return
@@ -139,9 +139,8 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
     nemesis.kinds = [kind for kind in nemesis.kinds if kind.name in (options.only or [kind.name])]
     if not nemesis.kinds:
         sys.exit(f"no such kind of fault: {options.only}")
-    watchers = [
-        asyncio.create_task(w) for w in (record_stalls(recorder), *map(cluster.watch, nodes))
-    ]
+    gauges = (record_stalls(recorder), record_slow_disk(recorder, options.out / "synced"))
+    watchers = [asyncio.create_task(w) for w in (*gauges, *map(cluster.watch, nodes))]
     try:
         await asyncio.gather(*map(cluster.start, nodes))
         await cluster.recover()

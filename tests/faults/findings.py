@@ -27,7 +27,8 @@ PROMISES = {
     "transactions": "transfers by MULTI and EXEC, with or without WATCH, keep their total",
     "cut-off": "a node that is cut off for 5 s refuses LATEST at once",
     "failover": "a leader that the others cannot reach is replaced within 10 s",
-    "answers": "a running node answers within 4 s, keeps connections, and gives only due errors",
+    "answers": "a running node answers within 4 s and 0.5 s for each MiB, and keeps connections",
+    "errors": "every error comes of a fault that could cause it, on that node and at that time",
     "recovery": "once a fault is over, every node serves again unaided",
     "alive": "no node dies, and SIGTERM ends one cleanly",
 }

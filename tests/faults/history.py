@@ -51,7 +51,7 @@ class Call(NamedTuple):
     sent: int
     turn: int  # When it had been sent and the requests before it had been answered.
     done: int
-    large: bool  # It may move a large value, and so may take its time.
+    moved: int  # Bytes of values, in the request and the reply.
     error: str  # The first word, or empty.
     message: str
 
@@ -70,7 +70,7 @@ class Read(NamedTuple):
     call: Call
     when: When
     ts: int
-    rows: list[Row]
+    rows: list[Row]  # After an error, the keys that were asked for.
 
 
 class Page(NamedTuple):
@@ -205,6 +205,20 @@ class Fault(NamedTuple):
     start: int
     effective: int  # It was in full effect from then until `end`.
     end: int
+    healed: int  # It had been undone, and its victims ran again.
+
+
+class Recovered(NamedTuple):
+    """Since the last fault was undone, every node had committed a write and served LATEST."""
+
+    at: int
+
+
+class SlowDisk(NamedTuple):
+    """A fault that nobody dealt: the machine's disk took this long over one small sync."""
+
+    start: int
+    end: int
 
 
 class WrongClock(NamedTuple):
@@ -254,7 +268,8 @@ class Audit(NamedTuple):
 
 SideExchange = Repin | Checkpoint | Versions | Plain | Count | Balances | Values | Listing
 Exchange = Write | Read | Page | Step | Pin | Unpin | Info | Digest | Stepdown | SideExchange
-Event = Exchange | Setup | Fault | WrongClock | Space | Outage | Mishap | Stall | Audit
+Disturbance = Fault | Recovered | SlowDisk | WrongClock | Outage | Stall
+Event = Exchange | Disturbance | Setup | Space | Mishap | Audit
 _TYPES: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 

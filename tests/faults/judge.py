@@ -28,6 +28,7 @@ from .judge_retention import judge_retention, judge_space
 from .judge_writes import judge_writes
 from .oracle import Oracle, Staircase
 from .timeline import Timeline
+from .troubles import Trouble, troubles
 
 # A history with fewer of these shows too little. A run of a minute has several times as many.
 MINIMUMS = {
@@ -56,7 +57,7 @@ MINIMUMS = {
 }
 
 # Set before the processes that judge the files are forked, so that they share it.
-_known: tuple[Oracle | None, Timeline]
+_known: tuple[Oracle | None, Timeline, list[Trouble]]
 
 
 def _rebuild(harness: list[Event], writers: list[Event]) -> Oracle | None:
@@ -98,7 +99,8 @@ def judge(directory: Path) -> Findings:
         for event in itertools.chain(*map(events, directory.glob("writers*")))
         if isinstance(event, Write | Pin | Unpin | Digest | SideExchange)
     ]
-    oracle, timeline = _known = _rebuild(harness, writers), Timeline(harness + writers)
+    oracle, timeline = _rebuild(harness, writers), Timeline(harness + writers)
+    _known = oracle, timeline, list(troubles(harness, timeline))
     with multiprocessing.get_context("fork").Pool(6) as pool:
         pending = pool.map_async(_judge_file, directory.glob("*" + SUFFIX), chunksize=1)
         judge_cluster(harness, timeline, findings)

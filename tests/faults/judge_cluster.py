@@ -1,16 +1,32 @@
 """Checks what the nodes said of themselves, and what the harness saw of them."""
 
 import itertools
+from collections.abc import Iterable
 
 from .findings import Findings
-from .history import SECOND, Audit, Digest, Event, Fault, Mishap, Stall, WrongClock
+from .history import (
+    SECOND,
+    Audit,
+    Digest,
+    Event,
+    Fault,
+    Mishap,
+    Outage,
+    SlowDisk,
+    Stall,
+    WrongClock,
+)
 from .oracle import Staircase
 from .timeline import Timeline
 
 
-def stalled(stalls: list[Stall], start: int, end: int) -> int:
-    """For how much of this span the recording process was not running."""
-    return sum(max(0, min(end, stall.end) - max(start, stall.start)) for stall in stalls)
+def stalled(stalls: Iterable[Stall | Outage], start: int, end: int) -> int:
+    """For how much of this span a process was not running. Time that overlaps counts once."""
+    total = 0
+    for first, last in sorted((s.start, min(s.end, end)) for s in stalls if s.start < end):
+        total += max(0, last - max(first, start))
+        start = max(start, last)
+    return total
 
 
 def judge_cluster(harness: list[Event], timeline: Timeline, findings: Findings) -> None:
@@ -22,6 +38,8 @@ def judge_cluster(harness: list[Event], timeline: Timeline, findings: Findings) 
         findings.violation("durability", "the nodes' digests differ", *digests)
     findings.counts["audits"] += any(isinstance(event, Audit) for event in harness)
     findings.counts["wrong clocks"] += sum(isinstance(event, WrongClock) for event in harness)
+    slow = (event.end - event.start for event in harness if isinstance(event, SlowDisk))
+    findings.counts["ms that the disk was slow"] += sum(slow) // 1000
     _judge_horizon(timeline, findings)
     stalls = [event for event in harness if isinstance(event, Stall)]
     for fault in timeline.faults:
@@ -54,12 +72,7 @@ def _judge_horizon(timeline: Timeline, findings: Findings) -> None:
 def _judge_failover(
     timeline: Timeline, findings: Findings, fault: Fault, stalls: list[Stall]
 ) -> None:
-    successors = (
-        info.call.done
-        for info in timeline.infos_during(fault)
-        if info.leads and info.call.node not in fault.nodes
-    )
-    replaced = min(successors, default=fault.end)
+    replaced = min(timeline.replaced(fault), fault.end)
     # The fault waits for the successor before it counts as effective, so time it from its start.
     if replaced - fault.start - stalled(stalls, fault.start, replaced) > 10 * SECOND:
         findings.violation("failover", f"no other node led until {replaced} or later", fault)

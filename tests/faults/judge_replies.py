@@ -10,38 +10,25 @@ from .history import (
     DOCUMENTS,
     LOST,
     MIB,
-    SECOND,
-    TIMEOUT,
     Call,
-    Checkpoint,
     Digest,
     Event,
-    Info,
+    Exchange,
+    Listing,
     Page,
     Pin,
     Read,
-    Repin,
-    SideExchange,
     Stall,
     Step,
-    Stepdown,
-    Unpin,
     When,
     Write,
     size_of,
 )
-from .judge_cluster import stalled
+from .judge_errors import MAX_LAG, ErrorJudge
 from .judge_writes import IN_DOUBT
 from .oracle import Oracle, holds
 from .timeline import Timeline
-
-_MAX_LAG = 5 * SECOND
-_MAX_WAIT = 4 * SECOND
-_AT_ONCE = SECOND
-# The clients send nothing that deserves ERR or FUTURE, and nothing damages the store.
-_DUE_ERRORS = {"TOOOLD", "LAGGING", "CONFLICT", "NOLEADER", "OVERLOADED", "UNKNOWN", "UNAVAILABLE"}
-# STEPDOWN is rightly refused if its successor is down, or loses the election.
-_NO_SUCCESSOR = re.compile("may lead|did not take over|no other node took over")
+from .troubles import Trouble
 
 
 @dataclass
@@ -67,15 +54,19 @@ class _Connection:
     in_doubt: bool = False
 
 
+def _named_timestamps(call: Call) -> list[int]:
+    return [int(number) for number in re.findall(r"\d{10,}", call.message)]
+
+
 class ReplyJudge:
-    def __init__(self, oracle: Oracle | None, timeline: Timeline) -> None:
+    def __init__(self, oracle: Oracle | None, timeline: Timeline, troubles: list[Trouble]) -> None:
         """With no oracle, since the run was cut short, it checks only the errors and the waits."""
         self.findings = Findings()
         self.latest_reads = LatestReads()
         self._oracle = oracle
         self._timeline = timeline
         self._connections: dict[int, _Connection] = {}
-        self._slow: list[tuple[str, int, Call]] = []
+        self._errors = ErrorJudge(oracle, timeline, troubles, self.findings)
 
     def run(self, history: Iterable[Event]) -> None:
         stalls = []
@@ -85,37 +76,18 @@ class ReplyJudge:
                 self.findings.counts["ms that clients were stalled"] += (
                     event.end - event.start
                 ) // 1000
-            elif isinstance(event, Stepdown):
-                if not (event.call.error == "ERR" and _NO_SUCCESSOR.search(event.call.message)):
-                    self._judge_call(event.call, timed=False)
-            elif isinstance(event, (Read, Write, Page, Step, Pin, Unpin, Info, Digest)):
-                self._judge_call(event.call, timed=not isinstance(event, Digest))
+            elif isinstance(event, Exchange):
+                self._errors.add(event)
                 if self._oracle and isinstance(event, (Read, Write, Page, Step, Pin)):
                     self._judge_answer(self._oracle, event)
-            elif isinstance(event, SideExchange) and not (
-                isinstance(event, Repin) and event.call.error == "NOPIN"
-            ):
-                self._judge_call(event.call, timed=not isinstance(event, Checkpoint))
-        for promise, limit, call in self._slow:
-            # A paused node's turn starts when it wakes.
-            outages = self._timeline.outages(call.node, call.turn, call.done)
-            turn = max([call.turn, *(outage.end for outage in outages)])
-            wait = call.done - turn
-            if wait > limit and wait - stalled(stalls, turn, call.done) > limit:
-                self.findings.violation(promise, f"the answer took {wait // 1000} ms", call)
+                elif self._oracle and isinstance(event, (Digest, Listing)):
+                    self._judge_iteration(self._oracle, event)
+        self._errors.finish(stalls)
 
-    def _judge_call(self, call: Call, *, timed: bool) -> None:
-        if timed and not call.large and call.done - call.turn > _MAX_WAIT:
-            self._slow.append(("answers", _MAX_WAIT, call))
-        if not call.error or call.error == ABANDONED:
-            return
-        self.findings.counts["error: " + call.error] += 1
-        if call.error == LOST:
-            outages = self._timeline.outages(call.node, call.opened, call.done)
-            if not any(outage.restarted for outage in outages):
-                self.findings.violation("answers", "a running node dropped a connection", call)
-        elif call.error not in _DUE_ERRORS and call.error != TIMEOUT:
-            self.findings.violation("answers", "this error is not due", call)
+    def _judge_iteration(self, oracle: Oracle, event: Digest | Listing) -> None:
+        """These hold a timestamp that the record lacks, so take the one that TOOOLD names."""
+        if event.call.error == "TOOOLD":
+            self._judge_age(oracle, event, min(_named_timestamps(event.call), default="LATEST"))
 
     def _judge_answer(self, oracle: Oracle, event: Read | Write | Page | Step | Pin) -> None:
         connection = self._connections.setdefault(event.call.connection, _Connection())
@@ -138,8 +110,8 @@ class ReplyJudge:
             self.findings.counts["LATEST reads on cut-off nodes"] += 1
             if call.error != "LAGGING":
                 self.findings.violation("cut-off", "it did not refuse", read, fault)
-            elif call.done - call.turn > _AT_ONCE:
-                self._slow.append(("cut-off", _AT_ONCE, call))
+            else:
+                self._errors.expect_at_once("cut-off", call)
         if call.error:
             return
         if ts >= (ceiling := oracle.ceiling.at(call.done)):
@@ -153,14 +125,14 @@ class ReplyJudge:
             if ts < (floor := oracle.floor.at(call.sent)):
                 self.findings.violation("latest", f"{floor} had been acknowledged", read)
             self.latest_reads.add(oracle.commits_through(ts), call.sent, call.done, call.node)
-        elif ts < (floor := oracle.floor.at(call.sent - _MAX_LAG)):
+        elif ts < (floor := oracle.floor.at(call.sent - MAX_LAG)):
             self.findings.violation("recent", f"{floor} was acknowledged over 5 s before", read)
         elif ts < connection.seen_ts:
             self.findings.violation("recent", f"it had seen {connection.seen_ts}", read)
         if not isinstance(read, Pin):
             connection.seen_ts = max(connection.seen_ts, ts)
 
-    def _judge_age(self, oracle: Oracle, event: Read | Page | Pin | Write, when: When) -> None:
+    def _judge_age(self, oracle: Oracle, event: Exchange, when: When) -> None:
         call, timeline = event.call, self._timeline
         if not call.error:
             if isinstance(when, int) and timeline.was_below_horizon(call, when):
@@ -169,10 +141,10 @@ class ReplyJudge:
                 late = when < oracle.floor.at(call.sent) - timeline.setup.retention
                 self.findings.counts["reads that needed a pin"] += late
         elif call.error == "TOOOLD":
-            named = [int(number) for number in re.findall(r"\d{10,}", call.message)]
+            named = _named_timestamps(call)
             # PIN first resolves LATEST or RECENT, and the horizon may pass that before the grant.
             if isinstance(event, Pin) and isinstance(when, str) and named:
-                floor = oracle.floor.at(call.sent - (0 if when == "LATEST" else _MAX_LAG))
+                floor = oracle.floor.at(call.sent - (0 if when == "LATEST" else MAX_LAG))
                 if min(named) < floor:
                     self.findings.violation(when.lower(), f"{floor} had been acknowledged", event)
                 when = min(named)

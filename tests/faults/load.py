@@ -14,6 +14,8 @@ from .history import DOCUMENTS, RECEIPTS, SECOND, Page, Read, Recorder, When, no
 RETENTION = 2 * SECOND
 CHECKPOINT_INTERVAL = SECOND // 2
 ROWS = "row/"
+# Rows that the load only writes, so that they are in no memory cache.
+COLD = "cold/"
 PIN_SECONDS = 15
 WRITERS = 48
 # A copy sent this long after the first is still well inside the token's 60 s.

@@ -13,6 +13,7 @@ from . import commands, network
 from .client import PORT, Client
 from .cluster import Cluster
 from .history import SECOND, Fault, now
+from .load import COLD, bounds
 from .stores import Disk, Minio
 
 Effect = contextlib.AbstractAsyncContextManager[None]
@@ -59,6 +60,7 @@ class Nemesis:
             Kind("pause-leader", leader, self._pause, SHORT),
             Kind("pause-leader-long", leader, self._pause, LONG),
             Kind("pause-follower-long", follower, self._pause, VERY_LONG),
+            Kind("pause-and-wipe", follower, self._pause_and_wipe, VERY_LONG),
             Kind("wipe-cache", anyone, self._wipe_cache, (0, 0)),
             Kind("roll-back-cache", anyone, self._roll_back_cache, (0, 0)),
             Kind("split", self._minority, partial(self._cut, BOTH_WAYS), (1, 3)),
@@ -101,10 +103,14 @@ class Nemesis:
         self.count += 1
         start = now()
         print(f"{(start - self._started) / SECOND:7.1f} s  {kind.name}", *victims, flush=True)
-        async with kind.effect(victims):
-            effective = now()
-            await asyncio.sleep(seconds)
-            self._cluster.recorder.add(Fault(kind.name, victims, start, effective, now()))
+        effective = end = start
+        try:
+            async with kind.effect(victims):
+                effective = now()
+                await asyncio.sleep(seconds)
+                end = now()
+        finally:
+            self._cluster.recorder.add(Fault(kind.name, victims, start, effective, end, now()))
 
     def _all(self) -> list[str]:
         return self._cluster.nodes
@@ -130,9 +136,25 @@ class Nemesis:
     @contextlib.asynccontextmanager
     async def _pause(self, nodes: list[str]) -> AsyncIterator[None]:
         async with self._cluster.outage(nodes, restarted=False):
-            self._cluster.send_signal(nodes, SIGSTOP)
+            await self._cluster.pause(nodes)
             yield
             self._cluster.send_signal(nodes, SIGCONT)
+
+    @contextlib.asynccontextmanager
+    async def _pause_and_wipe(self, nodes: list[str]) -> AsyncIterator[None]:
+        """The node wakes to scans of a checkpoint whose tables are in no cache, nor the store."""
+        clients = [Client(self._cluster.recorder, nodes) for _ in range(4)]
+        for client in clients:
+            seen = await client.ask(commands.get("RECENT", [COLD]))
+        scan = commands.page(seen.ts or "RECENT", *bounds(COLD), False, False, 1000)
+        async with self._pause(nodes):
+            scans = asyncio.gather(*(client.ask(scan) for client in clients))
+            yield
+            for cache in map(self._cluster.cache, self._all()):
+                await asyncio.to_thread(shutil.rmtree, cache, ignore_errors=True)
+        await scans
+        for client in clients:
+            client.hang_up()
 
     @contextlib.asynccontextmanager
     async def _stepdown(self, nodes: list[str]) -> AsyncIterator[None]:

@@ -7,11 +7,11 @@ import random
 from . import commands, plain_commands
 from .client import Client
 from .history import DOCUMENTS, MIB, SECOND, now
-from .load import ROWS, Load, row_key
+from .load import COLD, ROWS, Load, row_key
 
 ACCOUNTS = [f"account/{number}" for number in range(8)]
 _HUGE = DOCUMENTS + "huge"
-_tokens = (f"huge-{number:06}" for number in itertools.count())
+_tokens = (f"side-{number:06}" for number in itertools.count())
 
 
 def start(load: Load) -> None:
@@ -26,6 +26,7 @@ def start(load: Load) -> None:
     load.repeat(_demand_checkpoint, 2)
     load.repeat(_renew_pin, 8)
     load.repeat(_move_huge_value, 5)
+    load.repeat(_write_cold_rows, 0.3)
 
 
 def _counter() -> str:
@@ -124,6 +125,13 @@ async def _renew_pin(client: Client) -> None:
     else:
         await asyncio.sleep(4)
     await client.ask(commands.repin(pin.id, 2))
+
+
+async def _write_cold_rows(client: Client) -> None:
+    """The values are small enough to stay in tables, which compaction soon replaces."""
+    keys = (f"{COLD}{number:03}" for number in random.sample(range(512), 32))
+    puts: list[commands.Change] = [("PUT", key, random.randbytes(3000)) for key in keys]
+    await client.ask(commands.commit(next(_tokens), puts))
 
 
 async def _move_huge_value(client: Client) -> None:

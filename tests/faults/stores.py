@@ -11,6 +11,7 @@ from asyncio.subprocess import PIPE, Process
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from .history import SECOND, Recorder, SlowDisk, now
 from .network import HUB, STORE_PORT
 from .system import call, spawn
 
@@ -26,6 +27,24 @@ def size_of_files(directory: Path) -> int:
             with contextlib.suppress(FileNotFoundError):
                 total += Path(parent, name).stat().st_size
     return total
+
+
+async def record_slow_disk(recorder: Recorder, path: Path) -> None:
+    """Runs for ever. `path` is beside the store's filesystem, where no dealt fault reaches it."""
+
+    def sync() -> SlowDisk:
+        start = now()
+        with path.open("wb", buffering=0) as file:
+            file.write(b"x")
+            os.fsync(file.fileno())
+        return SlowDisk(start, now())
+
+    while True:
+        span = await asyncio.to_thread(sync)
+        # A commit takes several syncs, so at this pace a write may run out of time.
+        if span.end - span.start > SECOND // 2:
+            recorder.add(span)
+        await asyncio.sleep(0.1)
 
 
 class Disk:

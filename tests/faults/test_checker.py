@@ -24,8 +24,10 @@ from .history import (
     Pin,
     Read,
     Recorder,
+    Recovered,
     Repin,
     Setup,
+    SlowDisk,
     Space,
     Stall,
     Step,
@@ -45,10 +47,10 @@ def ts(seconds):
     return EPOCH + int(seconds * SECOND)
 
 
-def call(sent, error="", *, takes=0.01, node="a", connection=None, message="", large=False):
+def call(sent, error="", *, takes=0.01, node="a", connection=None, message="", moved=0):
     start = int(sent * SECOND)
     done = start + int(takes * SECOND)
-    return Call(node, connection or start, start, start, start, done, large, error, message)
+    return Call(node, connection or start, start, start, start, done, moved, error, message)
 
 
 def too_old(sent, asked, oldest):
@@ -94,8 +96,21 @@ def space(at, mebibytes):
     return Space(at * SECOND, ts(90), mebibytes * MIB)
 
 
-def fault(kind, start, end):
-    return Fault(kind, ["a"], start * SECOND, start * SECOND, end * SECOND)
+def fault(kind, start, end, nodes=("a",)):
+    start, end = int(start * SECOND), int(end * SECOND)
+    return Fault(kind, list(nodes), start, start, end, end)
+
+
+def leads(node, sent, epoch=1):
+    return info(sent, 1, node=node, leads=True)._replace(epoch=epoch)
+
+
+def failed_read(sent, error, when="LATEST", *, takes=3.5, **details):
+    return Read(call(sent, error, takes=takes, **details), when, 0, [("k", None, 0)])
+
+
+def failed_write(sent, error, *, takes=3.5, **details):
+    return write(call(sent, error, takes=takes, **details), "w", [])
 
 
 def step(verb, value, at, version=None, error=""):
@@ -113,13 +128,23 @@ TRUTH = [
 COMMITTED = {"first": 10, "second": 20, "third": 30, "last": 90}
 J, K, M = ("j", OLD, ts(10)), ("k", NEW, ts(20)), ("m", OLD, ts(10))
 PIN = Pin(call(21), ts(15), 20, 1, ts(15))
+# The cause of the errors in cases that are about something else.
+STALL = fault("stall-store", 35, 65, nodes=())
+# k is 8 MiB from 40 s, and small again from 50 s.
+LARGE = 8 * MIB << 32
+GROWS_AND_SHRINKS = [
+    write(call(40), "grow", [("PUT", "k", LARGE)], 40),
+    write(call(50), "shrink", [("PUT", "k", 1)], 50),
+]
+MISSING = "tables/7 is missing"
+NO_SUCCESSOR = Stepdown(call(41, "ERR", message="no live node named 'b' may lead"))
 
 
 def record(directory, extra, committed):
     receipts = {**COMMITTED, **committed}
     rows = sorted((RECEIPTS + token, 0, ts(at)) for token, at in receipts.items() if at)
     audit = Page(call(99), ts(99), ts(99), RECEIPTS, "s", False, False, 99, None, rows)
-    of_harness = (Fault, Outage, Mishap, Info, Space)
+    of_harness = (Fault, Recovered, SlowDisk, Outage, Mishap, Info, Space)
     files = {
         "harness": [Setup(["a", "b"], 2 * SECOND, SECOND // 2), audit, Audit(ts(99))],
         "writers": list(TRUTH),
@@ -161,7 +186,8 @@ LIES = [
     case("shared timestamp", "timestamps", write(call(29, takes=2), "w", [], 30), w=30),
     case("commit below a served read", "timestamps", get(call(15), ts(25), 25, NEW, 20)),
     case("stale LATEST", "latest", get(call(21), "LATEST", 19, OLD, 10)),
-    case("LATEST goes back", "latest", write(call(40, "UNKNOWN"), "w", [], None),
+    case("LATEST goes back", "latest", STALL,
+         write(call(40, "UNKNOWN"), "w", [], None),
          get(call(42), "LATEST", 42), get(call(43), "LATEST", 40), w=41),
     case("RECENT too stale", "recent", get(call(25.1), "RECENT", 19, OLD, 10)),
     case("RECENT goes back", "recent", get(call(22, connection=7), "RECENT", 22, NEW, 20),
@@ -179,10 +205,11 @@ LIES = [
          write(call(40, "CONFLICT"), "w", [("INSERT", "k", 1)])),
     case("refusal on a later state", "refusals",
          write(call(25, "CONFLICT"), "w", [("UPDATE", "k", 1)])),
-    case("refusal on a discarded write", "refusals",
+    case("refusal on a discarded write", "refusals", STALL,
          write(call(39, "UNKNOWN", takes=2), "v", [("PUT", "k", 1)]),
          write(call(40, "CONFLICT"), "w", [("INSERT", "k", 1)])),
-    case("NOLEADER but applied", "not-applied", write(call(40, "NOLEADER"), "w", []), w=41),
+    case("NOLEADER but applied", "not-applied", STALL,
+         write(call(40, "NOLEADER"), "w", []), w=41),
     case("applied twice", "tokens", write(call(40), "w", [], 40), write(call(45), "w", [], 45),
          w=45),
     case("copy is judged", "tokens", TRUTH[0]._replace(call=call(50, "CONFLICT"), ts=0)),
@@ -191,7 +218,8 @@ LIES = [
     case("read overtakes a write", "order", step("PUT", 1, 60), step("GETAT", None, 60)),
     case("delete overtakes an insert", "order", step("INSERT", 1, 60),
          step("DELETE", None, 0, error="CONFLICT")),
-    case("failed step applies", "order", step("PUT", 1, 0, error="OVERLOADED"),
+    case("failed step applies", "order", STALL,
+         step("PUT", 1, 0, error="OVERLOADED"),
          step("GETAT", 1, 60, 60)),
     case("served below the horizon", "too-old", info(24, 21), get(call(25), ts(20), 20, NEW, 20)),
     case("READAT below the horizon", "too-old", info(24, 21),
@@ -199,7 +227,7 @@ LIES = [
     case("refused at the horizon", "too-old", info(31, 20),
          Read(too_old(25, 20, 21), ts(20), 0, [])),
     case("LATEST too old", "too-old", Read(too_old(25, 20, 21), "LATEST", 0, [])),
-    case("STEPDOWN finds damage", "answers", Stepdown(call(25, "CORRUPT"))),
+    case("STEPDOWN finds damage", "errors", Stepdown(call(25, "CORRUPT"))),
     case("stale pin refused", "latest", info(31, 21), Pin(too_old(25, 5, 21), "LATEST", 9, 0, 0)),
     case("TOOOLD names nothing", "too-old", Read(call(25, "TOOOLD"), ts(20), 0, [])),
     case("horizon moves back", "horizon", info(24, 21), info(25, 20, node="b")),
@@ -239,9 +267,11 @@ LIES = [
     case("increment lost", "counters", count(40, "INCR", 1), count(41, "GET", 0)),
     case("increments give one value", "counters", count(40, "INCR", 1, takes=2),
          count(41, "INCR", 1)),
-    case("increment applied twice", "counters", count(40, "INCR", 0, "UNKNOWN"),
+    case("increment applied twice", "counters", STALL,
+         count(40, "INCR", 0, "UNKNOWN"),
          count(41, "GET", 2)),
-    case("refused increment applies", "counters", count(40, "INCR", 0, "NOLEADER"),
+    case("refused increment applies", "counters", STALL,
+         count(40, "INCR", 0, "NOLEADER"),
          count(41, "GET", 1)),
     case("nil EXEC applies", "counters", count(40, "EXEC", 0), count(41, "GET", 1)),
     case("half a transfer", "transactions", Balances(call(40), True, [-5, 0])),
@@ -258,8 +288,65 @@ LIES = [
     case("slow answer", "answers", get(call(40, takes=4.1), "LATEST", 40)),
     case("no answer", "answers", Read(call(40, TIMEOUT, takes=15), "LATEST", 0, [])),
     case("connection dropped", "answers", Read(call(40, LOST), "LATEST", 0, [])),
-    case("FUTURE of a past commit", "answers", Read(call(40, "FUTURE"), ts(30), 0, [])),
-    case("CORRUPT", "answers", Read(call(40, "CORRUPT"), "LATEST", 0, [])),
+    case("FUTURE of a past commit", "errors", Read(call(40, "FUTURE"), ts(30), 0, [])),
+    case("CORRUPT", "errors", Read(call(40, "CORRUPT"), "LATEST", 0, [])),
+    case("slow for its size", "answers", write(call(40, takes=8.1, moved=8 * MIB), "w", [], 40),
+         w=40),
+    case("slow to fail on a value that is small by now", "answers", *GROWS_AND_SHRINKS, STALL,
+         failed_read(51, "UNAVAILABLE", takes=4.1), grow=40, shrink=50),
+    case("slow to fail for its size", "answers", *GROWS_AND_SHRINKS, STALL,
+         failed_read(51, "UNAVAILABLE", ts(45), takes=8.1), grow=40, shrink=50),
+    case("slow on both sides of a short pause", "answers",
+         Outage("a", 43 * SECOND, 44 * SECOND, False), get(call(40, takes=7), "LATEST", 40)),
+    case("a pause and a stall at once", "answers", Outage("a", 40 * SECOND, 43 * SECOND, False),
+         Stall(40 * SECOND, 43 * SECOND), get(call(40, takes=8), "LATEST", 40)),
+    case("slow NOPIN", "answers", Repin(call(40, "NOPIN", takes=4.1), 1, 20)),
+    case("slow STEPDOWN", "answers", fault("kill", 40, 41, "b"),
+         Stepdown(call(41, "ERR", takes=31, message="'b' did not take over"))),
+    case("CHECKPOINT hangs", "answers", Checkpoint(call(40, TIMEOUT, takes=20), 0)),
+    *(case(f"{word} with no fault", "errors", failed_write(40, word, moved=MIB))
+      for word in ("UNAVAILABLE", "LAGGING", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL")),
+    *(case(f"{word} for a read", "errors", fault("fill-store", 40, 50), failed_read(41, word))
+      for word in ("UNAVAILABLE", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL", "CONFLICT")),
+    case("read trips over collection in a stall", "errors", STALL,
+         failed_read(40, "UNAVAILABLE", message=MISSING)),
+    case("read fails at once in a stall", "errors", STALL,
+         failed_read(40, "UNAVAILABLE", takes=0.01)),
+    case("read trips as its node wakes", "errors", fault("pause-follower-long", 40, 51),
+         Outage("a", 40 * SECOND, 51 * SECOND, False), failed_read(41, "UNAVAILABLE", takes=10)),
+    case("UNAVAILABLE in a partition", "errors", fault("split", 40, 45),
+         failed_read(41, "UNAVAILABLE")),
+    case("another node lost the store", "errors", fault("lose-store", 40, 45, "b"),
+         failed_read(41, "UNAVAILABLE")),
+    case("a paused peer fails a read", "errors", fault("pause", 40, 45, "b"),
+         failed_read(41, "UNAVAILABLE")),
+    case("a small write needs no room of its own", "errors", fault("fill-store", 40, 45),
+         failed_write(41, "UNAVAILABLE")),
+    case("error before the fault", "errors", STALL, failed_write(31, "UNKNOWN")),
+    case("request is not held", "errors", STALL, failed_write(35.5, "NOLEADER", takes=0.5)),
+    case("error long after the fault", "errors", STALL, failed_write(66, "UNKNOWN")),
+    case("error after recovery", "errors", STALL, Recovered(65 * SECOND),
+         failed_write(63, "UNKNOWN")),
+    case("another follower was paused", "errors", leads("a", 39), fault("pause", 40, 50, "b"),
+         failed_write(41, "UNKNOWN")),
+    case("another follower was cut off", "errors", leads("a", 39), fault("split", 40, 50, "b"),
+         failed_read(41, "LAGGING")),
+    case("the paused leader had been replaced", "errors", leads("b", 39), leads("a", 41, epoch=2),
+         fault("pause-leader-long", 40, 48, "b"), failed_write(40, "UNKNOWN")),
+    case("RECENT fails in a partition", "errors", fault("split", 40, 50),
+         failed_read(46, "LAGGING", "RECENT")),
+    case("the past fails without a leader", "errors", STALL, info(34, 1),
+         failed_read(46, "LAGGING", ts(33))),
+    case("INFO fails", "errors", STALL, info(46, 1)._replace(call=call(46, "LAGGING"))),
+    case("FULL in a stall", "errors", STALL, failed_write(40, "FULL")),
+    case("FULL once there is room", "errors", fault("fill-store", 40, 45), Recovered(45 * SECOND),
+         failed_write(46.5, "FULL", takes=0.01)),
+    case("STEPDOWN refused for no reason", "errors", fault("stepdown", 41, 42), NO_SUCCESSOR),
+    case("MGET too old", "errors", Values(too_old(25, 20, 21), ["k"], [])),
+    case("DIGEST refused at the horizon", "too-old", info(31, 20),
+         Digest(too_old(25, 20, 21), 0, 0, "")),
+    case("FULL but applied", "not-applied", fault("fill-store", 40, 45), failed_write(41, "FULL"),
+         w=42),
     case("stuck", "recovery", Mishap("recovery", 1, "a does not serve")),
     case("crash", "alive", Mishap("alive", 1, "a exited")),
 ]
@@ -270,12 +357,14 @@ TRUTHS = [
     case("pages", None, page([J, K, M]), page([J], "jz"), page([], "b"),
          page([M, K], "k", reverse=True)),
     case("RECENT a little stale", None, get(call(24), "RECENT", 19, OLD, 10)),
-    case("write in doubt commits late", None, write(call(40, "UNKNOWN"), "w", [("PUT", "k", 1)]),
+    case("write in doubt commits late", None, STALL,
+         write(call(40, "UNKNOWN"), "w", [("PUT", "k", 1)]),
          get(call(45), "LATEST", 45), get(call(55), "LATEST", 55, 1, 50), w=50),
     case("refusal races a delete", None,
          write(call(29, "CONFLICT", takes=2), "w", [("UPDATE", "k", 1)])),
     case("copy gets the first timestamp", None, TRUTH[0]._replace(call=call(50))),
-    case("pipeline", None, step("DELETE", None, 0, error="CONFLICT"), step("INSERT", 1, 60),
+    case("pipeline", None, STALL,
+         step("DELETE", None, 0, error="CONFLICT"), step("INSERT", 1, 60),
          step("GETAT", 1, 61, 60), step("PUT", 2, 0, error="UNKNOWN"), step("GETAT", 2, 63, 62)),
     case("refused once unpinned", None, PIN, Unpin(call(22), 1), info(31, 21),
          Read(too_old(25, 15, 21), ts(15), 0, [])),
@@ -294,7 +383,8 @@ TRUTHS = [
          Digest(call(25), ts(25), 0, "aa"), Digest(call(26), ts(25), 0, "aa")),
     case("plain reads", None, Values(call(9, takes=2), ["j", "k"], [OLD, OLD]),
          listing(25, ["k"]), listing(35, []), Balances(call(40), True, [-5, 5])),
-    case("increments", None, count(40, "INCR", 3, takes=3), count(41, "EXEC", 1),
+    case("increments", None, STALL,
+         count(40, "INCR", 3, takes=3), count(41, "EXEC", 1),
          count(41.5, "EXEC", 0), count(42, "INCR", 0, "UNKNOWN"), count(44, "GET", 3)),
     case("slow while paused", None, Outage("a", 40 * SECOND, 47 * SECOND, False),
          get(call(40, takes=8), "LATEST", 40)),
@@ -303,6 +393,30 @@ TRUTHS = [
     case("dead connection to a cut-off follower", None, fault("cut-off-follower", 40, 48),
          Outage("a", 38 * SECOND, 39 * SECOND, True),
          Read(call(46, LOST)._replace(opened=37 * SECOND), "LATEST", 0, [])),
+    case("slow with a large value", None, write(call(40, takes=7.9, moved=8 * MIB), "w", [], 40),
+         w=40),
+    case("slow to fail on a large value", None, *GROWS_AND_SHRINKS, STALL,
+         failed_read(41, "UNAVAILABLE", takes=7.9),
+         failed_read(51, "UNAVAILABLE", ts(45), takes=7.9), grow=40, shrink=50),
+    case("errors of a stall", None, STALL, failed_read(40, "UNAVAILABLE"),
+         failed_read(41, "LAGGING", takes=0.01), failed_read(42, "LAGGING", "RECENT"),
+         failed_write(43, "UNKNOWN"), failed_write(65, "NOLEADER")),
+    case("errors of a full store", None, fault("fill-store", 40, 45),
+         failed_write(40, "FULL", takes=0.01), failed_write(41, "UNAVAILABLE", moved=4096)),
+    case("errors of a slow disk", None, SlowDisk(40 * SECOND, 44 * SECOND),
+         failed_write(40, "UNKNOWN")),
+    case("paused in the middle of a fetch", None, fault("pause-follower-long", 40, 51),
+         Outage("a", 40 * SECOND, 51 * SECOND, False),
+         failed_read(39.9, "UNAVAILABLE", takes=11.2)),
+    case("a filling node waits for a paused peer", None, fault("pause", 40, 45, "b"),
+         Outage("a", 38 * SECOND, 39 * SECOND, True), failed_read(41, "UNAVAILABLE")),
+    case("the leader is cut off", None, leads("b", 39), fault("split", 40, 43, "b"),
+         failed_write(40, "UNKNOWN")),
+    case("TCP is slow to notice the end of a cut", None, fault("lose-store", 40, 44),
+         Recovered(45 * SECOND), failed_read(46, "UNAVAILABLE")),
+    case("error that the client was slow to read", None, STALL, Recovered(65 * SECOND),
+         Stall(65 * SECOND, 67 * SECOND), failed_write(62, "UNKNOWN", takes=5)),
+    case("STEPDOWN to a node that is down", None, fault("kill", 40, 42, "b"), NO_SUCCESSOR),
     case("dropped by a kill", None, Outage("a", 40 * SECOND, 41 * SECOND, True),
          Read(call(40, LOST), "LATEST", 0, [])),
 ]

@@ -1,4 +1,4 @@
-"""A real cluster meets each kind of fault once. VARVE_TEST_STORE=s3 puts its store in MinIO."""
+"""Short runs of a real cluster. VARVE_TEST_STORE=s3 puts its store in MinIO."""
 
 import os
 import shutil
@@ -7,12 +7,36 @@ from pathlib import Path
 
 import pytest
 
+RUN = Path(__file__).with_name("run")
+# Only this build has the planted bugs.
+CHECK_BUILD = Path(__file__).resolve().parents[2] / "build/check/varve"
 
-def test_promises_hold_through_every_kind_of_fault(tmp_path):
+
+def lacks(what):
+    (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(f"this run needs {what}")
+
+
+@pytest.fixture
+def command(tmp_path):
     store = "minio" if os.environ.get("VARVE_TEST_STORE") == "s3" else "directory"
     if store == "minio" and shutil.which("minio") is None:
-        missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        missing("the fault run needs minio on PATH, from conda-forge's minio-server")
-    run = Path(__file__).with_name("run")
-    result = subprocess.run([run, "--store", store, "--out", tmp_path / "run"], timeout=900)
-    assert result.returncode == 0
+        lacks("minio on PATH, from conda-forge's minio-server")
+    return [RUN, "--store", store, "--out", tmp_path / "run"]
+
+
+def test_promises_hold_through_every_kind_of_fault(command):
+    assert subprocess.run(command, timeout=900).returncode == 0
+
+
+def test_a_read_that_trips_over_collection_is_caught(command):
+    if not CHECK_BUILD.exists():
+        lacks("`make build-check`")
+    result = subprocess.run(
+        [*command, "--varve", CHECK_BUILD, "--only", "pause-and-wipe"],
+        env=os.environ | {"VARVE_PLANTED_BUG": "read_trips_over_collection"},
+        stdout=subprocess.PIPE,
+        text=True,
+        timeout=900,
+    )
+    assert "FAILED: errors" in result.stdout, result.stdout
+    assert "is missing" in result.stdout

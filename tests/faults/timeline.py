@@ -1,13 +1,16 @@
 """What the harness did to the cluster, and what the nodes said of themselves."""
 
 import collections
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from .history import SECOND, Call, Event, Fault, Info, Outage, Pin, Repin, Setup, Unpin
-from .oracle import Staircase
+from .oracle import NEVER, Staircase
 
 T = TypeVar("T")
+# For each node: the most that it had reported by each moment, and since when the process that
+# first reported each value had been running.
+_Reports = dict[str, tuple[Staircase, Staircase]]
 
 
 class Timeline:
@@ -17,25 +20,47 @@ class Timeline:
         self.infos = [e for e in history if isinstance(e, Info) and not e.call.error]
         outages = [event for event in history if isinstance(event, Outage)]
         self._outages = {node: [o for o in outages if o.node == node] for node in self.setup.nodes}
-        self._reported = {node: self._reported_horizon(node) for node in self.setup.nodes}
+        self._horizons = self._reports(lambda info: info.horizon_ts)
+        self._applied = self._reports(lambda info: info.applied_ts)
+        self._leaders = {info.epoch: info.call.node for info in self.infos if info.leads}
+        self._epochs = Staircase(((info.call.done, info.epoch) for info in self.infos), max)
         # The horizon moves only by log records, so it is at most this once a timestamp is applied.
         self.highest_horizon = Staircase(((i.applied_ts, i.horizon_ts) for i in self.infos), min)
-        self._pins = _by_second(_pin_lives(history))
-        self._cut_off = _by_second(self._cut_off_spans())
+        self._pins = by_second(_pin_lives(history))
+        self._cut_off = by_second(self._cut_off_spans())
 
-    def _reported_horizon(self, node: str) -> tuple[Staircase, Staircase]:
-        infos = [info for info in self.infos if info.call.node == node]
-        horizons = Staircase(((info.call.done, info.horizon_ts) for info in infos), max)
-        # Since when the node had been running when it first reported each horizon.
-        return horizons, Staircase(((i.horizon_ts, i.call.opened) for i in infos), min)
+    def _reports(self, field: Callable[[Info], int]) -> _Reports:
+        reports = {}
+        for node in self.setup.nodes:
+            infos = [info for info in self.infos if info.call.node == node]
+            values = Staircase(((info.call.done, field(info)) for info in infos), max)
+            reports[node] = values, Staircase(((field(i), i.call.opened) for i in infos), min)
+        return reports
+
+    def _had_reported(self, reports: _Reports, call: Call, least: int) -> bool:
+        values, reporters = reports[call.node]
+        value = values.at(call.sent)
+        return least <= value and not any(
+            outage.restarted for outage in self.outages(call.node, reporters.at(value), call.done)
+        )
 
     def was_below_horizon(self, call: Call, ts: int) -> bool:
         """Whether the same process had reported a horizon above `ts` before the call."""
-        horizons, reporters = self._reported[call.node]
-        horizon = horizons.at(call.sent)
-        return ts < horizon and not any(
-            outage.restarted for outage in self.outages(call.node, reporters.at(horizon), call.done)
-        )
+        return self._had_reported(self._horizons, call, ts + 1)
+
+    def had_applied(self, call: Call, ts: int) -> bool:
+        """Whether the same process had said so before the call."""
+        return self._had_reported(self._applied, call, ts)
+
+    def may_have_led(self, nodes: list[str], start: int, end: int) -> bool:
+        """An epoch too short for its leader to be seen may have been theirs."""
+        epochs = range(self._epochs.at(start), self._epochs.at(end) + 1)
+        return any(epoch not in self._leaders or self._leaders[epoch] in nodes for epoch in epochs)
+
+    def replaced(self, fault: Fault) -> int:
+        """When a node that the fault spared first said that it led, if one did before its end."""
+        spared = (info for info in self.infos_during(fault) if info.call.node not in fault.nodes)
+        return min((info.call.done for info in spared if info.leads), default=NEVER)
 
     def length(self) -> int:
         return self.infos[-1].call.done - self.infos[0].call.sent if self.infos else 0
@@ -80,7 +105,7 @@ def _pin_lives(history: list[Event]) -> Iterable[tuple[int, int, Pin]]:
             yield pin.call.done, min(expiry, released.get(pin.id, expiry)), pin
 
 
-def _by_second(spans: Iterable[tuple[int, int, T]]) -> dict[int, list[tuple[int, int, T]]]:
+def by_second(spans: Iterable[tuple[int, int, T]]) -> dict[int, list[tuple[int, int, T]]]:
     index = collections.defaultdict(list)
     for span in spans:
         for second in range(span[0] // SECOND, span[1] // SECOND + 1):
