@@ -24,6 +24,12 @@ CLOSED = "CLOSED"
 ASIDE = "aside"
 # The length of the pipelines of reads that are left with a node that cannot serve them.
 BACKLOG = 40
+# The process that stages the faults, and the node that it starts while the store is down.
+DIRECTOR = "main"
+LATECOMER = "latecomer"
+# What stalls are noted under besides threads' names: a client that woke late, and a slow sync.
+INTERPRETER = "interpreter"
+DISK = "disk"
 
 Event = SimpleNamespace
 

@@ -16,6 +16,7 @@ from audit import record
 from audit.checker import report
 from audit.checker.evidence import Evidence
 from audit.checker.promise import PROMISES, Verdict
+from audit.tampers import excuses
 from audit.tampers.failures import delay_a_reply
 from audit.tampers.forgery import TAMPERS, Forgery, Tamper
 
@@ -54,17 +55,33 @@ def test_tampering_is_caught(real: Real, tamper: Tamper, check: str) -> None:
     assert set(judge(forgery, check).broken) - already_broken(real[1], check)
 
 
-@pytest.mark.parametrize(("stalled", "excused"), [("own", True), ("another", False)])
-def test_only_a_stall_of_its_own_node_excuses_a_late_reply(
-    real: Real, stalled: str, excused: bool
+@pytest.mark.parametrize(
+    ("stalled", "seconds", "passes", "too_busy"),
+    [
+        ("own", excuses.SLIGHTLY_LATE, True, False),
+        ("another", excuses.SLIGHTLY_LATE, False, False),
+        ("own", 5, False, True),
+        ("own", 6, False, False),
+    ],
+)
+def test_a_stall_of_its_own_node_excuses_only_a_slightly_late_reply(
+    real: Real, stalled: str, seconds: float, passes: bool, too_busy: bool
 ) -> None:
     forgery = Forgery(*real)
-    late = delay_a_reply(forgery)
+    late = delay_a_reply(forgery, seconds)
     node = late.node if stalled == "own" else "another"
-    turn = real[1].timeline.turn[late]
-    forgery.add_event(kind="stall", since=turn + 1, at=turn + 2, seconds={node: 1})
+    excuses.stall(forgery, node, "serving-1", real[1].timeline.turn[late] + 1, 1)
+    verdict = judge(forgery, "answers-in-time")
     cited = f"{late.connection} -> {late.node} at {late.sent:.3f}"
-    assert any(cited in line for line in judge(forgery, "answers-in-time").broken) != excused
+    assert any(cited in line for line in verdict.broken) != passes
+    assert bool(verdict.unjudged) == too_busy
+
+
+def test_a_busy_machine_fails_the_audit(real: Real, capsys: pytest.CaptureFixture[str]) -> None:
+    forgery = Forgery(*real)
+    excuses.far_too_late_beside_a_long_stall(forgery)
+    assert not report.judge(forgery.record())
+    assert "The machine was too busy" in capsys.readouterr().out
 
 
 def test_a_promise_that_was_never_tested_fails_the_audit(

@@ -11,7 +11,8 @@ from audit.record import Settings
 class Verdict:
     judged: int = 0
     tested: int = 0
-    excused: int = 0  # Late, by no more than the machine had stalled.
+    excused: int = 0  # A little late, and by no more than the machine had stalled.
+    unjudged: int = 0  # Of those in `broken`, the ones that a longer stall would explain.
     broken: list[str] = field(default_factory=list)
 
     def expect(self, kept: object, *evidence: object, tested: object = True) -> None:
@@ -36,9 +37,10 @@ class Promise:
 
     def judge(self, evidence: Evidence) -> Verdict:
         verdict = Verdict()
-        evidence.timeline.excused = 0
+        stalls = evidence.timeline.stalls
+        stalls.excused = stalls.unjudged = 0
         self.check(evidence, verdict)
-        verdict.excused = evidence.timeline.excused
+        verdict.excused, verdict.unjudged = stalls.excused, stalls.unjudged
         return verdict
 
 

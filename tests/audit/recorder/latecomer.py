@@ -5,10 +5,9 @@ from dataclasses import replace
 from signal import SIGTERM
 
 from audit import keys
-from audit.record import ASIDE, error_word
+from audit.record import ASIDE, LATECOMER, error_word
 from audit.recorder.client import Client, World
 from audit.recorder.cluster import Cluster
-from audit.recorder.network import LATECOMER
 from audit.recorder.processes import http_status, wait_for
 from audit.recorder.wire import PORT
 

@@ -9,9 +9,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from audit.record import LATECOMER
+
 STORE = "store"
 SPARE = "spare"
-LATECOMER = "latecomer"
 PEER_PORT = 8400
 
 

@@ -1,6 +1,7 @@
 """One `varve serve` process, and its cache disk."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -15,6 +16,8 @@ from audit.recorder.stores import damage_file
 from audit.recorder.wire import PORT
 
 CACHE_FATES = ("kept", "old", "damaged", "empty")
+# The only variable that nodes inherit. It switches on a bug in a build for tests.
+PLANTED_BUG = "VARVE_PLANTED_BUG"
 
 
 class Node:
@@ -37,6 +40,7 @@ class Node:
 
     def start(self, clock_error: int = 0) -> None:
         environment = dict(self._environment)
+        environment[PLANTED_BUG] = os.environ.get(PLANTED_BUG, "")
         if clock_error:
             environment["LD_PRELOAD"] = str(self._data / "wrong_clock.so")
             environment["AUDIT_CLOCK_ERROR"] = str(clock_error)

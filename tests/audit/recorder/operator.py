@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -11,7 +12,14 @@ from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
 from audit.recorder.processes import http_status, wait_for
 from audit.recorder.readers import some_keys
-from audit.recorder.wire import PORT, Argument, Connection
+from audit.recorder.wire import PORT, Argument, Command, Connection
+
+
+def _leave(connection: Connection | None, commands: Sequence[Command]) -> None:
+    """Returns once they are sent. Another thread records the replies."""
+    if connection:
+        connection.send(commands)
+        threading.Thread(target=connection.collect).start()
 
 
 class Operator(Client):
@@ -40,16 +48,17 @@ class Operator(Client):
         return connection
 
     def leave_writes(self, connection: Connection | None) -> None:
-        """Returns once they are sent. Another thread records the replies."""
-        if connection:
-            connection.send([["PUT", key, self.value()] for key in keys.HOT[:3]])
-            threading.Thread(target=connection.collect).start()
+        _leave(connection, [["PUT", key, self.value()] for key in keys.HOT[:3]])
 
     def leave_reads(self, node: str) -> None:
-        """Like leave_writes, with a pipeline of reads that need the leader or the store."""
-        if connection := self.connect(node):
-            connection.send([["GETAT", "LATEST", *some_keys(self)[:6]] for _ in range(BACKLOG)])
-            threading.Thread(target=connection.collect).start()
+        """A pipeline of reads that need the leader or the store."""
+        reads = [["GETAT", "LATEST", *some_keys(self)[:6]] for _ in range(BACKLOG)]
+        _leave(self.connect(node), reads)
+
+    def leave_scan(self, connection: Connection | None, ts: int) -> None:
+        """One page, which needs a part of every run of tables."""
+        first = keys.row(self.rng.randrange(keys.ROWS))
+        _leave(connection, [["RANGE", ts, "PREFIX", "row/", "FROM", first, "LIMIT", 200]])
 
     def info_of(self, node: str) -> dict[str, Any]:
         reply = self.ask_node(node, "INFO", "varve")

@@ -92,6 +92,8 @@ class Director:
         at_once = (len(self._names) - 1) // 2
         for first in range(0, len(strandings), at_once):
             self._operator.await_recovery()
+            # Nodes that were cut off just before may still, and rightly, replace the leader.
+            time.sleep(1.5)
             followers = self._others(self._operator.leader()[0])
             batch = zip(strandings[first : first + at_once], followers, strict=False)
             _together([partial(strand, follower) for strand, follower in batch])
@@ -115,12 +117,25 @@ class Director:
         self._operator.probe_liveness(node)
 
     def _pause_follower(self, node: str) -> None:
-        """Leaves writes waiting on a connection that the node has accepted, and on a new one."""
+        """Leaves writes waiting on a connection that the node has accepted, and on a new one.
+
+        It also leaves reads of the past. The node wakes with no cache and no peers, so it must ask
+        the store for the tables of a checkpoint that the cluster has long replaced.
+        """
         accepted = self._operator.greet(node)
-        with self._faults.pause(node):
-            self._operator.leave_writes(accepted)
-            self._operator.leave_writes(self._operator.connect(node))
-            time.sleep(6.5)
+        readers = [self._operator.greet(node) for _ in range(8)]
+        applied = self._operator.info_of(node).get("applied_ts", 0)
+        with self._faults.isolate(node, ("both", "reset")):
+            with self._faults.pause(node):
+                # Damage spoils the files that it holds open.
+                for fate in ("damaged", "empty"):
+                    self._cluster.nodes[node].change_cache(fate, self._rng)
+                for reader in readers:
+                    self._operator.leave_scan(reader, applied)
+                self._operator.leave_writes(accepted)
+                self._operator.leave_writes(self._operator.connect(node))
+                time.sleep(6.5)
+            time.sleep(0.5)
 
     def stop_the_store(self) -> None:
         with self._faults.staged("store-stopped", None, self._faults.outage()):

@@ -10,7 +10,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from audit.record import ASIDE, Journal, load_settings
+from audit.record import ASIDE, DIRECTOR, Journal, load_settings
 from audit.recorder import examples, finale, stalls
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
@@ -157,5 +157,5 @@ def record(folder: Path, journal: Journal) -> None:
 
 if __name__ == "__main__":
     session_folder = Path(sys.argv[1])
-    session_journal = Journal(session_folder, "main")
+    session_journal = Journal(session_folder, DIRECTOR)
     guarded(session_journal, partial(record, session_folder, session_journal))

@@ -1,6 +1,7 @@
 """Measures how long the machine, and not the product, held each process up.
 
-The checker adds these times to the bounds that it judges, and nothing else but a fixed 0.1 s.
+A stall names a `thread`, and gives the `seconds` that it lost in each process. The checker decides
+which of them could have delayed a request.
 """
 
 import contextlib
@@ -9,22 +10,31 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
-from audit.record import Journal
+from audit.record import DISK, INTERPRETER, Journal
 
 NOTICEABLE = 0.005
 
 
+class Thread(NamedTuple):
+    process: str
+    name: str
+    id: str
+
+
 def watch_run_queues(journal: Journal) -> None:
-    """Notes, for each process, the longest that one of its threads waited for a core."""
-    before: dict[tuple[str, str], int] = {}
+    """Notes how long each thread waited for a core. Of those with one name, the longest counts."""
+    before: dict[Thread, int] = {}
     for since in _ticks(0.25):
         after = dict(_waits())
-        longest: dict[str, float] = defaultdict(float)
-        for (name, thread), waited in after.items():
-            longest[name] = max(longest[name], (waited - before.get((name, thread), 0)) / 1e9)
+        longest: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+        for thread, waited in after.items():
+            lost = (waited - before.get(thread, waited)) / 1e9
+            longest[thread.name][thread.process] = max(longest[thread.name][thread.process], lost)
         before = after
-        _note(journal, since, longest)
+        for name, seconds in longest.items():
+            _note(journal, since, name, seconds)
 
 
 def watch_interpreter(journal: Journal) -> None:
@@ -33,7 +43,7 @@ def watch_interpreter(journal: Journal) -> None:
     for _ in _ticks(0):
         since = time.monotonic()
         time.sleep(0.05)
-        _note(journal, since, {journal.process: time.monotonic() - since - 0.05})
+        _note(journal, since, INTERPRETER, {journal.process: time.monotonic() - since - 0.05})
 
 
 def watch_disk(journal: Journal, data: Path) -> None:
@@ -43,7 +53,7 @@ def watch_disk(journal: Journal, data: Path) -> None:
             since = time.monotonic()
             file.write(b".")
             os.fsync(file.fileno())
-            _note(journal, since, {"disk": time.monotonic() - since})
+            _note(journal, since, DISK, {DISK: time.monotonic() - since})
 
 
 def _ticks(period: float) -> Iterator[float]:
@@ -54,13 +64,13 @@ def _ticks(period: float) -> Iterator[float]:
         yield since
 
 
-def _note(journal: Journal, since: float, seconds: dict[str, float]) -> None:
+def _note(journal: Journal, since: float, thread: str, seconds: dict[str, float]) -> None:
     noticed = {name: round(lost, 4) for name, lost in seconds.items() if lost > NOTICEABLE}
     if noticed:
-        journal.event("stall", since=since, seconds=noticed)
+        journal.event("stall", since=since, thread=thread, seconds=noticed)
 
 
-def _waits() -> Iterator[tuple[tuple[str, str], int]]:
+def _waits() -> Iterator[tuple[Thread, int]]:
     """/proc shows only the recorder's own processes."""
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
@@ -70,4 +80,5 @@ def _waits() -> Iterator[tuple[tuple[str, str], int]]:
                 name = words[words.index("--name") + 1]
             for thread in (process / "task").iterdir():
                 with contextlib.suppress(OSError):
-                    yield (name, thread.name), int((thread / "schedstat").read_bytes().split()[1])
+                    waited = int((thread / "schedstat").read_bytes().split()[1])
+                    yield Thread(name, (thread / "comm").read_text().strip(), thread.name), waited

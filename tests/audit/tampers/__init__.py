@@ -3,6 +3,6 @@
 Importing this package registers them all.
 """
 
-from audit.tampers import failures, lives, overload, reads, writes
+from audit.tampers import excuses, failures, lives, overload, reads, writes
 
-__all__ = ["failures", "lives", "overload", "reads", "writes"]
+__all__ = ["excuses", "failures", "lives", "overload", "reads", "writes"]

@@ -4,6 +4,7 @@ from operator import attrgetter
 from typing import Any
 
 from audit import keys
+from audit.checker.reads import Read
 from audit.record import CLOSED, Request
 from audit.tampers.forgery import Forgery, breaks, middle
 
@@ -13,12 +14,19 @@ def crash(f: Forgery) -> None:
     f.add_event(kind="exit", at=0, node="n0", code=-11, signal=None, signalled=0)
 
 
-def delay_a_reply(f: Forgery) -> Request:
-    """Makes it take 4.5 s, on a quiet machine."""
+def delay_a_reply(f: Forgery, seconds: float = 4.5) -> Request:
+    """Makes it take that long, on a quiet machine."""
     f.drop_events("stall")
-    f.drop_events("pause")
-    request = f.read("GET", "LATEST").request
-    f.change(request, received=f.real.timeline.turn[request] + 4.5)
+    timeline = f.real.timeline
+
+    def unpaused(read: Read) -> bool:
+        request = read.request
+        return not timeline.faults(
+            ["pause"], request.node, request.sent, request.received + seconds
+        )
+
+    request = f.read("GET", "LATEST", unpaused).request
+    f.change(request, received=timeline.turn[request] + seconds)
     return request
 
 
@@ -107,6 +115,13 @@ def unreachable_leader_stays(f: Forgery) -> None:
     f.change_events(
         "leader-unreachable", start=f.real.timeline.events("leader-unreachable")[0].start - 11
     )
+
+
+@breaks("minority-keeps-leader")
+def cut_off_follower_takes_the_lead(f: Forgery) -> None:
+    f.drop_events("stall")
+    info = middle(request for request in f.during("follower-cut", 0, "INFO") if not request.error)
+    f.change_info(info, role="leader", leader=info.node, epoch=10**6)
 
 
 @breaks("cut-off-refuses-latest")

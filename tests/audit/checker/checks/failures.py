@@ -1,6 +1,7 @@
 """Promises about the situations that the recorder stages."""
 
 from collections.abc import Iterator
+from operator import attrgetter
 
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
@@ -14,9 +15,11 @@ UPLOADED_SIZE = 4096
 AT_ONCE = 0.5
 ABOUT_ONE_LEASE = 2
 
+RECEIVED = attrgetter("received")
+
 
 def _situations(e: Evidence, *kinds: str) -> list[Event]:
-    """Leaves out a cut-off follower that came to lead, of which the docs say nothing."""
+    """Leaves out a cut-off follower that came to lead, which `minority-keeps-leader` judges."""
     return [
         situation
         for situation in e.timeline.events(*kinds)
@@ -79,7 +82,7 @@ def _was_only_a_read(e: Evidence, write: Write, copy: Request) -> bool:
     return _reads_its_key_first(copy) and declined and leased
 
 
-def _needs_the_store(write: Write) -> bool:
+def needs_the_store(write: Write) -> bool:
     """To upload a value, or to look up a key: for a condition, a delete or an increment."""
     return bool(write.conditions) or any(
         not isinstance(value, str) or full_size(value) >= UPLOADED_SIZE
@@ -96,10 +99,10 @@ def failover(e: Evidence, v: Verdict) -> None:
         for copy in write.told(Outcome.ACKNOWLEDGED)
     ]
     for lost in e.timeline.events("leader-lost"):
-        resumed = min((ack.received for ack in acks if ack.sent > lost.start), default=lost.at)
+        first = min((a for a in acks if a.sent > lost.start), key=RECEIVED, default=None)
         bound = ABOUT_ONE_LEASE * e.settings.lease
-        in_time = e.timeline.within(bound, lost.start, resumed)
-        v.expect(in_time, f"writes resumed after {resumed - lost.start:.2f} s", lost)
+        in_time = first and e.timeline.served_within(bound, lost.start, first)
+        v.expect(in_time, "writes resumed with", first, lost)
 
 
 @promise(nodes=3)
@@ -108,7 +111,7 @@ def held_through_failover(e: Evidence, v: Verdict) -> None:
         for request in e.requests:
             if request.node != lost.node and lost.start < request.sent < lost.end:
                 refused = request.error in ("NOLEADER", "LAGGING")
-                excused = refused and e.timeline.excuses(2, lost.start, request.received)
+                excused = refused and e.timeline.excuses(2, lost.start, request)
                 held = request.received - request.sent > e.settings.lease / 4
                 v.expect(not refused or excused, request, lost, tested=held and not request.error)
 
@@ -117,13 +120,22 @@ def held_through_failover(e: Evidence, v: Verdict) -> None:
 def unreachable_leader_replaced(e: Evidence, v: Verdict) -> None:
     for cut in e.timeline.events("leader-unreachable"):
         heirs = (
-            request.received
+            request
             for request, info in e.timeline.infos
             if info["role"] == "leader" and info["epoch"] > cut.epoch and request.node != cut.node
         )
-        replaced = min(heirs, default=cut.at)
-        in_time = e.timeline.within(REPLACED_WITHIN, cut.start, replaced)
-        v.expect(in_time, f"replaced after {replaced - cut.start:.2f} s", cut)
+        first = next(heirs, None)
+        in_time = first and e.timeline.served_within(REPLACED_WITHIN, cut.start, first)
+        v.expect(in_time, "first replaced in", first, cut)
+
+
+@promise(nodes=3)
+def minority_keeps_leader(e: Evidence, v: Verdict) -> None:
+    """Fewer than half of the nodes are stranded at once, and nothing else fails meanwhile."""
+    for cut in e.timeline.events("follower-cut", "follower-marooned"):
+        heirs = [term for term in e.timeline.terms if cut.start < term.seen < cut.end]
+        kept = not heirs or e.timeline.log_excuses(e.settings.lease / 2, cut.began, heirs[0].seen)
+        v.expect(kept, heirs, cut)
 
 
 @promise(nodes=3)
@@ -144,9 +156,7 @@ def cut_off_serves_recent(e: Evidence, v: Verdict) -> None:
             request = read.request
             if read.when == "RECENT" and _inside(cut, request):
                 refused = request.error == "LAGGING"
-                excused = refused and e.timeline.excuses(
-                    3, request.sent - LAG_LIMIT, request.received
-                )
+                excused = refused and e.timeline.excuses(3, request.sent - LAG_LIMIT, request)
                 late = request.sent > cut.start + LAG_LIMIT
                 v.expect(not refused or excused, read, tested=late and not request.error)
 
@@ -165,7 +175,7 @@ def leaderless_refuses(e: Evidence, v: Verdict) -> None:
 @promise()
 def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
     for write, copy in _answers_to_writes(e, "store-stopped"):
-        unavailable = copy.error == "UNAVAILABLE" and _needs_the_store(write)
+        unavailable = copy.error == "UNAVAILABLE" and needs_the_store(write)
         v.expect(_fairly_refused(copy) or unavailable or _was_only_a_read(e, write, copy), copy)
 
 
@@ -187,11 +197,11 @@ def recovers(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def steps_down(e: Evidence, v: Verdict) -> None:
-    """On a busy machine a further election may come before the nodes are asked."""
+    """A further election before the nodes are asked would take a stall of most of a lease."""
     for step in e.timeline.events("stepdown"):
         epochs = [info["epoch"] for info in step.infos]
         leads = any(info["role"] == "leader" and info["epoch"] > step.epoch for info in step.infos)
-        kept = leads or max(epochs) > step.epoch + 1 or e.timeline.excuses(0.5, step.since, step.at)
+        kept = leads or e.timeline.log_excuses(e.settings.lease / 2, step.since, step.at)
         v.expect(kept, step.heir, step.epoch, epochs, tested=leads)
 
 

@@ -106,7 +106,11 @@ def horizon_keeps_up(e: Evidence, v: Verdict) -> None:
     for idle in e.timeline.events("idle"):
         if idle.info.get("pins") == 0:
             trail = (idle.info["applied_ts"] - idle.info["horizon_ts"]) / 1e6
-            v.expect(e.timeline.within(bound, idle.at - trail, idle.at), f"{trail} s", idle)
+            since = idle.at - trail
+            in_time = e.timeline.stalls.within(
+                bound, since, idle.at, e.timeline.leading(since, idle.at)
+            )
+            v.expect(in_time, f"{trail} s", idle)
 
 
 @promise()

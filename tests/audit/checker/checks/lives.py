@@ -5,7 +5,7 @@ from audit.checker.checks.tools import expect_examples
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.timeline import CLOCK_RATE
-from audit.record import CLOSED
+from audit.record import CLOSED, DIRECTOR, LATECOMER
 
 CLOSES_AFTER = 3.5
 CAUGHT_UP = 1
@@ -21,7 +21,9 @@ def starts_without_a_store(e: Evidence, v: Verdict) -> None:
         if not e.settings.minio:
             v.expect(start.code == 1, start)
             continue
-        in_time = e.timeline.within(CLOSES_AFTER, start.since, start.since + start.waited)
+        in_time = e.timeline.stalls.within(
+            CLOSES_AFTER, start.since, start.since + start.waited, [LATECOMER, DIRECTOR]
+        )
         waits = start.code is None and start.probes == [200, 503]
         v.expect(waits and start.ping == CLOSED and in_time, start)
     if e.settings.minio:
@@ -53,18 +55,18 @@ def follower_readiness(e: Evidence, v: Verdict) -> None:
 def new_leader_steps_down(e: Evidence, v: Verdict) -> None:
     for steps in e.timeline.events("stepdowns"):
         accepted = all(reply == "OK" for reply in steps.replies)
-        kept = accepted or e.timeline.excuses(HEARS_WITHIN / 2, steps.since, steps.at)
+        kept = accepted or e.timeline.log_excuses(HEARS_WITHIN / 2, steps.since, steps.at)
         v.expect(kept, steps, tested=accepted)
 
 
 @promise()
 def false_heirs(e: Evidence, v: Verdict) -> None:
-    """On a busy machine the leader may lose its lease meanwhile."""
+    """A stall could cost the leader its lease meanwhile."""
     expect_examples(e, v, "heirs")
     lease = e.settings.lease
     for asked in e.timeline.events("false-heirs"):
         same = asked.epochs[0] == asked.epochs[1]
-        kept = same or e.timeline.excuses(lease / 2, asked.since - 2 * lease, asked.at)
+        kept = same or e.timeline.log_excuses(lease / 2, asked.since - 2 * lease, asked.at)
         v.expect(kept, asked, tested=same)
 
 
@@ -73,7 +75,9 @@ def liveness(e: Evidence, v: Verdict) -> None:
     """Judges nodes that have been without the leader or the store for over 5 s."""
     for probe in e.timeline.events("livez"):
         needed = STUCK_FOR if probe.status else PROBE_PATIENCE
-        kept = probe.status == 200 or e.timeline.excuses(needed / 2, probe.at - needed, probe.at)
+        kept = probe.status == 200 or e.timeline.stalls.excuse(
+            needed / 2, probe.at - needed, probe.at, [probe.node, DIRECTOR]
+        )
         v.expect(kept, probe, tested=probe.status)
 
 
@@ -81,4 +85,8 @@ def liveness(e: Evidence, v: Verdict) -> None:
 def drain_ends(e: Evidence, v: Verdict) -> None:
     for ended in e.timeline.events("exit"):
         if ended.signal == "SIGTERM":
-            v.expect(e.timeline.within(DRAIN_SECONDS, ended.signalled, ended.at), ended)
+            waited_for = [ended.node, DIRECTOR]
+            v.expect(
+                e.timeline.stalls.within(DRAIN_SECONDS, ended.signalled, ended.at, waited_for),
+                ended,
+            )

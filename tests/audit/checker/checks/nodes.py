@@ -3,6 +3,8 @@
 from collections import defaultdict
 
 from audit import keys
+from audit.checker import causes
+from audit.checker.checks.failures import needs_the_store
 from audit.checker.evidence import Evidence
 from audit.checker.order import HighWater
 from audit.checker.promise import Verdict, promise
@@ -10,7 +12,9 @@ from audit.record import CLOSED, SILENCE, Event, Request, full_size
 
 ANSWER_SECONDS = 4
 SECONDS_PER_BYTE = 0.5 / 2**20
-UNBOUNDED = ("DIGEST", "CHECKPOINT", "STEPDOWN")
+# The docs give these no limit. The audit's data is small, so it gives them one while nothing fails.
+SLOW_COMMANDS = ("DIGEST", "CHECKPOINT", "STEPDOWN")
+SLOW_COMMAND_SECONDS = 10
 PAUSE_LIMIT = 5
 LOGIN_SECONDS = 10
 DRAIN_SECONDS = 5
@@ -19,8 +23,7 @@ FAIR_WORDS = (
     *("CONFLICT", "TOOOLD", "FUTURE", "NOPIN"),
     *("LAGGING", "NOLEADER", "OVERLOADED", "UNAVAILABLE"),
 )
-# How long after the store is back a node may still be finding that out.
-STORE_AFTERMATH = 5
+LEADERLESS_WORDS = ("LAGGING", "NOLEADER", "OVERLOADED", "UNKNOWN")
 STORE_FAULTS = ("outage", "store-lost")
 
 
@@ -59,12 +62,14 @@ def answers_in_time(e: Evidence, v: Verdict) -> None:
     """Tested by a request that a running node held for over a second."""
     for request in e.requests:
         turn = e.timeline.turn[request]
-        if request.args[0] in UNBOUNDED:
-            continue
         if request.received - turn < 1:
             v.expect(True, tested=False)
             continue
         bound = ANSWER_SECONDS + SECONDS_PER_BYTE * _bytes_moved(request)
+        if request.args[0] in SLOW_COMMANDS:
+            if causes.without_leader(e.timeline, request):
+                continue
+            bound = SLOW_COMMAND_SECONDS
         paused = e.timeline.faults(["pause"], request.node, turn, request.received)
         tested = not paused and request.error not in (SILENCE, CLOSED)
         v.expect(e.timeline.answered_within(bound, request), request, tested=tested)
@@ -79,7 +84,7 @@ def connections_stay_open(e: Evidence, v: Verdict) -> None:
             v.expect(True)
             continue
         # The connection was made a moment before its first request.
-        opened -= 1 + e.timeline.stalled(opened - 5, opened)
+        opened -= 1
         stopped = any(
             x.node == last.node and opened < x.at and x.signalled - 1 < last.received for x in exits
         )
@@ -103,7 +108,7 @@ def error_words(e: Evidence, v: Verdict) -> None:
             continue
         fair = word in FAIR_WORDS or (word == "CORRUPT" and _damaged(e, request))
         if word == "UNKNOWN":
-            fair = request in writing or name in ("PIN", "REPIN", "UNPIN", *UNBOUNDED[1:])
+            fair = request in writing or name in ("PIN", "REPIN", "UNPIN", *SLOW_COMMANDS[1:])
         v.expect(fair, request)
 
 
@@ -115,15 +120,25 @@ def never_trips(e: Evidence, v: Verdict) -> None:
         if read.ts is not None:
             v.expect(True, tested=not e.young(read.ts, request.sent))
         elif request.error == "UNAVAILABLE" and not _damaged(e, request):
-            since = request.sent - STORE_AFTERMATH
-            failing = e.timeline.faults(STORE_FAULTS, request.node, since, request.received)
-            paused = e.timeline.faults(["pause"], request.node, request.sent, request.received)
-            # A pause or a stall can use up the time that the store had to answer in.
-            slow = request.received - request.sent > ANSWER_SECONDS / 2
-            kept = failing or (
-                slow and (paused or e.timeline.excuses(1, request.sent, request.received))
+            v.expect(causes.without_store(e.timeline, request, writes=False), read, tested=False)
+
+
+@promise()
+def errors_have_causes(e: Evidence, v: Verdict) -> None:
+    """`never-trips` judges the reads that got UNAVAILABLE."""
+    reads = {read.request for read in e.reads}
+    writes = {copy: write for write in e.writes for copy in write.copies}
+    for request in e.requests:
+        if request.error in LEADERLESS_WORDS:
+            kept = causes.without_leader(e.timeline, request) or e.timeline.excuses(
+                e.settings.lease, request.sent - causes.AFTERMATH, request
             )
-            v.expect(kept, read, tested=False)
+            v.expect(kept, request)
+        elif request.error == "UNAVAILABLE" and request not in reads and not _damaged(e, request):
+            write = writes.get(request)
+            needs_it = not write or needs_the_store(write)
+            writing = bool(write) or request.args[0] == "CHECKPOINT"
+            v.expect(needs_it and causes.without_store(e.timeline, request, writing), request)
 
 
 @promise(nodes=3)

@@ -78,9 +78,11 @@ def slowed_before_shed(e: Evidence, v: Verdict) -> None:
             if copy.error != "OVERLOADED":
                 v.expect(True, tested=waits and copy in flooded and waited > SHED_AFTER)
             elif waits and SHED_AFTER <= waited < GIVEN_UP_AFTER:
-                sources = (copy.node, copy.connection.split(".")[0])
-                spread = len(pipeline) > 1 and e.timeline.excuses(
-                    SHED_AFTER - (copy.written - copy.sent), copy.sent, copy.received, sources
+                spread = len(pipeline) > 1 and e.timeline.stalls.excuse(
+                    SHED_AFTER - (copy.written - copy.sent),
+                    copy.sent,
+                    copy.received,
+                    e.timeline.ends(copy),
                 )
                 v.expect(spread, "it was waiting for its answers", copy)
             else:
@@ -99,7 +101,9 @@ def overload_commits(e: Evidence, v: Verdict) -> None:
             if ack.node == node and spell.start < ack.received < spell.end
         )
         for start, end in pairwise([spell.start, *times, spell.end]):
-            in_time = e.timeline.within(LONGEST_GAP, start, end)
+            in_time = e.timeline.stalls.within(
+                LONGEST_GAP, start, end, {node, *e.timeline.leading(start, end)}
+            )
             v.expect(in_time, f"{node} acknowledged no write from {start:.3f} to {end:.3f}")
 
 
@@ -110,7 +114,7 @@ def overload_serves_reads(e: Evidence, v: Verdict) -> None:
     reads = [read.request for read in e.reads if read.request.connection not in writing]
     for read in _during(e, "overload", reads):
         refused = read.error in (*SHED, "LAGGING", "UNAVAILABLE")
-        excused = refused and e.timeline.excuses(2, read.sent - 5, read.received)
+        excused = refused and e.timeline.excuses(2, read.sent - 5, read)
         v.expect(not refused or excused, read, tested=not read.error)
 
 
@@ -121,7 +125,7 @@ def overload_reads_promptly(e: Evidence, v: Verdict) -> None:
     for spell in e.timeline.events("overload"):
         for read in reads:
             if spell.start < read.sent < spell.end - PROMPTLY:
-                v.expect(e.timeline.within(PROMPTLY, read.sent, read.received), read)
+                v.expect(e.timeline.served_within(PROMPTLY, read.sent, read), read)
 
 
 @promise(nodes=3)
@@ -148,7 +152,7 @@ def failover_is_no_overload(e: Evidence, v: Verdict) -> None:
             if copy.node != lost.node and lost.start < copy.sent < lost.end:
                 shed = copy.error == "OVERLOADED"
                 spare = GIVEN_UP_AFTER - ABOUT_ONE_LEASE * e.settings.lease
-                excused = shed and e.timeline.excuses(spare, lost.start, copy.received)
+                excused = shed and e.timeline.excuses(spare, lost.start, copy)
                 held = copy.received - copy.sent > e.settings.lease / 4
                 v.expect(not shed or excused, copy, lost, tested=held and not copy.error)
 
@@ -160,9 +164,8 @@ def overload_renews_pins(e: Evidence, v: Verdict) -> None:
     for spell in e.timeline.events("overload"):
         for renewal in renewals:
             if spell.start < renewal.sent < spell.end - PROMPTLY:
-                took = renewal.received - renewal.sent
-                in_time = e.timeline.within(PROMPTLY, renewal.sent, renewal.received)
-                v.expect(in_time and (renewal.error in (None, "NOPIN") or took > PROMPTLY), renewal)
+                in_time = e.timeline.served_within(PROMPTLY, renewal.sent, renewal)
+                v.expect(in_time and renewal.error in (None, "NOPIN"), renewal)
 
 
 @promise(nodes=3)
@@ -173,7 +176,7 @@ def overload_ends(e: Evidence, v: Verdict) -> None:
         for copy in copies:
             if spell.start + RELIEVED_WITHIN < copy.sent < spell.end:
                 shed = copy.error in SHED
-                excused = shed and e.timeline.excuses(RELIEVED_WITHIN, spell.start, copy.received)
+                excused = shed and e.timeline.excuses(RELIEVED_WITHIN, spell.start, copy)
                 v.expect(not shed or excused, copy, spell, tested=not copy.error)
 
 
@@ -185,7 +188,10 @@ def reads_fail_together(e: Evidence, v: Verdict) -> None:
             failed = [r for r in pipeline if r.error not in (None, SILENCE, CLOSED)]
             in_vain = sum(r.received - e.timeline.turn[r] for r in failed)
             served = pipeline[-1].received - pipeline[0].written - in_vain
-            in_time = e.timeline.within(
-                SHARED_WAIT + served, pipeline[0].written, pipeline[-1].received
+            in_time = e.timeline.stalls.within(
+                SHARED_WAIT + served,
+                pipeline[0].written,
+                pipeline[-1].received,
+                e.timeline.ends(pipeline[0]),
             )
             v.expect(in_time, f"waited {in_vain:.2f} s", pipeline[0], tested=len(failed) > 1)
