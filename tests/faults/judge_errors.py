@@ -33,7 +33,7 @@ from .history import (
 from .judge_cluster import stalled
 from .oracle import Oracle
 from .timeline import Timeline, by_second
-from .troubles import PAUSES, Need, Trouble
+from .troubles import PAUSES, STORE_CUTS, Need, Trouble
 
 MAX_LAG = 5 * SECOND
 _MAX_WAIT = 4 * SECOND
@@ -50,8 +50,6 @@ _VERDICTS = {
     "TOOOLD": (Read, Page, Pin, Write, Digest, Listing),
     "NOPIN": (Repin,),
 }
-# No fault of the run loses an object, so none excuses an error that says that one is gone.
-_GONE = re.compile("missing")
 _NO_SUCCESSOR = re.compile("may lead|did not take over|no other node took over")
 
 
@@ -135,8 +133,6 @@ class ErrorJudge:
     def _has_cause(self, event: Exchange, given_from: int) -> bool:
         """The node gave the error no sooner than `given_from`."""
         call = event.call
-        if _GONE.search(call.message):
-            return False
         if isinstance(event, Stepdown) and call.error == "ERR":
             # The successor may be any node.
             others = (t for t in self._during(call.sent, call.done) if not _is_own(event, t))
@@ -180,18 +176,18 @@ def _may_write(event: Exchange) -> bool:
 
 def _leaves_unavailable(trouble: Trouble, event: Exchange) -> bool:
     call, cause = event.call, trouble.cause
-    if isinstance(event, Checkpoint) or (_may_write(event) and call.moved >= _UPLOADED_BYTES):
-        # An upload needs the store, and is refused if its node was behind when it began.
-        return trouble.lacks != Need.NOTHING
+    own = cause if isinstance(cause, Fault) and call.node in cause.nodes else None
     # A node that was paused in the middle of a fetch wakes to find its time gone.
-    interrupted = (
-        isinstance(cause, Fault)
-        and cause.kind in PAUSES
-        and call.node in cause.nodes
-        and call.sent <= cause.effective
-    )
+    interrupted = bool(own and own.kind in PAUSES and call.sent <= own.effective)
     # A store that is silent says nothing, so the node must have waited for it.
     waited = call.done - call.sent >= _LEAST_PATIENCE
+    if "missing" in call.message:
+        # No fault loses an object. One that was collected fails a read only if the others went on
+        # while this node alone was held up, for all the time that it had to try again.
+        return waited and (interrupted or bool(own and own.kind in STORE_CUTS))
+    if isinstance(event, Checkpoint) or (_may_write(event) and call.moved >= _UPLOADED_BYTES):
+        # An upload needs the store, and is refused if its node was behind when it began.
+        return True
     return waited and (interrupted or Need.STORE in trouble.lacks)
 
 
