@@ -20,20 +20,36 @@ constexpr size_t kQueuedLines = 1024;
 constexpr Duration kBlockedAfter = 1s;
 constexpr Duration kDrainCheckInterval = 2ms;
 
-// Never destroyed, because that would wait for its thread.
-std::shared_ptr<spdlog::details::thread_pool>* writer = nullptr;
-
-std::shared_ptr<spdlog::logger> QueuedLogger(spdlog::sink_ptr sink) {
-  return std::make_shared<spdlog::async_logger>("varve", std::move(sink), *writer,
-                                                spdlog::async_overflow_policy::overrun_oldest);
-}
-
 // SIGINT and SIGTERM are for the main thread, and a closed pipe must not end the process.
 void BlockSignals() {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
 }
+
+struct Writer {
+  using Logger = std::shared_ptr<spdlog::logger>;
+
+  Logger Queued(spdlog::sink_ptr sink) const {
+    return std::make_shared<spdlog::async_logger>("varve", std::move(sink), queue,
+                                                  spdlog::async_overflow_policy::overrun_oldest);
+  }
+  Logger Plain(std::FILE* file) const {
+    using Sink = spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>;
+    Logger plain = Queued(std::make_shared<Sink>(file));
+    plain->set_pattern("%v");
+    return plain;
+  }
+
+  std::shared_ptr<spdlog::details::thread_pool> queue =
+      std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1, BlockSignals);
+  Logger log = Queued(spdlog::default_logger()->sinks().front());
+  Logger output = Plain(stdout);
+  Logger errors = Plain(stderr);
+};
+
+// Never destroyed, because that would wait for its thread.
+const Writer* writer = nullptr;
 
 // In place of the standard handler, which writes to standard error itself.
 [[noreturn]] void AbortOnTerminate() {
@@ -53,8 +69,8 @@ void StartLogging() {
 }
 
 void LogInBackground() {
-  writer = new auto(std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1, BlockSignals));
-  spdlog::set_default_logger(QueuedLogger(spdlog::default_logger()->sinks().front()));
+  writer = new Writer;
+  spdlog::set_default_logger(writer->log);
   std::set_terminate(AbortOnTerminate);
 }
 
@@ -63,21 +79,18 @@ void PrintLine(std::FILE* file, std::string_view text) {
     std::ignore = std::fflush(stdout);  // The two streams may be one file.
     return fmt::print(file, "{}\n", text);
   }
-  using Sink = spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>;
-  const std::shared_ptr<spdlog::logger> plain = QueuedLogger(std::make_shared<Sink>(file));
-  plain->set_pattern("%v");
-  plain->info(text);
+  (file == stdout ? writer->output : writer->errors)->info(text);
 }
 
 bool DrainLog() {
   if (writer == nullptr) return true;
   spdlog::set_level(spdlog::level::off);
   // This leaves the queue only once the line before it has been written.
-  spdlog::default_logger()->flush();
-  size_t queued = (*writer)->queue_size();
+  writer->log->flush();
+  size_t queued = writer->queue->queue_size();
   for (Duration waited{}; queued > 0 && waited < kBlockedAfter;) {
     std::this_thread::sleep_for(kDrainCheckInterval);
-    const size_t before = std::exchange(queued, (*writer)->queue_size());
+    const size_t before = std::exchange(queued, writer->queue->queue_size());
     waited = queued < before ? Duration() : waited + kDrainCheckInterval;
   }
   return queued == 0;
@@ -87,7 +100,8 @@ void Abort(std::string_view last_words) {
   // Other threads' lines must not push the last words out of the queue.
   spdlog::set_level(spdlog::level::off);
   PrintLine(stderr, last_words);
-  DrainLog();
+  // abort may flush the streams, and does under the sanitizers.
+  if (!DrainLog()) std::ignore = std::raise(SIGABRT);
   std::abort();
 }
 

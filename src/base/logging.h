@@ -14,7 +14,7 @@ void StartLogging();
 // is full. Call it once, before other threads start.
 void LogInBackground();
 
-// Adds a newline. Any thread may call.
+// To stdout or stderr, with a newline. Any thread may call.
 void PrintLine(std::FILE* file, std::string_view text);
 
 // For a process that is about to end: waits until the queue has been written. Returns false if the
