@@ -40,6 +40,7 @@ These come from reading. None was reproduced.
 - **F7.** A node that has heard no leader since it started takes its election for a cold start, and
   steps to its own clock even if other nodes are live. So does a leader that nobody reaches in its
   first 2 s. Pins, tokens and history survive a step, but timestamps then run ahead of wall time.
+  That was later reproduced as a wrong answer, and fixed: see `wrong-clocks.md`.
 
 Three more were on this list, and have been fixed since.
 

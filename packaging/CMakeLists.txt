@@ -6,6 +6,8 @@ install(DIRECTORY ../docs TYPE DOC COMPONENT program)
 
 # These name absolute paths and a system user, so only the Debian package has them.
 install(FILES varve.service DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES 60-varve-host-clock.rules DESTINATION /lib/udev/rules.d COMPONENT service
+        EXCLUDE_FROM_ALL)
 install(FILES varve.toml DESTINATION /etc/varve COMPONENT service EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)

@@ -10,7 +10,7 @@ struct Connection::Socket {
   Promise<Unit> hung_up;
 };
 
-Connection::Connection(Machine& machine) {
+Connection::Connection(Machine& machine) : machine_(machine) {
   if (!machine.serving()) return;
   auto socket = std::make_shared<Socket>();
   socket_ = socket;
@@ -33,11 +33,11 @@ void Connection::Send(Request request) {
 Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
-  const World& world = Process::Current().world();
-  Send([command = std::move(command), reply = std::move(reply), &world, sent = world.now()](
-           Session& session, TaskScope& writes) mutable {
+  Send([command = std::move(command), reply = std::move(reply), &machine = machine_,
+        sent = machine_.process().Now()](Session& session, TaskScope& writes) mutable {
     // The real server refuses these above its sessions (W6).
-    const bool stale = world.now() - sent > kLongPause;
+    const bool stale =
+        Now() - sent > kLongPause || sent <= machine.node().freezes().long_noticed_at();
     Future<Result<Receipt>> receipt =
         stale ? Future<Result<Receipt>>::Ready(
                     Error{ErrorCode::kLagging, "the write waited through a long pause"})

@@ -54,6 +54,7 @@ class Connection {
   static Task<> Overlap(TaskScope& scope, Task<> task);
   void Send(Request request);
 
+  Machine& machine_;
   // Owned by the serving end.
   std::weak_ptr<Socket> socket_;
 };

@@ -22,6 +22,8 @@ struct NodeOptions {
   // Otherwise all of the node's executors are one and the same.
   bool separate_threads = true;
   ClockError clock;
+  // Whether it can read a clock that runs on while it is frozen.
+  bool host_clock = false;
 };
 
 // All that a cluster's machines share: a world, a network, and a store on which `init` has run.

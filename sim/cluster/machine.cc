@@ -56,6 +56,7 @@ void Machine::Start() {
                            .disk_unit_bytes = options_.disk_unit_bytes,
                            .peers = {run.transport.get(), &protocol, name_}},
                           run.disk ? GuardAgainstHangs(run.disk) : nullptr);
+  const auto host_clock = [&outside = deployment_.outside()] { return outside.WallTime(); };
   run.node = std::make_unique<Node>(
       NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},
                       .transport = run.transport.get(),
@@ -63,7 +64,8 @@ void Machine::Start() {
                       .background = thread(),
                       .flush = thread(),
                       .compaction = thread(),
-                      .compressors = {thread(), thread()}},
+                      .compressors = {thread(), thread()},
+                      .host_clock = options_.host_clock ? host_clock : HostClock()},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);
   protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
 }

@@ -38,12 +38,17 @@ class Process::Thread : public Executor {
     const size_t timer = free_timers_.back();
     free_timers_.pop_back();
     timers_[timer] = std::move(callback);
-    process_.world_.At(process_.TrueTimeOf(when), [this, timer] { Fire(timer); });
+    Schedule(timer, when);
   }
 
   Instant Now() const override { return process_.Now(); }
   Timestamp WallTime() const override { return process_.WallTime(); }
   uint64_t Random() override { return process_.world_.random().Next(); }
+
+  void Resume() {
+    for (const auto& [timer, when] : std::exchange(stopped_timers_, {})) Schedule(timer, when);
+    Wake();
+  }
 
   void Wake() {
     if (ready_.empty() || std::exchange(waking_, true)) return;
@@ -61,8 +66,14 @@ class Process::Thread : public Executor {
   }
 
  private:
-  void Fire(size_t timer) {
+  void Schedule(size_t timer, Instant when) {
+    process_.world_.At(process_.TrueTimeOf(when), [this, timer, when] { Fire(timer, when); });
+  }
+
+  void Fire(size_t timer, Instant when) {
     if (!process_.alive_) return;
+    if (process_.stopped_at_) return stopped_timers_.push_back({timer, when});
+    if (Now() < when) return Schedule(timer, when);
     ready_.push_back(std::move(timers_[timer]));
     free_timers_.push_back(timer);
     RunReady();
@@ -82,6 +93,7 @@ class Process::Thread : public Executor {
   // Kept here and not in the world's events, so that a crash destroys them at once.
   std::vector<Callback> timers_;
   std::vector<size_t> free_timers_;
+  std::vector<std::pair<size_t, Instant>> stopped_timers_;
   bool waking_ = false;
 };
 
@@ -101,9 +113,16 @@ Executor& Process::executor() const { return *threads_.front(); }
 
 Executor& Process::AddExecutor() { return *threads_.emplace_back(std::make_unique<Thread>(*this)); }
 
+void Process::PauseWithClock() {
+  paused_ = true;
+  stopped_at_ = Now();
+}
+
 void Process::Resume() {
   paused_ = false;
-  for (const auto& thread : threads_) thread->Wake();
+  if (const auto stopped_at = std::exchange(stopped_at_, std::nullopt))
+    origin_ -= Now() - *stopped_at;
+  for (const auto& thread : threads_) thread->Resume();
 }
 
 void Process::Crash() {
@@ -112,7 +131,7 @@ void Process::Crash() {
 }
 
 Instant Process::Now() const {
-  return origin_ + Scale(world_.now(), kMillion + error_.drift_ppm, kMillion);
+  return stopped_at_.value_or(origin_ + Scale(world_.now(), kMillion + error_.drift_ppm, kMillion));
 }
 
 Timestamp Process::WallTime() const {

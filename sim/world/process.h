@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ class Process {
 
   // Like SIGSTOP and SIGCONT. The clocks go on.
   void Pause() { paused_ = true; }
+  // Like suspending a virtual machine: the monotonic clock stands still too, until Resume.
+  void PauseWithClock();
   void Resume();
   bool paused() const { return paused_; }
 
@@ -49,6 +52,7 @@ class Process {
   std::string name_;
   ClockError error_;
   Instant origin_;
+  std::optional<Instant> stopped_at_;  // While the monotonic clock stands still.
   bool paused_ = false;
   bool alive_ = true;
   std::vector<std::unique_ptr<Thread>> threads_;

@@ -50,6 +50,8 @@ class SimStore::Client : public Store {
                                [&store = store_, names](Request&) { return store.Delete(names); });
   }
 
+  std::optional<Timestamp> date() const override { return store_.process_.WallTime(); }
+
  private:
   SimStore& store_;
   Process& process_;

@@ -9,6 +9,7 @@
 #include "admin/tree_writer.h"
 #include "client/progress_bar.h"
 #include "leader/jobs/fetch_values.h"
+#include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
 
@@ -98,9 +99,9 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts,
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
   CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(*source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
-  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
-      store, identity.id, source.checkpoint->manifest().cut.state.settings,
-      std::max(at, Executor::Current().WallTime()), at, restored->manifest().tree));
+  CO_RETURN_IF_ERROR(
+      co_await WriteFirstRoot(store, identity.id, source.checkpoint->manifest().cut.state.settings,
+                              std::max(at, EarlierDate(store)), at, restored->manifest().tree));
   co_return RestoreReport{at, rows};
 }
 

@@ -27,6 +27,8 @@ constexpr Duration TransferTime(uint64_t bytes) { return 500ms * (bytes / kMiB);
 inline constexpr Duration kTransferTimeout = 40s;
 // Tokens are promised for 60 s. The rest covers a copy that is on its way when they end.
 inline constexpr Duration kTokenLifetime = 60s + kLongPause + kTransferTimeout;
+// Within this, the cluster's clock counts as showing the date.
+inline constexpr Duration kClockTolerance = 1s;
 // A timestamp further than this ahead of the cluster's clock is refused, not waited for.
 inline constexpr Duration kMaxFuture = 2s;
 

@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/limits.h"
 #include "cli/store_wait.h"
+#include "net/host_clock.h"
 
 namespace varve {
 namespace {
@@ -104,7 +105,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                                                .background = &background_,
                                                .flush = &flush_,
                                                .compaction = &compaction_,
-                                               .compressors = AddressesOf<Executor>(compressors_)},
+                                               .compressors = AddressesOf<Executor>(compressors_),
+                                               .host_clock = OpenHostClock()},
                                ports.self, tuning);
   });
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Unit>(

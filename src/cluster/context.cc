@@ -31,9 +31,10 @@ void NodeShared::SetMembers(std::vector<Member> members) {
 NodeContext::NodeContext(NodeShared& shared)
     : shared(shared),
       roots(*shared.environment.storage.store, shared.environment.storage.cluster),
-      forwarder(shared.views, shared.tuning),
+      forwarder(shared.views, shared.freezes, shared.tuning),
       replica(shared.environment, shared.tuning, shared.views, roots,
-              {.on_verdicts =
+              {.on_stamp = [&shared](ClusterTime time) { shared.freezes.CheckStamp(time); },
+               .on_verdicts =
                    [this](const std::vector<Verdict>& verdicts) { forwarder.OnVerdicts(verdicts); },
                .on_fence =
                    [this] {

@@ -68,7 +68,8 @@ void Downstream::Push(const Confirmation& confirmation) {
 }
 
 void Downstream::AnnounceLull(Instant end) {
-  const Bytes message = Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end)}));
+  const Bytes message =
+      Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end), Elapsed(Now(), end)}));
   for (Peer& peer : peers_) {
     if (peer.subscribed) Send(peer, message);
   }
@@ -175,16 +176,17 @@ void Downstream::SendPiece(Peer& peer) {
 }
 
 void Downstream::Reply(Peer& peer) {
-  const View& view = node_.replica.view();
+  node_.shared.freezes.CheckHostClock();
+  const ViewPtr view = node_.shared.views.Load();
   const Instant now = Now();
   peer.awaits_reply =
-      now >= view.freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
+      now >= view->freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
   if (peer.awaits_reply || !peer.report) {
     PROBE("downstream.probe_waits_for_lease");
     return;
   }
   Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
-                                          view.EstimateTime(now),
+                                          view->EstimateTime(now),
                                           kProbeSpacingPerFollower * std::ssize(peers_),
                                           TimeAt(now), !peer.subscribed && BackedUp()})));
 }
@@ -305,14 +307,18 @@ Holds Downstream::holds() const {
   return oldest;
 }
 
-std::vector<Timestamp> Downstream::wall_times() const {
-  std::vector<Timestamp> times = {Executor::Current().WallTime()};
+std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
+  const Duration own = Executor::Current().WallTime() - now;
+  std::vector<ClockLead> leads = {{own, own}};
   for (const Peer& peer : peers_) {
     // A node that has lately gone quiet still counts, or a leader that is cut off would be its own
     // majority.
-    if (peer.report) times.push_back(peer.report->wall_time + Elapsed(peer.heard_at, Now()));
+    if (!peer.report) continue;
+    const Timestamp wall_time = peer.report->wall_time;
+    leads.push_back({.least = wall_time + Elapsed(peer.heard_at, Now()) - now,
+                     .most = wall_time - peer.report->cluster_time});
   }
-  return times;
+  return leads;
 }
 
 Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {

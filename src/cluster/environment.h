@@ -4,6 +4,7 @@
 
 #include "base/executor.h"
 #include "base/transport.h"
+#include "cluster/freezes.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -21,6 +22,7 @@ struct NodeEnvironment {
   Executor* compaction = nullptr;
   // Help with both when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
+  HostClock host_clock;  // May be null.
 };
 
 }  // namespace varve

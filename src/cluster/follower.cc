@@ -58,6 +58,9 @@ Task<> Follower::Run() {
       }
       polled_at_ = kLongAgo;
     }
+    if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
+      node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at);
+    }
     if (at_tail.ok()) {
       backoff = first_pauses;
       ComplainIfUnheard();

@@ -32,8 +32,9 @@ Error Overloaded(std::string_view why) {
 
 }  // namespace
 
-Forwarder::Forwarder(const ViewCell& views, const Tuning& tuning)
+Forwarder::Forwarder(const ViewCell& views, const Freezes& freezes, const Tuning& tuning)
     : views_(views),
+      freezes_(freezes),
       limit_bytes_(tuning.queue_bytes),
       most_share_(static_cast<int64_t>(tuning.window_spare_bytes)),
       origin_(Executor::Current().Random()),
@@ -87,6 +88,12 @@ void Forwarder::OnCarried(uint64_t mark, Duration least_round_trip) {
   if (!held_.empty()) SendFrom(last_sequence_ + 1);
 }
 
+Instant Forwarder::Deadline(const Pending& pending) const {
+  const Submission& submission = pending.submission;
+  return submission.arrived <= freezes_.long_noticed_at() ? submission.arrived
+                                                          : submission.deadline;
+}
+
 void Forwarder::Number(Pending pending) {
   pending.submission.proposal.id = {origin_, ++last_sequence_};
   pending_bytes_ += pending.bytes;
@@ -112,14 +119,14 @@ bool Forwarder::IsLate(const Pending& held, Instant now) const {
   const Duration usual = window_.time_to_judge();
   const Duration needed = now < missed_at_ + kMissMemory ? std::min(2 * usual, kMostTimeAfterMiss)
                                                          : std::min(usual, kMostTimeToJudge);
-  return now + needed >= held.submission.deadline - kVerdictTime;
+  return now + needed >= Deadline(held) - kVerdictTime;
 }
 
 void Forwarder::FillWindow() {
   const Instant now = Now();
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
-    if (now >= next.submission.deadline - kVerdictTime) {
+    if (now >= Deadline(next) - kVerdictTime) {
       PROBE("forwarder.held_too_long");
       missed_at_ = now;
       Refuse(next, TooLate(next));
@@ -156,7 +163,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < kMessageBytes; ++next) {
       Pending& pending = next->second;
-      const Duration left = Elapsed(now, pending.submission.deadline) - kVerdictTime;
+      const Duration left = Elapsed(now, Deadline(pending)) - kVerdictTime;
       // One that was sent before goes again however late, to be refused in its place in the order.
       if (left <= 0s && !pending.sent) continue;
       if (pending.sent) PROBE("forwarder.resent_in_epoch");
@@ -246,8 +253,8 @@ Error Forwarder::TooLate(const Pending& unsent) const {
 
 void Forwarder::Expire(std::deque<Pending>& unsent, Instant due_by) {
   std::erase_if(unsent, [&](const Pending& held) {
-    if (held.submission.deadline <= due_by) Refuse(held, TooLate(held));
-    return held.submission.deadline <= due_by;
+    if (Deadline(held) <= due_by) Refuse(held, TooLate(held));
+    return Deadline(held) <= due_by;
   });
 }
 
@@ -257,7 +264,7 @@ Task<> Forwarder::ExpireLoop() {
     co_await Sleep(kExpiryInterval);
     const Instant now = Now();
     for (auto next = pending_.begin(); next != pending_.end();) {
-      if (now < next->second.submission.deadline) {
+      if (now < Deadline(next->second)) {
         ++next;
       } else if (next->second.sent) {
         next = Answer(next, Unknown("the leader's verdict did not arrive in time"));

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/async.h"
+#include "cluster/freezes.h"
 #include "cluster/link_window.h"
 #include "cluster/messages.h"
 #include "cluster/write_window.h"
@@ -19,6 +20,8 @@ namespace varve {
 // A client's command, handed from a serving thread to the protocol thread.
 struct Submission {
   Proposal proposal;
+  // It had reached this process by then.
+  Instant arrived;
   Instant deadline;
   // It may be refused early while the cluster is overloaded. See PipelineDepth.
   bool surplus = false;
@@ -33,7 +36,7 @@ class Forwarder {
   using Channel = std::function<void(Forward)>;
   enum class Route : uint8_t { kLocal, kLink };
 
-  Forwarder(const ViewCell& views, const Tuning& tuning);
+  Forwarder(const ViewCell& views, const Freezes& freezes, const Tuning& tuning);
 
   void Submit(std::vector<Submission> submissions);
 
@@ -73,6 +76,8 @@ class Forwarder {
   };
   using PendingMap = std::map<uint64_t, Pending>;
 
+  // It has passed if the command may have waited through a long freeze (F10).
+  Instant Deadline(const Pending& pending) const;
   void Number(Pending pending);
   // Whether the leader will set the next commit aside: to look up its keys, or behind one of its
   // connection's that needs that. Their waits are no queue, and must hold up nobody else (W3).
@@ -92,6 +97,7 @@ class Forwarder {
   Task<> ExpireLoop();
 
   const ViewCell& views_;
+  const Freezes& freezes_;
   size_t limit_bytes_;
   int64_t most_share_;
   uint64_t origin_;

@@ -82,6 +82,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
+  node_.shared.freezes.SetReference(closed, confirmation.began);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },

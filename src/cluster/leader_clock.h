@@ -17,7 +17,9 @@ class LeaderClock {
     // A probe that was slow to arrive can tell less than the one before it.
     known_at_ = std::max(asked_at, NoLaterThan(time));
     known_ = time;
+    asked_at_ = asked_at;
   }
+  Instant asked_at() const { return asked_at_; }
 
   // Until this node's clock says the result, the leader's has not reached `time`.
   Instant NoLaterThan(LeaderTime time) const {
@@ -30,6 +32,7 @@ class LeaderClock {
  private:
   LeaderTime known_;
   Instant known_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
 };
 
 }  // namespace varve

@@ -14,13 +14,17 @@ bool IsSound(const Forward& forward) {
 }
 
 bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok(); }
-bool IsSound(const Probe& probe) { return varve::IsSound(probe.wall_time); }
+bool IsSound(const Probe& probe) {
+  return varve::IsSound(probe.wall_time) && varve::IsSound(probe.cluster_time);
+}
 bool IsSound(LeaderTime time) {
   return time.since_start >= 0s && time.since_start <= std::chrono::years(100);
 }
 // Its record is checked as a stored one is, but a follower counts on from its slot before that.
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
-bool IsSound(const Lull& lull) { return IsSound(lull.end); }
+bool IsSound(const Lull& lull) {
+  return IsSound(lull.end) && lull.length >= 0s && lull.length <= kLongestLease;
+}
 bool IsSound(const ProbeReply& reply) {
   return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min &&
          IsSound(reply.sent_at);

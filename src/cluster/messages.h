@@ -27,6 +27,8 @@ struct Probe {
   Slot applied;
   // How much longer than their least the sender's round trips now take.
   Duration queued{};
+  // The cluster's clock had reached this when `wall_time` was read.
+  Timestamp cluster_time;
 };
 
 // Every link carries all of its origin's undecided proposals, in order of sequence. So the leader
@@ -78,6 +80,8 @@ struct ProbeReply {
 struct Lull {
   Slot confirmed;
   LeaderTime end;
+  // It was announced this long before its end.
+  Duration length{};
 };
 
 struct Roster {

@@ -15,6 +15,7 @@ Counter elections_won("elections_won", "Epochs that this node has led");
 
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kRetirePatience = 3s;
+constexpr Duration kHostClockInterval = 50ms;
 
 // Tells `role` of the replica's events while the result lives.
 auto Assume(NodeContext& context, Role& role) {
@@ -43,6 +44,7 @@ Task<Status> Node::Start() {
   if (const std::string address = view()->leadership->peer_address; !address.empty()) {
     shared_->environment.storage.cache->MeetAt(address);
   }
+  if (freezes().has_host_clock()) tasks_.Spawn(WatchHostClock());
   tasks_.Spawn(Run());
   co_return kOk;
 }
@@ -63,6 +65,10 @@ Task<> Node::Run() {
     const std::string reason = co_await leader.Run();
     spdlog::info("{} no longer leads epoch {}: {}", self().name, epoch, reason);
   }
+}
+
+Task<> Node::WatchHostClock() const {
+  for (;; co_await Sleep(kHostClockInterval)) freezes().CheckHostClock();
 }
 
 Task<> Node::Retire() {
@@ -89,6 +95,7 @@ void Node::Submit(std::vector<Submission> submissions) {
 }
 
 const Member& Node::self() const { return shared_->self; }
+Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
 std::vector<Member> Node::members() const { return shared_->members(); }
 

@@ -39,6 +39,7 @@ class Node {
   ViewPtr view() const;
   // The live nodes, as the leader last told them, itself included.
   std::vector<Member> members() const;
+  Freezes& freezes() const;
   // Pickups since the node started.
   uint64_t checkpoints_adopted() const { return view()->pickups; }
 
@@ -46,6 +47,7 @@ class Node {
   friend class Gateway;
 
   Task<> Run();
+  Task<> WatchHostClock() const;
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);
 

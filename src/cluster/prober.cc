@@ -57,7 +57,8 @@ Probe Prober::Next() {
           Executor::Current().WallTime(),
           for_read,
           node_.replica.applied_slot(),
-          std::max<Duration>(round_trip - least_round_trip_, 0s)};
+          std::max<Duration>(round_trip - least_round_trip_, 0s),
+          node_.replica.view().EstimateTime(probed_at_).ts};
 }
 
 void Prober::OnLinkBroken() {
@@ -76,7 +77,13 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   const uint64_t forwarded = unanswered_.front().forwarded;
   unanswered_.pop_front();
   spacing_ = reply.spacing;
-  leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
+  Freezes& freezes = node_.shared.freezes;
+  CheckForFreeze(reply.sent_at);
+  freezes.CheckStamp(reply.clock);
+  freezes.SetReference(reply.clock, sent_at);
+  if (sent_at > freezes.noticed_at()) {
+    leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
+  }
   if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
   uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
   if (marks_.size() == kMaxUncredited) marks_.pop_back();
@@ -91,7 +98,18 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   return round_trip_;
 }
 
+void Prober::CheckForFreeze(LeaderTime passed) {
+  Freezes& freezes = node_.shared.freezes;
+  if (leader_clock_.asked_at() <= freezes.noticed_at()) leader_clock_ = {};
+  const Duration lost = Elapsed(Now(), leader_clock_.NoLaterThan(passed));
+  if (lost <= 0s || PLANTED_BUG("freeze_unnoticed")) return;
+  PROBE("freezes.shown_by_leaders_clock");
+  freezes.Report(lost);
+  leader_clock_ = {};
+}
+
 void Prober::OnLull(const Lull& lull) {
+  CheckForFreeze({lull.end.epoch, lull.end.since_start - lull.length});
   Freshness& freshness = node_.replica.freshness();
   // A node whose probes go unanswered is cut off, whatever it still hears (F3).
   const Instant end = std::min(leader_clock_.NoLaterThan(lull.end), freshness.vouched_at + kMaxLag);

@@ -48,6 +48,10 @@ class Prober {
     uint64_t forwarded = 0;
   };
 
+  // The leader's clock has passed this time. If it should not have yet, ours has stood still, and
+  // what was known of the leader's is forgotten (F10).
+  void CheckForFreeze(LeaderTime passed);
+
   NodeContext& node_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;

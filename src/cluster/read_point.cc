@@ -24,6 +24,16 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
                    lag / 1ms, kMaxLag / 1ms);
 }
 
+Error DoubtfulDate(Timestamp date, TimeSpan doubtful) {
+  const char* const why = doubtful.until == Timestamp::Max()
+                              ? "is ahead of the machines' clocks"
+                              : "was off the machines' clocks at that date";
+  return MakeError(ErrorCode::kInvalid,
+                   "the cluster's clock {}, so timestamp {} may not be the state at that date. "
+                   "Give a timestamp, or an age such as -30s",
+                   why, date);
+}
+
 // Until a leader has spoken to this node, only a log that is growing tells the time. A fence alone
 // does not: the batch before it is as old as the failover was long.
 std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
@@ -56,6 +66,9 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAt:
+      if (request.when.is_date && view.state->added->doubtful_dates.Contains(ts)) {
+        return DoubtfulDate(ts, view.state->added->doubtful_dates);
+      }
       break;
   }
   if (ts <= view.applied_ts()) return ts;

@@ -11,12 +11,15 @@ struct When {
 
   static When Latest() { return {Kind::kLatest}; }
   static When Recent() { return {Kind::kRecent}; }
-  static When At(Timestamp ts) { return {Kind::kAt, ts}; }
-  static When Ago(Duration ago) { return {Kind::kAgo, {}, ago}; }
+  static When At(Timestamp ts) { return {.kind = Kind::kAt, .ts = ts}; }
+  // A date stands for the same timestamp, unless the cluster's clock was wrong then (F9).
+  static When Date(Timestamp ts) { return {.kind = Kind::kAt, .is_date = true, .ts = ts}; }
+  static When Ago(Duration ago) { return {.kind = Kind::kAgo, .ago = ago}; }
 
   friend bool operator==(const When&, const When&) = default;
 
   Kind kind = Kind::kLatest;
+  bool is_date = false;
   Timestamp ts;
   Duration ago{};
 };

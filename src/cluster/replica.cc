@@ -107,6 +107,7 @@ void Replica::ApplyBatch(Batch& batch) {
   for (const Space space : {Space::kRows, Space::kTokens}) {
     open_generation_->Add(space, RowsOf(batch, space));
   }
+  handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
   if (batch.cut) {
@@ -184,6 +185,7 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   applied_slot_ = cut.slot;
   assembler_ = {};
   tailer_.Restart(root, cut.leadership.epoch);
+  handlers_.on_stamp(cut.time);
   view_.applied = cut.time;
   view_.applied_by = Now();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {

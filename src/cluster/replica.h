@@ -19,8 +19,10 @@ namespace varve {
 // ingest, picks up checkpoints, prunes, and publishes each result as a View.
 class Replica {
  public:
-  // Each runs after the View that shows its event has been published.
   struct Handlers {
+    // Runs before a View takes on a time from the log.
+    std::function<void(ClusterTime)> on_stamp;
+    // The rest run after the View that shows their event has been published.
     std::function<void(const std::vector<Verdict>&)> on_verdicts;
     std::function<void()> on_fence;
     // Records were passed over by a jump to a checkpoint, so their verdicts will never be seen.

@@ -50,7 +50,9 @@ class Session {
   // process. Pipelined LATEST reads then share one round trip to the leader. Without this call, a
   // request counts as arriving when it is made.
   void MarkArrival() {
+    gateway_.node().freezes().CheckHostClock();
     arrived_ = Now();
+    writes_.MarkArrival(*arrived_);
     first_since_arrival_ = true;
   }
 

@@ -46,7 +46,8 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   };
   Turn& turn = turns_.emplace_back();
   NodeShared& node = gateway_.shared();
-  Submission submission{.proposal = {.session = session_, .command = std::move(command)}};
+  Submission submission{.proposal = {.session = session_, .command = std::move(command)},
+                        .arrived = arrived_.value_or(now)};
   Proposal& proposal = submission.proposal;
   // Its turn comes only after the writes before it.
   const Instant turn_deadline = unanswered_.size() > 1

@@ -16,6 +16,8 @@ class WritePipeline {
  public:
   explicit WritePipeline(Gateway& gateway) : gateway_(gateway), session_(gateway.NextSessionId()) {}
 
+  // Every command up to the next such call has now reached this process.
+  void MarkArrival(Instant now) { arrived_ = now; }
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
 
   bool idle() const { return unanswered_.size() == 0; }
@@ -35,6 +37,7 @@ class WritePipeline {
   Gateway& gateway_;
   uint64_t session_;
   std::list<Turn> turns_;
+  std::optional<Instant> arrived_;
   Instant last_deadline_ = kLongAgo;
   PipelineDepth unanswered_;
   Signal drained_;

@@ -39,8 +39,8 @@ bool IsSound(const ClusterState& state) {
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
-         IsSound(state.last_step_ts) && state.pins.size() <= kMaxPins &&
-         std::ranges::all_of(state.pins, sound);
+         IsSound(state.last_step_ts) && IsSound(state.added->doubtful_dates.from) &&
+         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

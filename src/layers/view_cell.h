@@ -14,6 +14,11 @@ class ViewCell {
  public:
   void Publish(ViewPtr view);
 
+  // The monotonic clock missed `lost` at some time before `noticed_at`. Any thread may call. From
+  // now on, freshness that rests on an earlier moment counts as that much older, and grants no
+  // lease or lull (F10).
+  void Age(Instant noticed_at, Duration lost);
+
   ViewPtr Load() const;
   // Rises with each View. A Load after this call gives that View or a newer one.
   uint64_t version() const { return version_.load(std::memory_order_acquire); }
@@ -21,7 +26,11 @@ class ViewCell {
   Future<Unit> Changed(uint64_t seen);
 
  private:
+  void Replace(ViewPtr view, std::unique_lock<std::mutex> lock);
+
   mutable std::mutex mutex_;
+  Instant freeze_noticed_at_ = kLongAgo;
+  Duration lost_{};  // In the freezes that recent freshness may predate.
   ViewPtr view_;
   std::vector<Promise<Unit>> watchers_;
   alignas(64) std::atomic<uint64_t> version_ = 0;

@@ -14,6 +14,12 @@ struct Holds {
   Timestamp oldest_blob_ticket;
 };
 
+// Bounds on how far a wall clock is ahead of the cluster's.
+struct ClockLead {
+  Duration least{};
+  Duration most{};
+};
+
 // What the leader knows about the live nodes, itself included. Safety never rests on it.
 class Census {
  public:
@@ -23,7 +29,8 @@ class Census {
   virtual bool settled() const = 0;
   // The oldest of every node's.
   virtual Holds holds() const = 0;
-  virtual std::vector<Timestamp> wall_times() const = 0;
+  // One for each node, while the cluster's clock says `now`.
+  virtual std::vector<ClockLead> clock_leads(Timestamp now) const = 0;
   // The named node if it may lead, or for an empty name any other node that may. Fails with
   // kNoLeader if there is none so far, but the census is not settled.
   virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;

@@ -2,14 +2,27 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/executor.h"
+#include "base/hooks.h"
+#include "base/limits.h"
 
 namespace varve {
 namespace {
 
 // The clock runs at most one part in this many fast or slow.
 constexpr int kSlewDivisor = 200;
-constexpr Duration kStepThreshold = 1s;
+
+// More than half of the clocks lead by at least `least`, and more than half by at most `most`.
+ClockLead MajorityLead(std::vector<ClockLead>& leads) {
+  const auto lower = leads.begin() + (std::ssize(leads) - 1) / 2;
+  const auto upper = leads.begin() + std::ssize(leads) / 2;
+  std::ranges::nth_element(leads, lower, {}, &ClockLead::least);
+  const Duration least = lower->least;
+  std::ranges::nth_element(leads, upper, {}, &ClockLead::most);
+  return {least, std::max(least, upper->most)};
+}
 
 }  // namespace
 
@@ -30,21 +43,50 @@ ClusterTime ClusterClock::Next() {
   return {last_, origin_.gained};
 }
 
-bool ClusterClock::Follow(std::vector<Timestamp> wall_times, bool may_step) {
-  // More than half of the clocks are at or past the lower median.
-  const auto median = wall_times.begin() + (std::ssize(wall_times) - 1) / 2;
-  std::ranges::nth_element(wall_times, median);
-  const Duration behind = *median - Read().ts;
-  const Duration most = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
-  if (may_step && behind > kStepThreshold) return StepTo(*median);
-  Adjust(std::clamp(behind, -most, most));
-  return false;
+void ClusterClock::Resume(Timestamp date, const View& view, ClusterState& state) {
+  // The last leader's clock is a third opinion. A node that never heard one is starting cold.
+  const bool cold = !view.freshness.clock;
+  const Duration behind = (cold ? date : std::min(date, view.EstimateTime(Now()).ts)) - Read().ts;
+  if (behind > (cold ? 0s : kClockTolerance)) {
+    Adjust(behind);
+    // Before the first epoch there is no history for the step to put at risk.
+    if (view.leadership->epoch.number > 1) {
+      PROBE(cold ? "clock.cold_start_step" : "clock.stall_step");
+      state.last_step_ts = Read().ts;
+    }
+  }
+  in_time_ts_ = Read().ts;
 }
 
-bool ClusterClock::StepTo(Timestamp wall_time) {
-  const Duration behind = wall_time - Read().ts;
-  if (behind > 0s) Adjust(behind);
-  return behind > 0s;
+bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state) {
+  const ClockLead lead = MajorityLead(leads);
+  const Duration most_slew = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
+  TimeSpan& doubtful = state.added->doubtful_dates;
+  const TimeSpan before = doubtful;
+
+  if (may_step && lead.least > kClockTolerance) {
+    PROBE("clock.majority_step");
+    Adjust(lead.least);
+    state.last_step_ts = Read().ts;
+    // Commits made while it was behind would be found at dates before they were made.
+    doubtful = {before.until > state.horizon ? before.from : in_time_ts_, state.last_step_ts};
+  } else {
+    Adjust(std::clamp(std::clamp({}, lead.least, lead.most), -most_slew, most_slew));
+  }
+  if (lead.most <= kClockTolerance || doubtful != before) in_time_ts_ = Read().ts;
+
+  if (lead.most < -kClockTolerance) {
+    // Nothing shows since when: the wall clocks may have been as wrong until just now.
+    doubtful = {{}, Timestamp::Max()};
+    if (doubtful == before) return false;
+    PROBE("clock.found_ahead");
+    spdlog::warn(
+        "the cluster's clock is {} ms ahead of most wall clocks, so reads by date are refused",
+        -lead.most / 1ms);
+  } else if (doubtful.until == Timestamp::Max() && lead.least > -kClockTolerance / 2) {
+    doubtful.until = Read().ts;
+  }
+  return doubtful != before;
 }
 
 void ClusterClock::Adjust(Duration change) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "layers/view.h"
+#include "leader/census.h"
 
 namespace varve {
 
@@ -16,11 +17,13 @@ class ClusterClock {
   // Later than every timestamp given before, in this epoch or an earlier one.
   ClusterTime Next();
 
+  // Makes up, before the epoch's first timestamp, for time in which the log stood still. `date` has
+  // been reached by this machine's clock and by the store's.
+  void Resume(Timestamp date, const View& view, ClusterState& state);
+
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
-  // and `may_step`. True if it stepped.
-  bool Follow(std::vector<Timestamp> wall_times, bool may_step);
-  // True if the clock was behind.
-  bool StepTo(Timestamp wall_time);
+  // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.
+  bool Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state);
 
  private:
   void Adjust(Duration change);
@@ -29,6 +32,8 @@ class ClusterClock {
   Instant origin_at_;
   Instant followed_at_;
   Timestamp last_;
+  // When most wall clocks last showed that it was not behind.
+  Timestamp in_time_ts_;
 };
 
 }  // namespace varve

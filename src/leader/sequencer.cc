@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "base/units.h"
 #include "leader/retention.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -32,7 +33,8 @@ constexpr size_t kRecordBytesPerBucket = 48;
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
                      const Census& census, const Tuning& tuning, LogPosition first,
                      Handlers handlers)
-    : views_(views),
+    : store_(*storage.store),
+      views_(views),
       census_(census),
       tuning_(tuning),
       epoch_(first.epoch),
@@ -41,7 +43,6 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       state_(*views.Load()->state),
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket)),
       throttle_(tuning),
-      followed_at_(Now()),
       admission_(
           views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
@@ -60,13 +61,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                      error.code == ErrorCode::kExists ? "another node took over" : error.message;
                  Wake();
                }}) {
-  // A node that never heard a leader cannot know how long the log stood still: a cold start. Before
-  // the first epoch there is no history for the step to put at risk.
-  if (!views.Load()->freshness.clock && clock_.StepTo(Executor::Current().WallTime()) &&
-      epoch_.number > 1) {
-    PROBE("clock.cold_start_step");
-    state_.last_step_ts = clock_.Read().ts;
-  }
+  clock_.Resume(EarlierDate(store_), *views.Load(), state_);
 }
 
 Task<std::string> Sequencer::Run() {
@@ -232,13 +227,14 @@ void Sequencer::Seal() {
 void Sequencer::FollowWallClocks() {
   if (sealed_at_ - followed_at_ < kClockCheckInterval) return;
   followed_at_ = sealed_at_;
-  const std::vector<Timestamp> wall_times = census_.wall_times();
-  nodes_ = std::ssize(wall_times);
-  if (clock_.Follow(wall_times, census_.settled())) {
-    PROBE("clock.majority_step");
-    state_.last_step_ts = clock_.Read().ts;
-    state_changed_ = true;
+  const Timestamp now = clock_.Read().ts;
+  std::vector<ClockLead> leads = census_.clock_leads(now);
+  nodes_ = std::ssize(leads);
+  // Fewer than three clocks cannot outvote a wrong one.
+  if (const auto date = StoreDate(store_); date && nodes_ < 3) {
+    leads.push_back({*date - now, *date - now});
   }
+  state_changed_ |= clock_.Follow(std::move(leads), census_.settled(), state_);
 }
 
 void Sequencer::MarkCut(const View& view) {

@@ -61,6 +61,7 @@ class Sequencer {
   void MarkCut(const View& view);
   void OnConfirmed(const Confirmation& confirmation);
 
+  const Store& store_;
   const ViewCell& views_;
   const Census& census_;
   const Tuning& tuning_;
@@ -79,7 +80,7 @@ class Sequencer {
   Instant sealed_at_ = kLongAgo;
   int64_t nodes_ = 1;
   Duration create_time_{};  // A moving average.
-  Instant followed_at_;
+  Instant followed_at_ = kLongAgo;
   Instant horizons_moved_at_ = kLongAgo;
   bool cut_wanted_ = false;
   size_t cuts_in_flight_ = 0;

@@ -6,6 +6,7 @@
 #include "layers/checkpoint.h"
 #include "log/roots.h"
 #include "store/create.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -49,7 +50,7 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
 
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
   CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
-  const Timestamp now = Executor::Current().WallTime();
+  const Timestamp now = EarlierDate(store);
   co_return co_await WriteFirstRoot(store, identity.id, settings, now, now - settings.retention,
                                     {});
 }

@@ -16,7 +16,7 @@ Acceptor::Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler
     : service_(service),
       listener_(std::move(listener)),
       handler_(std::move(handler)),
-      pauses_([this] { stale_backlog_ = listener_->HasBacklog(); }) {
+      pauses_(service.node.freezes(), [this] { stale_backlog_ = listener_->HasBacklog(); }) {
   listener_->Start([this](Descriptor socket) { OnSocket(std::move(socket)); });
 }
 

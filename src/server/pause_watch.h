@@ -2,19 +2,27 @@
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "cluster/freezes.h"
 
 namespace varve::resp {
 
-// Notices that its executor has not run for kLongPause, as when the process was stopped (W6).
+// Notices that its executor has not run for kLongPause, as when the process was stopped or
+// the machine frozen (W6).
 class PauseWatch {
  public:
-  explicit PauseWatch(Callback on_pause) : on_pause_(std::move(on_pause)) { tasks_.Spawn(Tick()); }
+  PauseWatch(const Freezes& freezes, Callback on_pause)
+      : freezes_(freezes), on_pause_(std::move(on_pause)) {
+    tasks_.Spawn(Tick());
+  }
 
   // Calls `on_pause`, and returns true, if a long pause has ended that was not yet noticed. Other
   // work may run before the next tick, so whatever must not act on stale input calls this first.
   bool Check() {
     const Instant now = Now();
-    const bool paused = now - std::exchange(last_awake_, now) > kLongPause;
+    const Instant thawed_at = freezes_.long_noticed_at();
+    const bool paused = now - last_awake_ > kLongPause || thawed_at != thawed_at_;
+    last_awake_ = now;
+    thawed_at_ = thawed_at;
     if (paused) on_pause_();
     return paused;
   }
@@ -29,8 +37,10 @@ class PauseWatch {
     }
   }
 
+  const Freezes& freezes_;
   Callback on_pause_;
   Instant last_awake_ = Now();
+  Instant thawed_at_ = freezes_.long_noticed_at();
   TaskScope tasks_;
 };
 

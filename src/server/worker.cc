@@ -19,7 +19,9 @@ Counter evicted_connections("evicted_connections",
 }  // namespace
 
 Worker::Worker(Service& service)
-    : service_(service), gateway_(service.node), pauses_([this] { OnPause(); }) {
+    : service_(service),
+      gateway_(service.node),
+      pauses_(service.node.freezes(), [this] { OnPause(); }) {
   tasks_.Spawn(Patrol());
 }
 
@@ -30,7 +32,8 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   auto owned = std::make_unique<Connection>(*this, std::move(socket));
   Connection* connection = owned.get();
   connections_[connection] = std::move(owned);
-  if (Now() - since > kLongPause) connection->DistrustInput();
+  if (Now() - since > kLongPause || since <= service_.node.freezes().long_noticed_at())
+    connection->DistrustInput();
 }
 
 void Worker::Drain(Promise<Unit> done) {

@@ -46,6 +46,7 @@ class Backend {
                     Reply<std::vector<ObjectInfo>> reply) = 0;
   virtual void Delete(std::vector<std::string> names, Reply<Unit> reply) = 0;
   virtual bool outage() const { return false; }
+  virtual std::optional<Timestamp> date() const = 0;
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

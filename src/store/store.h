@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/future.h"
 #include "base/result.h"
+#include "base/types.h"
 
 namespace varve {
 
@@ -61,6 +63,10 @@ class Store {
   // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
   // starting or too busy. A refusal, as of a wrong key, is no outage.
   virtual bool outage() const { return false; }
+
+  // The date by the store's own clock, up to a second early. Unset until a record or root has been
+  // created.
+  virtual std::optional<Timestamp> date() const { return std::nullopt; }
 
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}

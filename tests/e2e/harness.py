@@ -137,9 +137,10 @@ def running_up(directory, port, *arguments, program=BINARY):
 
 
 class Node:
-    """One `varve serve`. `options` may be changed between runs."""
+    """One `varve serve`, run under `prefix`. `options` may be changed between runs."""
 
-    def __init__(self, cluster, name, options):
+    def __init__(self, cluster, name, options, prefix=()):
+        self._prefix = prefix
         self.name = name
         self.port = cluster.ports.take()
         self.peer_port = self.port + PEER_OFFSET
@@ -183,7 +184,7 @@ class Node:
         return self.process is not None
 
     def start(self, wait=True):
-        self.process = spawn([BINARY, "serve", *flags(self.options)], self.log_file)
+        self.process = spawn([*self._prefix, BINARY, "serve", *flags(self.options)], self.log_file)
         if wait:
             self.wait_until_ready()
 
@@ -246,8 +247,8 @@ class Cluster:
         self.nodes = []
         self._serve_options = serve_options
 
-    def add_node(self, wait=True, **options):
-        node = Node(self, f"node{len(self.nodes)}", {**self._serve_options, **options})
+    def add_node(self, wait=True, prefix=(), **options):
+        node = Node(self, f"node{len(self.nodes)}", {**self._serve_options, **options}, prefix)
         self.nodes.append(node)
         node.start(wait)
         return node

@@ -100,6 +100,8 @@ class TestNode : public Machine {
 
   // Like SIGSTOP and SIGCONT.
   void Freeze() { process().Pause(); }
+  // Like suspending a virtual machine, whose monotonic clock stops.
+  void FreezeWithClock() { process().PauseWithClock(); }
   void Thaw() { process().Resume(); }
   // Kills the process if there is one, starts another, and waits until it serves.
   void Restart();

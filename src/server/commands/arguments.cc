@@ -73,7 +73,7 @@ Result<When> ParseWhen(std::string_view text) {
     if (const auto ago = ParseDuration(text.substr(1)); ago.ok()) return When::Ago(*ago);
   } else if (text.size() <= kLongestWhen) {
     if (const auto number = ParseInteger(text)) return When::At({*number});
-    if (const auto instant = ParseInstant(std::string(text))) return When::At(*instant);
+    if (const auto instant = ParseInstant(std::string(text))) return When::Date(*instant);
   }
   return Invalid(
       "{} is not a time: give LATEST, RECENT, a timestamp in microseconds, an instant such as "

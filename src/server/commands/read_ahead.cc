@@ -12,7 +12,7 @@ size_t ReadAhead::bytes() const {
 }
 
 bool ReadAhead::TryAdd(const PointRead& read) {
-  if (read.when.kind != When::Kind::kAt || reads_.size() == Search::kGroupSize) return false;
+  if (read.when != When::At(read.when.ts) || reads_.size() == Search::kGroupSize) return false;
   reads_.push_back({read.when.ts, read.tell, std::string(read.key)});
   return true;
 }

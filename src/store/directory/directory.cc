@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/time/time.h>
 
 #include "base/hooks.h"
 #include "store/object_id.h"
@@ -63,6 +64,8 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
 
   ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
   absl::Cleanup discard = [&] { unlinkat(root_.fd(), temporary.name.c_str(), 0); };
+  ASSIGN_OR_RETURN(const struct stat made, temporary.file.Stat());
+  clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(made.st_mtim))});
   RETURN_IF_ERROR(WriteDurably(temporary.file, bytes, lane));
   RETURN_IF_ERROR(Publish(temporary.name, name));
   std::move(discard).Cancel();

@@ -11,6 +11,7 @@
 #include "store/file.h"
 #include "store/open_files.h"
 #include "store/store.h"
+#include "store/store_clock.h"
 
 namespace varve {
 
@@ -27,6 +28,9 @@ class Directory {
   Result<std::vector<ObjectInfo>> List(const std::string& prefix, const std::string& after) const;
   Status Delete(const std::vector<std::string>& names);
 
+  // The file system's, as it stamps new files.
+  const StoreClock& clock() const { return clock_; }
+
   // Gives back the space of deleted objects, and of temporary files whose writer died.
   void Tidy();
 
@@ -42,6 +46,7 @@ class Directory {
   const File root_;
   Staging staging_{root_};
   OpenFiles open_files_;
+  StoreClock clock_;
   std::mutex mutex_;
   absl::flat_hash_set<std::string> established_;
 };

@@ -41,6 +41,8 @@ class DirectoryBackend : public Backend {
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }
 
+  std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
+
  private:
   static Lane Merged(Lane lane) { return lane == Lane::kCompaction ? Lane::kBulk : lane; }
 

@@ -67,6 +67,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
+    if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
     // A paced upload is slow by choice.
     if (request.pace && attempt == 1) deadline = Now() + kLongestRetrying;
     if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;

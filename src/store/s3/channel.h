@@ -10,6 +10,7 @@
 #include "store/s3/answer.h"
 #include "store/s3/hedging.h"
 #include "store/s3/window.h"
+#include "store/store_clock.h"
 
 namespace varve {
 
@@ -35,6 +36,7 @@ class S3Channel {
   const S3Settings& settings() const { return settings_; }
   // Whether the last attempt to end had a passing failure. Any thread may call.
   bool failing() const { return failing_; }
+  const StoreClock& clock() const { return clock_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
@@ -67,6 +69,7 @@ class S3Channel {
   std::deque<Waiter> waiting_;
   std::array<Hedging, 2> hedging_;  // For gets, and for creates.
   Duration clock_error_{};          // How far the store's clock is ahead of ours.
+  StoreClock clock_;
   std::atomic<bool> failing_ = false;
   HttpLoop loop_;
 };

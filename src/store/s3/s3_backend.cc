@@ -196,6 +196,7 @@ class S3Backend : public Backend {
   }
 
   bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
+  std::optional<Timestamp> date() const override { return log_.clock().Read(); }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
  private:

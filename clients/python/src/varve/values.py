@@ -10,7 +10,6 @@ Word = bytes | str | int
 When = int | str | datetime | timedelta
 
 _MICROSECOND = timedelta(microseconds=1)
-_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
 def when_word(when: When) -> Word:
@@ -21,7 +20,7 @@ def when_word(when: When) -> Word:
     if isinstance(when, datetime):
         if when.utcoffset() is None:
             raise ValueError("a datetime needs a time zone")
-        return (when - _EPOCH) // _MICROSECOND
+        return when.astimezone(UTC).isoformat()
     return when
 
 

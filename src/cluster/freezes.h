@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "layers/view_cell.h"
+
+namespace varve {
+
+// Reads a clock that runs on while this machine is frozen: its hypervisor's.
+using HostClock = std::function<Timestamp()>;
+
+// Notices that the machine has stood still together with its monotonic clock, as a virtual machine
+// can, and has the node act as after any pause (F10): what it knew of the leader is that much
+// older, and after a long freeze the writes that it holds are too stale to send. Each effect only
+// makes the node more careful, so a false alarm is safe. Any thread may call.
+class Freezes {
+ public:
+  // `host_clock` may be null.
+  Freezes(ViewCell& views, HostClock host_clock)
+      : views_(views), host_clock_(std::move(host_clock)) {}
+
+  // Call after taking a request, before trusting the monotonic clock to answer it, and in between
+  // often enough for drift to hide little.
+  void CheckHostClock() {
+    if (host_clock_) CompareWithHost();
+  }
+  bool has_host_clock() const { return host_clock_ != nullptr; }
+
+  // Call before acting on anything that a leader stamped with `time`.
+  void CheckStamp(ClusterTime time);
+  // The cluster's clock had not passed `time` at `at`, or not by much. Later stamps are compared
+  // with this. Records cannot serve, since a replay would move it on in steps too small to notice.
+  void SetReference(ClusterTime time, Instant at);
+  bool has_reference() const;
+
+  // The monotonic clock is proved to have missed at least `lost`.
+  void Report(Duration lost);
+
+  // When a freeze was last noticed, and when one that was longer than kLongPause.
+  Instant noticed_at() const { return noticed_at_; }
+  Instant long_noticed_at() const { return long_noticed_at_; }
+
+ private:
+  struct Reference {
+    Timestamp steady;
+    Instant at;
+  };
+
+  void CompareWithHost();
+  void ReportLocked(Duration lost);
+
+  ViewCell& views_;
+  const HostClock host_clock_;
+  const Instant made_at_ = Now();
+
+  // Written under `mutex_`.
+  std::atomic<Instant> noticed_at_ = kLongAgo;
+  std::atomic<Instant> long_noticed_at_ = kLongAgo;
+  std::atomic<Instant> compared_at_ = kLongAgo;
+  std::atomic<Timestamp> host_origin_;  // The host's clock when the monotonic one read zero.
+
+  mutable std::mutex mutex_;
+  std::optional<Reference> reference_;
+  Duration lost_since_reference_{};
+};
+
+}  // namespace varve

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "base/types.h"
+
+namespace varve {
+
+// The name of the PTP device, among those that `class_directory` describes, that a hypervisor gives
+// its guests.
+std::optional<std::string> FindHostClock(const std::filesystem::path& class_directory);
+
+// Reads the hypervisor's clock, from any thread. Null if there is none, or it cannot be opened.
+std::function<Timestamp()> OpenHostClock();
+
+}  // namespace varve

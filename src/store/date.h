@@ -1,0 +1,27 @@
+// The store's clock as a second opinion on this machine's (F7).
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/executor.h"
+#include "store/store.h"
+
+namespace varve {
+
+// The date by the store's clock. If that agrees with this machine's, as far as the whole seconds
+// that S3 gives can show, it is the machine's.
+inline std::optional<Timestamp> StoreDate(const Store& store) {
+  constexpr Duration kAgreement = 1500ms;
+  const Timestamp own = Executor::Current().WallTime();
+  const std::optional<Timestamp> date = store.date();
+  return date && std::chrono::abs(own - *date) <= kAgreement ? own : date;
+}
+
+// A date that both clocks have reached. A cluster's clock can never be set back, so it is set by
+// this.
+inline Timestamp EarlierDate(const Store& store) {
+  return std::min(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp::Max()));
+}
+
+}  // namespace varve

@@ -1,0 +1,77 @@
+"""Wall clocks that are wrong, and machines that are frozen with their monotonic clocks."""
+
+import datetime
+import time
+
+import pytest
+from harness import wait_until
+from redis import ResponseError
+from rig.clocks import Clock
+from wire import Failure, frame
+
+FIVE_MINUTES = 300
+
+
+def add_node_with_clock(cluster, wall_error=0):
+    clock = Clock(cluster.directory / f"clock{len(cluster.nodes)}")
+    clock.set_wall_error(wall_error)
+    return cluster.add_node(prefix=clock.prefix), clock
+
+
+def true_date():
+    return datetime.datetime.now(datetime.UTC).isoformat()
+
+
+def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.nodes[0].kill()
+    fast, _ = add_node_with_clock(cluster, FIVE_MINUTES)
+    time.sleep(3)  # Long enough to stop waiting for other nodes.
+    written = fast.call("PUT", "k", "v")
+    assert written / 1e6 < time.time() + 1
+
+    for node in [fast, cluster.add_node(), cluster.add_node()]:
+        assert node.call("GETAT", true_date(), "k")[1] == [[b"v", written]]
+
+
+def test_dates_are_refused_while_the_clusters_clock_is_ahead(start_cluster):
+    cluster = start_cluster(nodes=0)
+    nodes, clocks = zip(*(add_node_with_clock(cluster, FIVE_MINUTES) for _ in "abc"), strict=True)
+    wait_until(lambda: nodes[0].call("NOW") / 1e6 > time.time() + 200, "a step")
+    written = nodes[0].call("PUT", "k", "v")
+    for clock in clocks:
+        clock.set_wall_error(0)
+    wait_until(lambda: "ahead of most wall clocks" in cluster.leader().log(), "a warning", 20)
+    nodes[0].call("PUT", "later", "v")
+
+    for restart in (False, True):
+        for node in nodes if restart else []:
+            node.kill()
+        for node in nodes:
+            if restart:
+                node.start()
+            node.call("NOW")
+            for command in (["GETAT", "k"], ["RANGE"], ["DIGEST"], ["PIN", 10]):
+                with pytest.raises(ResponseError, match="the cluster's clock is ahead"):
+                    node.call(command[0], true_date(), *command[1:])
+            assert node.call("GETAT", written, "k")[1] == [[b"v", written]]
+
+
+def test_a_write_that_waited_through_a_freeze_is_not_applied(start_cluster, connect):
+    cluster = start_cluster(nodes=2)
+    leader = cluster.leader()
+    frozen, clock = add_node_with_clock(cluster)
+    db = connect(frozen)
+    db("PUT", "k", "first")
+
+    frozen.pause()
+    db.send(frame("PUT", "k", "stale", "TOKEN", "t"))
+    time.sleep(12)  # Until the leader has closed its link.
+    leader.call("PUT", "k", "newer")
+    clock.miss(12)
+    frozen.resume()
+
+    assert isinstance(db.read(), Failure)
+    wait_until(lambda: frozen.call("PUT", "after", "the thaw"), "writes to work again")
+    assert leader.call("GET", "k") == b"newer"
+    assert frozen.info()["varve_freezes_noticed"] > 0

@@ -1,0 +1,1 @@
+"""Plumbing that the tests and benchmarks share. It judges nothing."""

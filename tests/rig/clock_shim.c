@@ -1,0 +1,60 @@
+// Preloaded into a node, this moves its wall clock and holds back its CLOCK_BOOTTIME, by the
+// microseconds in the file that CLOCK_SHIM names. libfaketime would do, but it deadlocks with
+// jemalloc.
+
+#define _GNU_SOURCE
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <time.h>
+#include <unistd.h>
+
+struct Errors {
+  int64_t wall_ahead_us;
+  int64_t boottime_behind_us;
+};
+
+static int (*real_clock)(clockid_t, struct timespec*);
+static const volatile struct Errors* errors;
+
+__attribute__((constructor)) static void Load(void) {
+  const int file = open(getenv("CLOCK_SHIM"), O_RDONLY);
+  errors = mmap(NULL, sizeof *errors, PROT_READ, MAP_SHARED, file, 0);
+  if (errors == MAP_FAILED) abort();
+  close(file);
+  real_clock = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
+static void Add(struct timespec* time, int64_t us) {
+  const int64_t ns = time->tv_sec * 1000000000 + time->tv_nsec + us * 1000;
+  *time = (struct timespec){ns / 1000000000, ns % 1000000000};
+}
+
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  // The allocator asks before Load has run.
+  if (real_clock == NULL) return (int)syscall(SYS_clock_gettime, clock, now);
+  const int result = real_clock(clock, now);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) Add(now, errors->wall_ahead_us);
+  if (clock == CLOCK_BOOTTIME) Add(now, -errors->boottime_behind_us);
+  return result;
+}
+
+time_t time(time_t* result) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (result != NULL) *result = now.tv_sec;
+  return now.tv_sec;
+}
+
+// A node's timers are all on CLOCK_BOOTTIME.
+int timerfd_settime(int timer, int flags, const struct itimerspec* setting,
+                    struct itimerspec* old) {
+  struct itimerspec moved = *setting;
+  if (flags & TFD_TIMER_ABSTIME) Add(&moved.it_value, errors->boottime_behind_us);
+  return (int)syscall(SYS_timerfd_settime, timer, flags, &moved, old);
+}

@@ -1,0 +1,106 @@
+// Reads by date, when wall clocks are wrong (F7, F9).
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+class Dates : public testing::Test {
+ protected:
+  When TrueDate() { return When::Date(cluster_.outside().WallTime()); }
+  void StepAllClocks(Duration step) {
+    for (TestNode& node : cluster_.nodes()) node.StepWallClock(step);
+    cluster_.RunFor(3s);
+  }
+  // The first node is alone for a minute.
+  void StartColdWith(Duration first_clock_error) {
+    cluster_.CutPower();
+    cluster_.RunFor(30s);
+    cluster_.nodes().front().StepWallClock(first_clock_error);
+    cluster_.nodes().front().Restart();
+    cluster_.RunFor(1min);
+  }
+  void StartTheRest() {
+    for (TestNode& node : cluster_.nodes()) {
+      if (!node.running()) node.Restart();
+    }
+    cluster_.RunFor(3s);
+  }
+  void ExpectEverywhere(When when, const std::string& expected) {
+    for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k", when), expected);
+  }
+
+  TestCluster cluster_{{.settings = {.retention = 24h, .checkpoint_interval = 1h}}};
+};
+
+TEST_F(Dates, AFastFirstNodeDoesNotMoveTheClock) {
+  StartColdWith(5min);
+  cluster_.Put("k", "alone");
+  cluster_.RunFor(100ms);
+  const When alone = TrueDate();
+  StartTheRest();
+  cluster_.Put("k", "together");
+  cluster_.RunFor(100ms);
+
+  ExpectEverywhere(TrueDate(), "together");
+  ExpectEverywhere(alone, "alone");
+}
+
+TEST_F(Dates, ThoseThatASlowFirstNodeSpoiledAreRefused) {
+  cluster_.Put("k", "before");
+  cluster_.RunFor(100ms);
+  const When before = TrueDate();
+  cluster_.RunFor(2s);
+  StartColdWith(-5min);
+  const When before_the_write = When::Date(TrueDate().ts - 10s);
+  cluster_.Put("k", "alone");
+  StartTheRest();
+
+  ExpectEverywhere(before, "before");
+  ExpectEverywhere(before_the_write, "ERR");
+  ExpectEverywhere(TrueDate(), "alone");
+}
+
+TEST_F(Dates, OneWrongClockAmongThreeSpoilsNone) {
+  for (const Duration error : {Duration(1h), Duration(-2h)}) {
+    cluster_.leader().StepWallClock(error);
+    cluster_.RunFor(5min);
+    cluster_.Put("k", "v");
+    cluster_.RunFor(100ms);
+    ExpectEverywhere(TrueDate(), "v");
+    EXPECT_LT(std::chrono::abs(cluster_.leader().Now() - TrueDate().ts), kClockTolerance);
+  }
+}
+
+TEST_F(Dates, LateProbesDoNotMakeTheClockSeemAhead) {
+  cluster_.Set("lease", 1min);
+  cluster_.Put("k", "v");
+  cluster_.RunFor(3s);
+  const When before = TrueDate();
+  TestNode& leader = cluster_.leader();
+  leader.StepWallClock(-1h);
+  leader.Freeze();
+  cluster_.RunFor(8s);
+  leader.Thaw();
+  cluster_.RunFor(5s);
+  ExpectEverywhere(before, "v");
+}
+
+TEST_F(Dates, AreRefusedFromWhenTheClockWasAheadEvenAfterItIsRight) {
+  StepAllClocks(10s);
+  const Timestamp written = cluster_.Put("k", "v");
+  const When after_the_write = TrueDate();
+  StepAllClocks(-10s);
+  ExpectEverywhere(after_the_write, "ERR");
+  ExpectEverywhere(TrueDate(), "ERR");
+  ExpectEverywhere(When::At(written), "v");
+
+  cluster_.RunFor(40min);
+  cluster_.Cycle();
+  RestartAll(cluster_);
+  ExpectEverywhere(after_the_write, "ERR");
+  ExpectEverywhere(TrueDate(), "v");
+}
+
+}  // namespace
+}  // namespace varve::sim

@@ -1,0 +1,128 @@
+// Machines that are frozen together with their monotonic clocks (F10).
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Settings kForgetsTokens{.retention = 1h, .checkpoint_interval = 5s};
+
+Commit PutWithToken(std::string value) {
+  Commit commit = Write(OpKind::kPut, "k", std::move(value));
+  commit.token = "t";
+  return commit;
+}
+
+struct Frozen {
+  bool leads = false;
+  bool host_clock = false;
+};
+
+class LongFreeze : public testing::TestWithParam<Frozen> {
+ protected:
+  TestCluster cluster_{{.settings = kForgetsTokens, .node = {.host_clock = GetParam().host_clock}}};
+  TestNode& frozen_ = GetParam().leads ? cluster_.leader() : cluster_.follower();
+};
+
+TEST_P(LongFreeze, DoesNotApplyAWriteAgainAfterItsTokenIsForgotten) {
+  TestClient client = frozen_.Connect();
+  ASSERT_EQ(client.Get("k"), kAbsent);
+  frozen_.FreezeWithClock();
+  auto first_copy = client.SubmitAsync(PutWithToken("old"));
+  cluster_.RunFor(5s);
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(PutWithToken("old"))), "OK");
+  cluster_.Put("k", "newer");
+  cluster_.RunFor(135s);
+  frozen_.Thaw();
+
+  EXPECT_NE(Outcome(first_copy.get()), "OK");
+  cluster_.CatchUp();
+  EXPECT_EQ(Outcome(client.Submit(Write(OpKind::kPut, "other", "v"))), "OK");
+  EXPECT_EQ(client.Get("k"), "newer");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LongFreeze,
+                         testing::Values(Frozen{}, Frozen{.leads = true},
+                                         Frozen{.host_clock = true}, Frozen{true, true}),
+                         [](const auto& info) {
+                           return std::string(info.param.leads ? "Leader" : "Follower") +
+                                  (info.param.host_clock ? "WithHostClock" : "");
+                         });
+
+TEST(Freeze, RecentReadsAreRefusedOnceTheLogShowsIt) {
+  TestCluster cluster;
+  TestNode& frozen = cluster.follower();
+  const Timestamp before = cluster.Put("k", "old");
+  cluster.CatchUp();
+  frozen.Isolate();
+  frozen.FreezeWithClock();
+  cluster.RunFor(1min);
+  cluster.Put("k", "new");
+  frozen.Thaw();
+  cluster.WaitUntil([&] { return frozen.view()->applied_ts() > before + 10s; }, "a later record");
+  frozen.CutOffFromStore();
+
+  EXPECT_EQ(frozen.Get("k", When::Recent()), "LAGGING");
+  cluster.Heal();
+  cluster.CatchUp();
+  EXPECT_EQ(frozen.Get("k", When::Recent()), "new");
+}
+
+// By its own clock, each later lull would seem to end as much further in the future.
+TEST(Freeze, DoesNotLengthenLulls) {
+  for (const Duration length : {50ms, 1500ms}) {
+    TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 1}}});
+    TestNode& frozen = cluster.follower(0);
+    TestNode& other = cluster.follower(1);
+    const auto keep_lulls_going = [&](Duration duration) {
+      for (; duration > 0s; duration -= 10ms, cluster.RunFor(10ms)) other.Get("k");
+    };
+    keep_lulls_going(200ms);
+    frozen.FreezeWithClock();
+    keep_lulls_going(length);
+    frozen.Thaw();
+    keep_lulls_going(200ms);
+    ASSERT_GT(cluster.probe("prober.vouched_ahead"), 0);
+
+    frozen.Isolate();
+    frozen.CutOffFromStore();
+    cluster.Put("k", "v");
+    EXPECT_EQ(frozen.Get("k"), "LAGGING");
+  }
+}
+
+TEST(Freeze, TheHostsClockShowsItBeforeTheFirstRead) {
+  for (const bool leads : {false, true}) {
+    TestCluster cluster({.node = {.host_clock = true}});
+    TestNode& frozen = leads ? cluster.leader() : cluster.follower();
+    cluster.Put("k", "old");
+    cluster.CatchUp();
+    frozen.Isolate();
+    frozen.CutOffFromStore();
+    frozen.FreezeWithClock();
+    cluster.RunFor(1min);
+    cluster.Put("k", "new");
+    auto latest = frozen.GetAsync("k");
+    auto recent = frozen.GetAsync("k", When::Recent());
+    frozen.Thaw();
+
+    EXPECT_EQ(latest.get(), "LAGGING");
+    EXPECT_EQ(recent.get(), "LAGGING");
+  }
+}
+
+TEST(Freeze, IsNotSuspectedAfterAPauseOrAStepOfTheClustersClock) {
+  TestCluster cluster({.node = {.host_clock = true}});
+  TestNode& paused = cluster.follower();
+  paused.Freeze();
+  cluster.RunFor(1min);
+  paused.Thaw();
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  cluster.RunFor(5s);
+
+  ASSERT_EQ(cluster.probe("clock.majority_step"), 1);
+  for (TestNode& node : cluster.nodes()) EXPECT_EQ(node.node().freezes().noticed_at(), kLongAgo);
+}
+
+}  // namespace
+}  // namespace varve::sim
