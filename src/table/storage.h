@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/types.h"
 #include "cache/cache.h"
 #include "store/store.h"
@@ -40,6 +42,8 @@ struct Storage {
   Cache* cache = nullptr;
   ClusterId cluster;
   StorageTuning tuning;
+  // Counts the objects that flushes and compactions have stored, as a sign of life. May be null.
+  std::atomic<uint64_t>* uploads = nullptr;
 };
 
 }  // namespace varve

@@ -25,6 +25,7 @@ Task<Status> Uploader::Upload(ObjectKind kind, ObjectId id, Bytes bytes) {
   const uint64_t size = bytes.size();
   CO_RETURN_IF_ERROR(co_await CreateExactly(*storage_.store, ObjectName(kind, id), std::move(bytes),
                                             lane_, kPatience));
+  if (storage_.uploads != nullptr) ++*storage_.uploads;
   if (kind == ObjectKind::kTable) storage_.cache->Announce(id, size);
   co_return kOk;
 }
