@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "cluster/checkpoint_watch.h"
 #include "cluster/context.h"
 #include "cluster/follower.h"
 #include "cluster/leader.h"
@@ -25,8 +26,10 @@ auto Assume(NodeContext& context, Role& role) {
 
 }  // namespace
 
-Node::Node(NodeEnvironment environment, Member self, Tuning tuning)
-    : shared_(std::make_unique<NodeShared>(environment, std::move(self), tuning)) {}
+Node::Node(NodeEnvironment environment, Member self, Tuning tuning) {
+  environment.storage.uploads = &uploads_;
+  shared_ = std::make_unique<NodeShared>(environment, std::move(self), tuning);
+}
 
 Node::~Node() = default;
 
@@ -46,6 +49,7 @@ Task<Status> Node::Start() {
   }
   if (freezes().has_host_clock()) tasks_.Spawn(WatchHostClock());
   tasks_.Spawn(Run());
+  tasks_.Spawn(WatchCheckpoints(*context_));
   co_return kOk;
 }
 

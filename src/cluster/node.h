@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -51,6 +52,7 @@ class Node {
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);
 
+  std::atomic<uint64_t> uploads_ = 0;
   std::unique_ptr<NodeShared> shared_;
   std::unique_ptr<NodeContext> context_;  // From Start until Stop.
   TaskScope tasks_;
