@@ -13,7 +13,7 @@ tests/faults/check DIRECTORY         check a recorded history again
 ```
 
 It exits with 1 if a promise broke, and with 2 if the run is void because too little succeeded.
-`tests/faults/findings.py` lists the 26 promises, and `nemesis.py` the faults. The cluster has a
+`tests/faults/findings.py` lists the 27 promises, and `nemesis.py` the faults. The cluster has a
 retention of 2 s, a checkpoint every 500 ms, a lease of 500 ms and small caches, so that reads meet
 the horizon and pickups all the time.
 
@@ -61,6 +61,10 @@ held the horizon. That leaves about 500 samples a minute.
 A run with `--seconds` ends by writing and deleting 64 MiB, releasing every pin and falling idle. Within
 10 intervals of the horizon passing the delete, the store must be at most twice the live rows and 4 MiB.
 In the first three such runs that took under 0.1 s.
+
+## Errors and time limits
+
+[A separate entry](fault-run-errors.md) has how each error is traced to a fault.
 
 ## Faults that clean up after themselves
 
