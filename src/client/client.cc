@@ -30,6 +30,17 @@ Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
   return nodes;
 }
 
+Result<Info> ParseInfo(std::string_view reply) {
+  ASSIGN_OR_RETURN(const std::string_view text, ParseText(reply));
+  Info info;
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), "\r\n");
+  for (const std::string& line : lines) {
+    const size_t colon = line.find(':');
+    if (colon != std::string::npos) info.fields[line.substr(0, colon)] = line.substr(colon + 1);
+  }
+  return info;
+}
+
 }  // namespace
 
 std::string Info::Text(std::string_view field) const {
@@ -49,14 +60,7 @@ double Info::Real(std::string_view field) const {
 
 Task<Result<Info>> FetchInfo(Connection& connection, Duration timeout) {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await connection.Call({"INFO"}, timeout));
-  CO_ASSIGN_OR_RETURN(const std::string_view text, ParseText(reply.view()));
-  Info info;
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), "\r\n");
-  for (const std::string& line : lines) {
-    const size_t colon = line.find(':');
-    if (colon != std::string::npos) info.fields[line.substr(0, colon)] = line.substr(colon + 1);
-  }
-  co_return info;
+  co_return ParseInfo(reply.view());
 }
 
 Client::Client(const std::vector<std::string>& addresses, Credentials credentials)
@@ -84,6 +88,14 @@ Task<Result<std::vector<NodeEntry>>> Client::Discover() {
   CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> nodes, ParseNodes(reply->view()));
   for (const NodeEntry& node : nodes) Learn(node.address);
   co_return nodes;
+}
+
+Task<Result<Info>> Client::StayWithCluster() {
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await Call({"INFO", "varve"}));
+  CO_ASSIGN_OR_RETURN(Info info, ParseInfo(reply.view()));
+  credentials_.cluster_id = info.Text("varve_cluster_id");
+  for (Connection& each : connections_) each.ExpectCluster(credentials_.cluster_id);
+  co_return info;
 }
 
 Task<Result<Bytes>> Client::Retry(Request request, Duration timeout, bool& doubtful) {

@@ -41,9 +41,15 @@ class Client {
   // The node in use, for requests that are about it or that must not be repeated.
   Connection& connection() { return connections_[current_]; }
 
+  const Credentials& credentials() const { return credentials_; }
+
   // Lists the cluster's nodes, and from now on can move to any of them. Each known node is tried
   // only once, so that a wrong address fails at once.
   Task<Result<std::vector<NodeEntry>>> Discover();
+
+  // Gives the INFO of the node in use, and from now on refuses the nodes of any other cluster. A
+  // new cluster at the same address would answer a read at a recent timestamp with no rows.
+  Task<Result<Info>> StayWithCluster();
 
   // Sends a request that is safe to repeat. While the error is one that waiting or another node
   // could cure, backs off and tries the next node.

@@ -45,6 +45,9 @@ class Connection : private Stream::Handler {
             Duration timeout = kReplyTimeout);
   Future<Result<Bytes>> Call(const Request& request, Duration timeout = kReplyTimeout);
 
+  // Sets the credentials' `cluster_id`, from the next time that it dials.
+  void ExpectCluster(std::string id) { credentials_.cluster_id = std::move(id); }
+
   const std::string& address() const { return address_; }
   size_t unanswered() const { return waiting_.size(); }
 
@@ -66,7 +69,7 @@ class Connection : private Stream::Handler {
   void OnClose(const Error& reason) override { Drop(reason); }
 
   const std::string address_;
-  const Credentials credentials_;
+  Credentials credentials_;
   std::deque<Waiting> waiting_;
   Instant silent_since_;
   std::optional<Error> refusal_;  // Why this connection can never work.

@@ -64,6 +64,7 @@ Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, Ex
 Task<Result<ExportReport>> Export(client::Client& client, ExportOptions options, Output& output,
                                   client::ProgressBar* progress) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
+  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
   Result<ExportReport> report =

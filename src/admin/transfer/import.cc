@@ -85,9 +85,8 @@ class Window {
   TaskScope commits_;
 };
 
-Task<Result<std::vector<std::string>>> AllNodes(std::vector<std::string> nodes,
-                                                client::Credentials credentials) {
-  client::Client client(nodes, std::move(credentials));
+Task<Result<std::vector<std::string>>> AllNodes(client::Client& client,
+                                                std::vector<std::string> nodes) {
   CO_ASSIGN_OR_RETURN(const std::vector<client::NodeEntry> members, co_await client.Discover());
   for (const client::NodeEntry& member : members) {
     if (std::ranges::count(nodes, member.address) == 0) nodes.push_back(member.address);
@@ -101,8 +100,10 @@ Task<Batch> Read(Batcher& batcher) { co_return batcher.Next(); }
 
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
                                   Batcher& batcher, client::ProgressBar* progress) {
-  CO_ASSIGN_OR_RETURN(nodes, co_await AllNodes(std::move(nodes), credentials));
-  Window window(std::move(nodes), credentials, progress);
+  client::Client client(nodes, std::move(credentials));
+  CO_ASSIGN_OR_RETURN(nodes, co_await AllNodes(client, std::move(nodes)));
+  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
+  Window window(std::move(nodes), client.credentials(), progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
   reader.Start("reader");
   const auto read_ahead = [&] { return RunOn(reader, [&] { return Read(batcher); }); };
