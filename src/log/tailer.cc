@@ -129,12 +129,12 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
 
 Task<Status> Tailer::LookBeyond() {
   const LogPosition missing = next_;
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await store_.List(std::string(kLogPrefix),
-                                                               RecordName(missing), Lane::kLog));
+  CO_ASSIGN_OR_RETURN(
+      auto objects, co_await store_.List(std::string(kLogPrefix), RecordName(missing), Lane::kLog));
+  std::erase_if(objects, [](const ObjectInfo& object) { return !ParseRecordName(object.name); });
   for (const ObjectInfo& object : objects | std::views::reverse | std::views::take(kWitnesses)) {
-    const std::optional<LogPosition> position = ParseRecordName(object.name);
-    if (!position) continue;
-    if (position->epoch != missing.epoch) {
+    const LogPosition position = *ParseRecordName(object.name);
+    if (position.epoch != missing.epoch) {
       // A later epoch began, so this one has a fence, at this slot or beyond.
       confirmed_ = std::max(confirmed_, missing.slot);
       break;
@@ -142,7 +142,7 @@ Task<Status> Tailer::LookBeyond() {
     const Result<Bytes> bytes = co_await store_.Get(object.name, {.lane = Lane::kLog});
     if (bytes.Is(ErrorCode::kNotFound)) continue;
     CO_RETURN_IF_ERROR(bytes);
-    if (const Result<Record> record = UnsealRecord(cluster_, *position, *bytes); record.ok()) {
+    if (const Result<Record> record = UnsealRecord(cluster_, position, *bytes); record.ok()) {
       PROBE("tailer.record_beyond_tail");
       confirmed_ = std::max(confirmed_, record->confirmed);
     }

@@ -104,6 +104,13 @@ TEST_F(LogTest, NewestRootIsFoundInFewGetsAndItsFloorNeverFalls) {
   EXPECT_LE(box_.objects().requests(StoreOp::kGet) - gets_before, 20U);
 }
 
+TEST_F(LogTest, StrayFilesHideNoRecordBeyondALostOne) {
+  Write(kOld, 2, 1);
+  for (int i = 0; i < 10; ++i) box_.objects().Write(fmt::format("log/notes-{}", i), {});
+  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
+}
+
 TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
   Write(kOld, 1, 0);
   WriteFence(2);
