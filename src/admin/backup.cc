@@ -1,6 +1,7 @@
 #include "admin/backup.h"
 
 #include "admin/backup_store.h"
+#include "admin/lineage.h"
 #include "admin/offline_tree.h"
 #include "base/units.h"
 #include "client/pin.h"
@@ -27,24 +28,25 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
 
 // Every attempt at one backup has the same ticket, so the one that succeeds sweeps up after the
 // others.
-Manifest NextManifest(Manifest manifest, Timestamp ts, Settings settings, size_t keep) {
+Manifest NextManifest(Manifest manifest, ClusterId source, Timestamp ts, Settings settings,
+                      size_t keep) {
   manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
   manifest.closed_job_ticket = manifest.closed_job_ticket + 1us;
   manifest.cut.time = {ts};
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
   state.closed_blob_ticket = manifest.closed_job_ticket;
-  state.pins.push_back({.id = manifest.ref.id.value, .ts = ts});
+  state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
   while (state.pins.size() > keep) state.pins.erase(state.pins.begin());
   state.horizon = state.pins.front().ts;
   return manifest;
 }
 
-Task<Status> Commit(std::shared_ptr<const Checkpoint> backups) {
+Task<Status> Commit(Root last, std::shared_ptr<const Checkpoint> backups) {
   const Storage& storage = backups->storage();
   const CheckpointRef ref = backups->manifest().ref;
   CO_RETURN_IF_ERROR(co_await SaveManifest(storage, backups->manifest()));
-  Roots roots(*storage.store, storage.cluster);
+  Roots roots(*storage.store, storage.cluster, last);
   CO_ASSIGN_OR_RETURN(const Root standing, co_await roots.Publish({.checkpoint = ref}));
   if (standing.checkpoint != ref) {
     co_return Error{ErrorCode::kConflict, "another backup to this store finished first; try again"};
@@ -52,19 +54,33 @@ Task<Status> Commit(std::shared_ptr<const Checkpoint> backups) {
   co_return co_await Sweep(backups);
 }
 
-Task<Result<BackupReport>> BackupPinned(client::Client& client, Timestamp ts,
-                                        std::shared_ptr<const Checkpoint> last, size_t keep) {
-  if (ts <= last->cut_ts()) {
+// Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
+// look like an attempt that failed.
+Task<Result<Backups>> OpenBackups(Storage storage) {
+  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadBackups(storage));
+  if (backups.root.number == 0) {
+    CO_RETURN_IF_ERROR(co_await WriteFirstRoot(*storage.store, storage.cluster, {}, {}, {}, {}));
+    CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
+  }
+  CO_RETURN_IF_ERROR(co_await CheckNothingIsLost(backups));
+  co_return backups;
+}
+
+Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
+                                        Backups before, size_t keep) {
+  const Checkpoint& last = *before.checkpoint;
+  if (ts <= last.cut_ts()) {
     co_return MakeError(ErrorCode::kInvalid,
                         "timestamp {} is not after this store's last backup, which is at {}", ts,
-                        last->cut_ts());
+                        last.cut_ts());
   }
+  CO_RETURN_IF_ERROR(co_await CheckLineage(client, lineage, last));
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
-  TreeWriter writer(last->storage(), NextManifest(last->manifest(), ts, settings, keep));
-  ChangeCopier copier(client, ts, *last, writer);
+  TreeWriter writer(last.storage(), NextManifest(last.manifest(), lineage.id, ts, settings, keep));
+  ChangeCopier copier(client, ts, last, writer);
   CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
   CO_ASSIGN_OR_RETURN(auto backups, co_await writer.Finish());
-  CO_RETURN_IF_ERROR(co_await Commit(std::move(backups)));
+  CO_RETURN_IF_ERROR(co_await Commit(before.root, std::move(backups)));
   co_return BackupReport{ts, counts};
 }
 
@@ -72,13 +88,16 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Timestamp ts,
 
 Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
+  CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+  CO_ASSIGN_OR_RETURN(const Lineage lineage, ParseLineage(info));
   CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ClaimBackupStore(store));
   const OfflineStorage storage(store, id);
-  CO_ASSIGN_OR_RETURN(auto last, co_await LoadBackups(storage.get()));
+  CO_ASSIGN_OR_RETURN(Backups before, co_await OpenBackups(storage.get()));
 
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
-  Result<BackupReport> report = co_await BackupPinned(client, ts, std::move(last), options.keep);
+  Result<BackupReport> report =
+      co_await BackupPinned(client, lineage, ts, std::move(before), options.keep);
   std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
   co_return report;
 }

@@ -22,6 +22,7 @@ struct BackupReport {
 
 // Adds a running cluster's state at one timestamp to an empty store or a backup store, under a pin
 // (G3). The root is written last, so a backup that fails leaves the earlier ones as they were.
+// Before it writes, it refuses a store that is another cluster's or has lost an object.
 Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options);
 
 }  // namespace varve

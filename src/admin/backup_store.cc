@@ -1,22 +1,51 @@
 #include "admin/backup_store.h"
 
+#include <array>
+
+#include <absl/container/flat_hash_set.h>
+
 #include "base/envelope.h"
 #include "log/identity.h"
-#include "log/roots.h"
 #include "store/create.h"
 #include "store/open_store.h"
 
 namespace varve {
 namespace {
 
-constexpr std::string_view kName = "backup";
+Error Lost(std::string_view what) {
+  return MakeError(ErrorCode::kCorrupt,
+                   "the backup store has lost {}, so nothing was changed. Put it back from a copy, "
+                   "or back up to an empty store",
+                   what);
+}
+
+// With no root, a store can hold only checkpoint 0, which is empty, and the tables and blobs of a
+// first backup by release 0.1.0 that failed.
+Task<Status> CheckNeverHadRoot(Store& store) {
+  constexpr ObjectId kLastOfFirstBackup{{1}, UINT64_MAX};
+  const std::array innocent = {ManifestName({{0}, UINT64_MAX}),
+                               ObjectName(ObjectKind::kTable, kLastOfFirstBackup),
+                               ObjectName(ObjectKind::kBlob, kLastOfFirstBackup)};
+  for (const std::string& name : innocent) {
+    CO_ASSIGN_OR_RETURN(const auto later,
+                        co_await store.List(name.substr(0, name.find('/') + 1), name, {}));
+    if (later.empty()) continue;
+    co_return Lost(
+        fmt::format("every root from {} on, though it has {}", RootName(1), later.back().name));
+  }
+  co_return kOk;
+}
 
 }  // namespace
 
 Task<Result<ClusterId>> LoadBackupId(Store& store) {
-  CO_ASSIGN_OR_RETURN(const Bytes object,
-                      co_await store.Get(std::string(kName), {.durable = true}));
-  co_return Unseal<ClusterId>({}, kName, object);
+  const Result<Bytes> object = co_await store.Get(std::string(kBackupIdName), {.durable = true});
+  if (object.ok()) co_return Unseal<ClusterId>({}, kBackupIdName, *object);
+  if (object.Is(ErrorCode::kNotFound)) {
+    const Status other = co_await CheckUnclaimed(store);
+    if (!other.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(other);
+  }
+  co_return object.error();
 }
 
 Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
@@ -32,20 +61,64 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
 
   CO_RETURN_IF_ERROR(co_await ProbeStore(store));
   const ClusterId id{Executor::Current().Random()};
-  CO_RETURN_IF_ERROR(
-      co_await CreateExactly(store, std::string(kName), Seal({}, kName, id), Lane::kClient, 10s));
+  CO_RETURN_IF_ERROR(co_await CreateExactly(store, std::string(kBackupIdName),
+                                            Seal({}, kBackupIdName, id), Lane::kClient, 10s));
   co_return id;
 }
 
-Task<Result<std::shared_ptr<const Checkpoint>>> LoadBackups(Storage storage) {
-  Roots roots(*storage.store, storage.cluster);
-  const Result<Root> root = co_await roots.Newest();
-  Manifest manifest;
-  if (!root.Is(ErrorCode::kNotFound)) {
-    CO_RETURN_IF_ERROR(root);
-    CO_ASSIGN_OR_RETURN(manifest, co_await LoadManifest(storage, root->checkpoint));
+Task<Result<Backups>> LoadBackups(Storage storage) {
+  Store& store = *storage.store;
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers, co_await ListRoots(store));
+  // A listing that comes back short must not hide a root either.
+  Root listed;
+  if (!numbers.empty()) {
+    CO_ASSIGN_OR_RETURN(listed, co_await LoadRoot(store, storage.cluster, numbers.back()));
   }
-  co_return std::make_shared<const Checkpoint>(storage, std::move(manifest));
+  Roots roots(store, storage.cluster, listed);
+  CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Advance());
+  Result<Manifest> manifest = Manifest();
+  if (root.number == 0) {
+    CO_RETURN_IF_ERROR(co_await CheckNeverHadRoot(store));
+  } else {
+    manifest = co_await LoadManifest(storage, root.checkpoint);
+  }
+  if (manifest.Is(ErrorCode::kNotFound)) {
+    co_return Lost(fmt::format("{}, or else {}, which replaced it", ManifestName(root.checkpoint),
+                               RootName(root.number + 1)));
+  }
+  CO_RETURN_IF_ERROR(manifest);
+  co_return Backups{root, std::make_shared<const Checkpoint>(storage, *std::move(manifest))};
+}
+
+Task<Status> CheckNothingIsLost(const Backups& backups) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await backups.checkpoint->storage().store->List("", "", {}));
+  absl::flat_hash_set<std::string_view> present;
+  for (const ObjectInfo& object : objects) present.insert(object.name);
+  const auto expect = [&](const std::string& name) -> Status {
+    if (present.contains(name)) return kOk;
+    return Lost(name);
+  };
+
+  for (int64_t number = 1; number <= backups.root.number; ++number) {
+    CO_RETURN_IF_ERROR(expect(RootName(number)));
+  }
+  const Tree& tree = backups.checkpoint->manifest().tree;
+  for (const Run& run : tree.row_runs) {
+    for (const TableInfo& table : run.tables) {
+      CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kTable, table.id)));
+    }
+  }
+  for (const BlobInfo& blob : tree.blobs) {
+    CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kBlob, blob.id)));
+  }
+  co_return kOk;
+}
+
+std::optional<ClusterId> SourceOf(const Pin& backup, const Manifest& manifest) {
+  // That release put the checkpoint's id here. A cluster's is 64 random bits.
+  if (backup.id > 0 && backup.id <= manifest.ref.id.value) return std::nullopt;
+  return ClusterId{static_cast<uint64_t>(backup.id)};
 }
 
 }  // namespace varve

@@ -1,23 +1,40 @@
 // A backup store holds roots, manifests, tables and blobs as a cluster's store does, but no log and
 // no `cluster` object, so it cannot be served. Its tree has each key's version as of each backup,
-// and the manifest's pins are the timestamps of the backups that it keeps, oldest first.
+// and the manifest's pins are the timestamps of the backups that it keeps, oldest first. A
+// pin's id is that of the cluster that was backed up.
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/task.h"
 #include "layers/checkpoint.h"
+#include "log/roots.h"
 
 namespace varve {
 
-// The id that the store's checksums cover. Fails with kNotFound if it is not a backup store.
+// The id that the store's checksums cover. Fails with kNotFound if it is not a backup store, and
+// with kCorrupt if it may be one that has lost its id.
 Task<Result<ClusterId>> LoadBackupId(Store& store);
 
 // The same, but makes a backup store of an empty one. Fails with kInvalid if it holds anything
 // else.
 Task<Result<ClusterId>> ClaimBackupStore(Store& store);
 
-// The checkpoint of the newest root. Before the first backup has finished, one with no pins.
-Task<Result<std::shared_ptr<const Checkpoint>>> LoadBackups(Storage storage);
+// The newest root and its checkpoint, which has no pins before the first backup has finished.
+struct Backups {
+  Root root;
+  std::shared_ptr<const Checkpoint> checkpoint;
+};
+
+// Fails with kCorrupt, naming the object, if the store has lost either. Older roots do not matter.
+Task<Result<Backups>> LoadBackups(Storage storage);
+
+// Fails with kCorrupt, naming the object, if the store lacks any root, table or blob. A new backup
+// shares most of those without reading them.
+Task<Status> CheckNothingIsLost(const Backups& backups);
+
+// The cluster that one of a manifest's backups is of. Release 0.1.0 did not record it.
+std::optional<ClusterId> SourceOf(const Pin& backup, const Manifest& manifest);
 
 }  // namespace varve

@@ -84,7 +84,8 @@ Task<Status> ChangeCopier::Reach(std::optional<std::string_view> key) {
 Status ChangeCopier::CheckIsNew(const client::Row& row) const {
   if (row.version > last_ts_) return kOk;
   return MakeError(ErrorCode::kInvalid,
-                   "this store holds backups of another cluster: the last, at {}, lacks version {} "
+                   "this store holds backups of another cluster, or of another copy of this one's "
+                   "store: the last, at {}, lacks version {} "
                    "of {}. Use an empty store",
                    last_ts_, row.version, Quoted(row.key));
 }

@@ -32,7 +32,8 @@ Task<Result<Source>> OpenSource(Store& store) {
   const Result<ClusterId> id = co_await LoadBackupId(store);
   if (!id.ok()) co_return id.Is(ErrorCode::kNotFound) ? none : id.error();
   Source source{OfflineStorage(store, *id)};
-  CO_ASSIGN_OR_RETURN(source.checkpoint, co_await LoadBackups(source.storage.get()));
+  CO_ASSIGN_OR_RETURN(const Backups backups, co_await LoadBackups(source.storage.get()));
+  source.checkpoint = backups.checkpoint;
   for (const Pin& pin : source.checkpoint->manifest().cut.state.pins) {
     source.timestamps.push_back(pin.ts);
   }
@@ -92,8 +93,11 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts,
     co_return MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}", at,
                         fmt::join(source.timestamps, ", "));
   }
+  // The probe writes, so it must not run in a store that holds something else.
+  CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await ProbeStore(store));
   CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
+  CO_RETURN_IF_ERROR(co_await SaveOrigin(store, identity.id, {source.storage.get().cluster, at}));
 
   const OfflineStorage storage(store, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});

@@ -33,8 +33,14 @@ class Verifier {
     CO_ASSIGN_OR_RETURN(const std::optional<Root> root, co_await CheckRoots());
     if (!root) co_return report_;
     CO_ASSIGN_OR_RETURN(const std::optional<Cut> cut, co_await CheckCheckpoint(root->checkpoint));
-    if (!cut || !has_log) co_return report_;
+    if (!cut) co_return report_;
+    if (!has_log) {
+      if (!cut->state.pins.empty()) co_return report_;
+      co_return Error{ErrorCode::kInvalid, "the store holds no finished backup"};
+    }
 
+    CO_RETURN_IF_ERROR(
+        report_.Note(std::string(kOriginName), StatusOf(co_await LoadOrigin(store_, cluster_))));
     CO_RETURN_IF_ERROR(co_await CheckLog(*root, cut->leadership.epoch));
     if (committed_ && committed_->id > root->checkpoint.id) {
       CO_RETURN_IF_ERROR(co_await CheckCheckpoint(*committed_));
@@ -45,14 +51,10 @@ class Verifier {
  private:
   // Gives the newest root, if it is sound. What an older one names may rightly be gone.
   Task<Result<std::optional<Root>>> CheckRoots() {
-    constexpr std::string_view kPrefix = "roots/";
-    CO_ASSIGN_OR_RETURN(const auto listed, co_await store_.List(std::string(kPrefix), "", {}));
+    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListRoots(store_));
     int64_t count = 1;
-    for (const ObjectInfo& object : listed) {
-      const uint64_t number = HexField(object.name, kPrefix.size()).value_or(0);
-      if (number <= listed.size() + kMostMissing) {
-        count = std::max(count, static_cast<int64_t>(number));
-      }
+    for (const int64_t number : listed) {
+      if (number <= std::ssize(listed) + kMostMissing) count = std::max(count, number);
     }
 
     std::optional<Root> newest;
@@ -174,16 +176,11 @@ Task<Result<VerifyReport>> Verify(Store& store) {
     if (identity.Is(ErrorCode::kNotFound)) {
       co_return Error{ErrorCode::kInvalid, identity.error().message};
     }
-    if (identity.Is(ErrorCode::kInvalid) && (co_await store.Get(RootName(1), {})).ok()) {
-      co_return VerifyReport{.damaged = {{"cluster", "cluster is missing from the store"}}};
-    }
     id = identity.ok() ? Result<ClusterId>(identity->id) : identity.error();
   }
-  if (!id.ok()) {  // Every other checksum covers the id.
-    VerifyReport report;
-    CO_RETURN_IF_ERROR(report.Note(is_cluster ? "cluster" : "backup", id.error()));
-    co_return report;
-  }
+  // Every other checksum covers the id. The message names its object.
+  if (id.Is(ErrorCode::kCorrupt)) co_return VerifyReport{.damaged = {{"", id.error().message}}};
+  CO_RETURN_IF_ERROR(id);
   Verifier verifier(store, *id);
   co_return co_await verifier.Run(is_cluster);
 }

@@ -11,29 +11,46 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kName = "cluster";
+Error Taken() { return {ErrorCode::kInvalid, "the store already holds a cluster"}; }
 
-// Fails unless the store is empty, but for what a start-up probe may have left.
-Task<Status> CheckEmpty(Store& store) {
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await store.List("", "", Lane::kLog));
-  for (const ObjectInfo& object : objects) {
-    if (object.name.starts_with("probes/")) continue;
-    co_return MakeError(ErrorCode::kInvalid,
-                        "the store holds no Varve cluster, but is not empty: it has {}",
-                        Quoted(object.name));
+// Why a store has no identity.
+Task<Error> ExplainAbsence(Store& store) {
+  CO_ASSIGN_OR_RETURN(auto objects, co_await store.List("", "", Lane::kLog));
+  const auto under = [](std::string_view prefix) {
+    return [prefix](const ObjectInfo& object) { return object.name.starts_with(prefix); };
+  };
+  std::erase_if(objects, under("probes/"));  // A start-up probe may have left them.
+  if (objects.empty()) {
+    co_return Error{ErrorCode::kNotFound, "the store is empty; make a cluster with `varve init`"};
   }
-  co_return kOk;
+  // Another process may have just made the identity.
+  const bool named = std::ranges::any_of(objects, [](const ObjectInfo& object) {
+    return object.name == kIdentityName || object.name == kBackupIdName;
+  });
+  if (!named && std::ranges::any_of(objects, under("roots/"))) {
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "the store has roots, but has lost the object `{}`, or `{}` if it holds "
+                        "backups. Put that back from a copy, or use another store",
+                        kIdentityName, kBackupIdName);
+  }
+  co_return MakeError(ErrorCode::kInvalid,
+                      "the store holds no Varve cluster, but is not empty: it has {}",
+                      Quoted(objects.front().name));
 }
 
 }  // namespace
 
-Task<Status> ClaimStore(Store& store, Identity identity) {
-  const Error taken{ErrorCode::kInvalid, "the store already holds a cluster"};
+Task<Status> CheckUnclaimed(Store& store) {
   const Result<Identity> found = co_await LoadIdentity(store);
-  if (!found.Is(ErrorCode::kNotFound)) co_return found.ok() ? taken : found.error();
-  const Status created =
-      co_await CreateExactly(store, std::string(kName), Seal({}, kName, identity), Lane::kLog, 10s);
-  co_return created.Is(ErrorCode::kExists) ? taken : created;
+  if (found.Is(ErrorCode::kNotFound)) co_return kOk;
+  co_return found.ok() ? Taken() : found.error();
+}
+
+Task<Status> ClaimStore(Store& store, Identity identity) {
+  CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
+  const Status created = co_await CreateExactly(store, std::string(kIdentityName),
+                                                Seal({}, kIdentityName, identity), Lane::kLog, 10s);
+  co_return created.Is(ErrorCode::kExists) ? Taken() : created;
 }
 
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
@@ -57,13 +74,23 @@ Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
 
 Task<Result<Identity>> LoadIdentity(Store& store) {
   const Result<Bytes> object =
-      co_await store.Get(std::string(kName), {.lane = Lane::kLog, .durable = true});
-  if (object.Is(ErrorCode::kNotFound)) {
-    CO_RETURN_IF_ERROR(co_await CheckEmpty(store));
-    co_return Error{ErrorCode::kNotFound, "the store is empty; make a cluster with `varve init`"};
-  }
+      co_await store.Get(std::string(kIdentityName), {.lane = Lane::kLog, .durable = true});
+  if (object.Is(ErrorCode::kNotFound)) co_return co_await ExplainAbsence(store);
   CO_RETURN_IF_ERROR(object);
-  co_return Unseal<Identity>({}, kName, *object);
+  co_return Unseal<Identity>({}, kIdentityName, *object);
+}
+
+Task<Status> SaveOrigin(Store& store, ClusterId cluster, Origin origin) {
+  co_return co_await CreateExactly(store, std::string(kOriginName),
+                                   Seal(cluster, kOriginName, origin), Lane::kLog, 10s);
+}
+
+Task<Result<std::optional<Origin>>> LoadOrigin(Store& store, ClusterId cluster) {
+  const Result<Bytes> object = co_await store.Get(std::string(kOriginName), {.lane = Lane::kLog});
+  if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(object);
+  CO_ASSIGN_OR_RETURN(const Origin origin, Unseal<Origin>(cluster, kOriginName, *object));
+  co_return origin;
 }
 
 }  // namespace varve

@@ -1,6 +1,7 @@
 // Making a cluster in a store, and finding the one that a store holds.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/task.h"
@@ -15,8 +16,24 @@ struct Identity {
   std::string secret;
 };
 
-// Claims an empty store for a new cluster. Fails with kInvalid if the store holds a cluster, or
-// anything else. The store is not usable until it has its first root.
+// The backup that a cluster was restored from.
+struct Origin {
+  ClusterId backup_store;
+  Timestamp ts;
+
+  friend bool operator==(const Origin&, const Origin&) = default;
+};
+
+// The names of a cluster's Identity and Origin, and of a backup store's id.
+inline constexpr std::string_view kIdentityName = "cluster";
+inline constexpr std::string_view kOriginName = "origin";
+inline constexpr std::string_view kBackupIdName = "backup";
+
+// Fails unless the store is empty: with kInvalid, or as LoadIdentity does.
+Task<Status> CheckUnclaimed(Store& store);
+
+// Claims an empty store for a new cluster, and refuses any other as CheckUnclaimed does. The store
+// is not usable until it has its first root.
 Task<Status> ClaimStore(Store& store, Identity identity);
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
@@ -27,7 +44,12 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);
 
-// Fails with kNotFound if the store is empty, and kInvalid if it holds something else.
+// Fails with kNotFound if the store is empty, kCorrupt if it has a cluster's objects but has lost
+// its identity, and kInvalid if it holds something else.
 Task<Result<Identity>> LoadIdentity(Store& store);
+
+Task<Status> SaveOrigin(Store& store, ClusterId cluster, Origin origin);
+// Unset for a cluster that `init` made, or that release 0.1.0 restored.
+Task<Result<std::optional<Origin>>> LoadOrigin(Store& store, ClusterId cluster);
 
 }  // namespace varve

@@ -6,36 +6,64 @@
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "store/create.h"
+#include "store/object_id.h"
 
 namespace varve {
+namespace {
 
-std::string RootName(int64_t number) { return fmt::format("roots/{:016x}", number); }
+constexpr std::string_view kPrefix = "roots/";
+
+}  // namespace
+
+std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kPrefix, number); }
+
+Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kPrefix), RootName(after), Lane::kLog));
+  std::vector<int64_t> numbers;
+  for (const ObjectInfo& object : objects) {
+    const auto number = static_cast<int64_t>(HexField(object.name, kPrefix.size()).value_or(0));
+    if (RootName(number) == object.name) numbers.push_back(number);
+  }
+  co_return numbers;
+}
+
+Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number) {
+  CO_ASSIGN_OR_RETURN(const Bytes object,
+                      co_await store.Get(RootName(number), {.lane = Lane::kLog, .durable = true}));
+  co_return Unseal<Root>(cluster, RootName(number), object);
+}
 
 Task<Result<Root>> Roots::Newest() {
+  CO_RETURN_IF_ERROR(co_await Advance());
+  if (known_.number == 0) {
+    co_return MakeError(
+        ErrorCode::kNotFound,
+        "{} is missing: `varve init` or `varve restore` did not finish, or the store has lost it",
+        RootName(1));
+  }
+  co_return known_;
+}
+
+Task<Result<Root>> Roots::Advance() {
   // Gallop past the root that we know, then bisect.
   int64_t present = known_.number;
   std::optional<int64_t> missing;
-  Bytes object;
+  Result<Root> last = known_;
   for (int64_t step = 1; missing != present + 1; step *= missing ? 1 : 2) {
     const int64_t number = present + (missing ? (*missing - present) / 2 : step);
-    Result<Bytes> found =
-        co_await store_.Get(RootName(number), {.lane = Lane::kLog, .durable = true});
+    Result<Root> found = co_await LoadRoot(store_, cluster_, number);
     if (found.Is(ErrorCode::kNotFound)) {
       missing = number;
       continue;
     }
-    CO_ASSIGN_OR_RETURN(object, std::move(found));
+    // Damage to a root that a later one replaces does no harm.
+    if (!found.Is(ErrorCode::kCorrupt)) CO_RETURN_IF_ERROR(found);
+    last = std::move(found);
     present = number;
   }
-  if (present == 0) {
-    co_return MakeError(ErrorCode::kNotFound,
-                        "{} is missing: `varve init` or `varve restore` did not finish",
-                        RootName(1));
-  }
-  if (present > known_.number) {
-    CO_ASSIGN_OR_RETURN(const Root root, Unseal<Root>(cluster_, RootName(present), object));
-    Remember(root);
-  }
+  CO_RETURN_IF_ERROR(last);
+  Remember(*last);
   co_return known_;
 }
 
@@ -49,7 +77,7 @@ Task<Result<Root>> Roots::Publish(Root root) {
         co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {
       PROBE("roots.number_taken");
-      CO_RETURN_IF_ERROR(co_await Newest());
+      CO_RETURN_IF_ERROR(co_await Advance());
     } else {
       CO_RETURN_IF_ERROR(created);
       Remember(root);

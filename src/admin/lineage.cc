@@ -1,0 +1,205 @@
+#include "admin/lineage.h"
+
+#include <algorithm>
+
+#include <absl/strings/numbers.h>
+
+#include "admin/backup_store.h"
+#include "admin/offline_tree.h"
+#include "client/pin.h"
+#include "client/scan.h"
+
+namespace varve {
+namespace {
+
+template <typename... Args>
+Error Refusal(fmt::format_string<Args...> cause, Args&&... args) {
+  return MakeError(ErrorCode::kInvalid,
+                   "this store holds backups of another cluster: {}. Nothing was changed. Back up "
+                   "to an empty store, or use `varve restore` to get this store's rows back",
+                   fmt::format(cause, std::forward<Args>(args)...));
+}
+
+// Walks a backup's rows beside those of some later state, and sees what became of them. A version
+// is the microsecond of a commit, so only a restore gives two clusters the same key and version.
+class Comparison {
+ public:
+  Comparison(const Checkpoint& backups, Timestamp ts)
+      : ts_(ts), rows_(NewStateCursor(backups, ts, /*keys_only=*/true)) {}
+
+  // Takes the later state's next row.
+  Task<Status> Add(std::string_view key, Timestamp version) {
+    CO_RETURN_IF_ERROR(co_await Reach(key));
+    const bool same_key = !rows_->done() && rows_->row().key == key;
+    if (same_key && rows_->row().ts == version) {
+      newest_shared_ = std::max(newest_shared_, version);
+    } else if (version <= ts_) {
+      contradicted_ = true;
+    }
+    if (same_key) Pass();
+    co_return kOk;
+  }
+
+  Task<Status> Finish() { return Reach(std::nullopt); }
+
+  // The newest version in the backup, and the newest that both have. Zero if there is none.
+  Timestamp newest() const { return newest_; }
+  Timestamp newest_shared() const { return newest_shared_; }
+  bool keys_were_deleted() const { return keys_were_deleted_; }
+  // Whether the later state has a row that is as old as the backup, but is not in it.
+  bool contradicted() const { return contradicted_; }
+
+ private:
+  Task<Status> Reach(std::optional<std::string_view> key) {
+    for (;; Pass()) {
+      if (rows_->waiting()) CO_RETURN_IF_ERROR(co_await rows_->Load());
+      if (rows_->done() || (key && rows_->row().key >= *key)) co_return kOk;
+      keys_were_deleted_ = true;
+    }
+  }
+
+  void Pass() {
+    newest_ = std::max(newest_, rows_->row().ts);
+    rows_->NextKey();
+  }
+
+  Timestamp ts_;
+  std::unique_ptr<RowCursor> rows_;
+  Timestamp newest_;
+  Timestamp newest_shared_;
+  bool keys_were_deleted_ = false;
+  bool contradicted_ = false;
+};
+
+// Pins `ts`, or else the oldest timestamp after it that can still be read.
+Task<Result<Timestamp>> PinOldest(client::Client& client, client::Pin& pin, Timestamp ts) {
+  for (;;) {
+    const Result<Timestamp> pinned = co_await pin.Take(fmt::to_string(ts.value));
+    if (!pinned.Is(ErrorCode::kTooOld)) co_return pinned;
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+    ts = {info.Integer("varve_horizon_ts")};
+  }
+}
+
+Task<Status> AddRows(client::Client& client, Timestamp ts, Comparison& comparison) {
+  client::Scan scan(client, ts, {.keys_only = true, .page_rows = kMaxPageRows});
+  while (!scan.done()) {
+    CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
+    for (const client::Row& row : page.rows) {
+      CO_RETURN_IF_ERROR(co_await comparison.Add(row.key, row.version));
+    }
+  }
+  co_return co_await comparison.Finish();
+}
+
+// Whether the cluster's rows show that its past includes the backup.
+Task<Result<bool>> RowsProve(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                             Pin backup) {
+  client::Pin pin(client);
+  CO_ASSIGN_OR_RETURN(const Timestamp at, co_await PinOldest(client, pin, backup.ts));
+  Comparison comparison(backups, backup.ts);
+  const Status compared = co_await AddRows(client, at, comparison);
+  std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
+  CO_RETURN_IF_ERROR(compared);
+
+  const bool named = SourceOf(backup, backups.manifest()).has_value();
+  if (comparison.newest() == Timestamp{} && !named) co_return true;  // It has nothing to lose.
+  if (comparison.contradicted() || (at == backup.ts && comparison.keys_were_deleted())) {
+    co_return false;
+  }
+  // Rows up to here could have come from elsewhere: from the cluster's known origin, or, when it is
+  // known not to be the backup's source, from an earlier backup.
+  Timestamp inherited = lineage.origin ? lineage.origin->ts : Timestamp{};
+  for (const Pin& earlier : backups.manifest().cut.state.pins) {
+    if (named && earlier.ts < comparison.newest()) inherited = std::max(inherited, earlier.ts);
+  }
+  co_return comparison.newest_shared() > inherited;
+}
+
+// Whether a backup keeps one of the rows of the one before it, or else all of its keys.
+Task<Result<bool>> CarriesOn(const Checkpoint& backups, Timestamp before, Timestamp ts) {
+  Comparison comparison(backups, before);
+  for (const auto rows = NewStateCursor(backups, ts, /*keys_only=*/true);; rows->NextKey()) {
+    if (rows->waiting()) CO_RETURN_IF_ERROR(co_await rows->Load());
+    if (rows->done()) break;
+    if (rows->row().ts <= before) co_return true;
+    CO_RETURN_IF_ERROR(co_await comparison.Add(rows->row().key, rows->row().ts));
+  }
+  CO_RETURN_IF_ERROR(co_await comparison.Finish());
+  co_return !comparison.keys_were_deleted();
+}
+
+// Release 0.1.0 took any cluster, so its newest backups may already be of the wrong one.
+Task<Status> CheckEarlierBackups(client::Client& client, Lineage lineage,
+                                 const Checkpoint& backups) {
+  const Manifest& manifest = backups.manifest();
+  const std::vector<Pin>& kept = manifest.cut.state.pins;
+  for (size_t next = kept.size() - 1; next > 0 && !SourceOf(kept[next], manifest); --next) {
+    const Pin& backup = kept[next - 1];
+    if (SourceOf(backup, manifest) == lineage.id) break;
+    CO_ASSIGN_OR_RETURN(const bool carries_on,
+                        co_await CarriesOn(backups, backup.ts, kept[next].ts));
+    if (carries_on) continue;
+    CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, backup));
+    if (!proved) {
+      co_return Refusal(
+          "the one at {} has no row in common with the next, at {}, or with cluster {:016x}",
+          backup.ts, kept[next].ts, lineage.id.value);
+    }
+  }
+  co_return kOk;
+}
+
+// Fails if the records show that the cluster is not the heir of the newest backup's source.
+Status CheckRecords(Lineage lineage, const Checkpoint& backups, ClusterId source) {
+  const Manifest& manifest = backups.manifest();
+  const auto made_it = [&](const Pin& pin) { return SourceOf(pin, manifest) == lineage.id; };
+  if (std::ranges::any_of(manifest.cut.state.pins, made_it)) {
+    return Refusal("cluster {:016x} was restored from it, and has taken over from cluster {:016x}",
+                   source.value, lineage.id.value);
+  }
+  if (!lineage.origin) return kOk;
+  if (lineage.origin->backup_store != backups.storage().cluster) {
+    return Refusal("cluster {:016x} was restored from a different backup store", lineage.id.value);
+  }
+  return Refusal(
+      "cluster {:016x} was restored from the one at {}, but cluster {:016x} has since made the one "
+      "at {}",
+      lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
+}
+
+}  // namespace
+
+Result<Lineage> ParseLineage(const client::Info& info) {
+  Lineage lineage;
+  if (!absl::SimpleHexAtoi(info.Text("varve_cluster_id"), &lineage.id.value)) {
+    return Error{ErrorCode::kInvalid, "the node does not say which cluster it belongs to"};
+  }
+  if (ClusterId from; absl::SimpleHexAtoi(info.Text("varve_restored_from"), &from.value)) {
+    lineage.origin = {from, {info.Integer("varve_restored_ts")}};
+  }
+  return lineage;
+}
+
+Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups) {
+  if (backups.manifest().cut.state.pins.empty()) co_return kOk;
+  const Pin& newest = backups.manifest().cut.state.pins.back();
+  const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
+  if (source == lineage.id || lineage.origin == Origin{backups.storage().cluster, newest.ts}) {
+    co_return kOk;
+  }
+  if (source) CO_RETURN_IF_ERROR(CheckRecords(lineage, backups, *source));
+
+  CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, newest));
+  if (!proved) {
+    co_return Refusal(
+        "the last, at {}, {}, and the rows of cluster {:016x} do not show that it comes from that "
+        "backup",
+        newest.ts,
+        source ? fmt::format("is of cluster {:016x}", source->value) : "names no cluster",
+        lineage.id.value);
+  }
+  co_return co_await CheckEarlierBackups(client, lineage, backups);
+}
+
+}  // namespace varve

@@ -1,0 +1,26 @@
+// Whether a cluster may add to a backup store. Each backup pushes an old one out, so those of the
+// wrong cluster would soon replace all of the right one's.
+#pragma once
+
+#include <optional>
+
+#include "client/client.h"
+#include "layers/checkpoint.h"
+#include "log/identity.h"
+
+namespace varve {
+
+// What a cluster says of itself.
+struct Lineage {
+  ClusterId id;
+  std::optional<Origin> origin;
+};
+
+Result<Lineage> ParseLineage(const client::Info& info);
+
+// Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.
+// Where release 0.1.0 left no record of that, the cluster's rows must prove it. Fails with
+// kInvalid, giving the cause and the remedy. The cluster's clock must be past the newest backup.
+Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups);
+
+}  // namespace varve
