@@ -11,7 +11,9 @@ void Connection::Send(std::span<const std::string_view> words, ReplyHandler hand
                       Duration timeout) {
   if (waiting_.empty()) silent_since_ = Now();
   if (!stream_) Dial();
-  if (stream_) {
+  if (held_) {
+    AppendRequest(*held_, words);
+  } else if (stream_) {
     thread_local std::string request;
     request.clear();
     AppendRequest(request, words);
@@ -47,18 +49,21 @@ void Connection::Dial() {
   if (!credentials_.cluster_id.empty()) {
     const std::array<std::string_view, 2> ask{"INFO", "varve"};
     Send(ask, [this](const Result<std::string_view>& info) { CheckCluster(info); });
+    held_.emplace();
   }
 }
 
 void Connection::CheckCluster(const Result<std::string_view>& info) {
   if (!stream_) return;  // It was dropped first.
   if (!info.ok()) {
-    // A node that turns the connection away runs nothing. Any other may run what follows.
-    refusal_ = Error{info.Is(ErrorCode::kInvalid) ? ErrorCode::kInvalid : ErrorCode::kUnknown,
+    refusal_ = Error{info.Is(ErrorCode::kInvalid) ? ErrorCode::kInvalid : ErrorCode::kUnavailable,
                      info.error().message};
   } else if (info->find("varve_cluster_id:" + credentials_.cluster_id) == std::string_view::npos) {
     refusal_ = MakeError(ErrorCode::kInvalid, "it now belongs to another cluster than {}",
                          credentials_.cluster_id);
+  } else {
+    stream_->Write(*held_);
+    held_.reset();
   }
 }
 
@@ -117,6 +122,7 @@ void Connection::Drop(const Error& reason) {
   stream_.reset();
   open_ = false;
   refusal_.reset();
+  held_.reset();
   framer_ = {};
   partial_reply_.clear();
   for (Waiting& waiting : std::exchange(waiting_, {})) waiting.handler(error);

@@ -22,7 +22,7 @@ inline constexpr Duration kReplyTimeout = 6s;
 struct Credentials {
   std::string password;  // Empty if the cluster has none.
   TlsContextPtr tls;
-  std::string cluster_id;  // If not empty, no answer is taken from a node of another cluster.
+  std::string cluster_id;  // If not empty, no request is sent to a node of another cluster.
 };
 
 // Pipelined requests to one node, answered in order. It dials and logs in when it is first used,
@@ -72,7 +72,8 @@ class Connection : private Stream::Handler {
   Credentials credentials_;
   std::deque<Waiting> waiting_;
   Instant silent_since_;
-  std::optional<Error> refusal_;  // Why this connection can never work.
+  std::optional<Error> refusal_;     // Why this connection can never work.
+  std::optional<std::string> held_;  // Requests that wait for the check of the node's cluster.
   ReplyFramer framer_;
   std::string partial_reply_;
   bool open_ = false;
