@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::string_view kPrefix = "complaints/";
 constexpr size_t kFieldBytes = 17;  // 16 hexadecimal digits and a dash.
+constexpr size_t kNameOffset = kPrefix.size() + 3 * kFieldBytes;
 // A complaint is dated by a log that may be two heartbeats old, and must last until it is read.
 constexpr Duration kLifetime = 4 * kComplaintInterval;
 
@@ -21,6 +22,19 @@ Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now) {
                                       {}, Lane::kClient);
 }
 
+Task<> WithdrawComplaints(Store& store, std::string name) {
+  // Those that are missed run out by themselves.
+  auto objects = co_await store.List(std::string(kPrefix), "", Lane::kClient);
+  if (!objects.ok()) co_return;
+  std::vector<std::string> own;
+  for (ObjectInfo& object : *objects) {
+    if (object.name.size() == kNameOffset + name.size() && object.name.ends_with(name)) {
+      own.push_back(std::move(object.name));
+    }
+  }
+  if (!own.empty()) std::ignore = store.Delete(std::move(own));
+}
+
 Task<Result<std::map<std::string, bool>>> ReadComplaints(Store& store, Epoch epoch, Timestamp now) {
   CO_ASSIGN_OR_RETURN(auto objects, co_await store.List(std::string(kPrefix), "", Lane::kClient));
   std::map<std::string, bool> complainers;
@@ -30,11 +44,10 @@ Task<Result<std::map<std::string, bool>>> ReadComplaints(Store& store, Epoch epo
       return static_cast<int64_t>(
           HexField(object.name, kPrefix.size() + index * kFieldBytes).value_or(0));
     };
-    const size_t name_offset = kPrefix.size() + 3 * kFieldBytes;
     if (Timestamp{field(0)} < now - kLifetime) {
       outdated.push_back(std::move(object.name));
-    } else if (field(1) == epoch.number && object.name.size() > name_offset) {
-      complainers[object.name.substr(name_offset)] = field(2) == 1;
+    } else if (field(1) == epoch.number && object.name.size() > kNameOffset) {
+      complainers[object.name.substr(kNameOffset)] = field(2) == 1;
     }
   }
   if (!outdated.empty()) std::ignore = store.Delete(std::move(outdated));

@@ -18,6 +18,9 @@ inline constexpr Duration kComplaintInterval = 1s;
 // `now` is the newest timestamp that the complainer has read from the log.
 Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now);
 
+// Deletes the complaints of the node with this name.
+Task<> WithdrawComplaints(Store& store, std::string name);
+
 // The nodes that have lately complained of `epoch`, and whether each may lead. Deletes complaints
 // that are out of date.
 Task<Result<std::map<std::string, bool>>> ReadComplaints(Store& store, Epoch epoch, Timestamp now);

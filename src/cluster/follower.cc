@@ -43,6 +43,7 @@ Task<> Follower::Run() {
       stagger_ =
           Jitter(std::min(node_.replica.view().state->settings.lease / 16, kLongestPollInterval));
     }
+    WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
       // Pushes that come faster bring that time closer.
       co_await wake_.WaitUntil(std::min(poll_time, Now() + 2 * kLongestPollInterval));
@@ -134,20 +135,29 @@ void Follower::ComplainIfUnheard() {
   const Instant now = Now();
   // After a fence, the silence was the last leader's.
   if (!upstream_ || log_moved_) return;
-  // A busy leader's pushes overtake every read of the store, which then proves nothing.
-  const bool log_is_growing =
-      now < tailer_.fresh_at() + kComplaintInterval || upstream_->pushed_steadily();
-  if (!log_is_growing ||
-      now < std::max(upstream_->replied_at(), complained_at_) + kComplaintInterval) {
-    return;
-  }
+  const Instant since = std::max(upstream_->replied_at(), complained_at_);
+  // On a slow store, the proof that the log grew is already old when it comes. A busy leader's
+  // pushes overtake every read of the store, which then proves nothing.
+  const bool log_has_grown = tailer_.fresh_at() > since || upstream_->pushed_steadily();
+  if (!log_has_grown || now < since + kComplaintInterval) return;
   PROBE("follower.complained");
   complained_at_ = now;
+  may_have_complaints_ = true;
   const View& view = node_.replica.view();
   Member self = node_.shared.self;
   self.may_lead = self.may_lead && !node_.retiring;
   tasks_.Spawn(Complain(*node_.shared.environment.storage.store, std::move(self),
                         view.leadership->epoch, view.applied_ts()));
+}
+
+void Follower::WithdrawIfHeard() {
+  // The wait keeps a link that lets only a rare reply through from clearing the leader.
+  if (!may_have_complaints_ || !upstream_->established() ||
+      upstream_->replied_at() < complained_at_ + kComplaintInterval) {
+    return;
+  }
+  may_have_complaints_ = false;
+  tasks_.Spawn(WithdrawComplaints(*node_.shared.environment.storage.store, node_.shared.self.name));
 }
 
 Instant Follower::ElectionTime() const {

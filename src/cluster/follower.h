@@ -27,6 +27,7 @@ class Follower : public Role {
   Task<Result<bool>> ReadStore();
   void Report(const Error& error);
   void ComplainIfUnheard();
+  void WithdrawIfHeard();
 
   Instant ElectionTime() const;
   Task<Status> Campaign();
@@ -38,6 +39,7 @@ class Follower : public Role {
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
   Instant complained_at_ = kLongAgo;
+  bool may_have_complaints_ = false;
   Instant reported_at_ = kLongAgo;
   // Spreads the candidates out, so that few race for one slot.
   Duration stagger_{};

@@ -1,0 +1,49 @@
+// Complaints count against a leader while their nodes are cut off, and only then (F5).
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+// For long enough that it complains.
+void CutOffForAWhile(TestCluster& cluster, TestNode& follower) {
+  follower.Isolate();
+  cluster.RunFor(2500ms);
+  ASSERT_FALSE(cluster.store().Names("complaints/").empty());
+  cluster.Heal();
+}
+
+// The other follower is a minority, so the leader must stay.
+void ExpectLeaderOutlastsCut(TestCluster& cluster, TestNode& follower) {
+  follower.Isolate();
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.probe("leader.yields_to_complaints"), 0);
+}
+
+TEST(Complaints, OfAFollowerThatIsAnsweredAgainDoNotCount) {
+  TestCluster cluster;
+  TestNode& first = cluster.follower(0);
+  TestNode& second = cluster.follower(1);
+  CutOffForAWhile(cluster, first);
+  cluster.CatchUp();
+  ExpectLeaderOutlastsCut(cluster, second);
+}
+
+TEST(Complaints, ReplaceAnUnreachableLeaderOnASlowStore) {
+  for (const Duration latency : {200ms, 300ms}) {
+    TestCluster cluster;
+    TestNode& old = cluster.leader();
+    TestClient writer = old.Connect();
+    cluster.store().conditions() = {.least_latency = latency, .most_latency = latency + 20ms};
+    cluster.RunFor(10s);
+    ASSERT_EQ(cluster.probe("follower.complained"), 0);
+    old.Isolate();
+    for (Duration waited{}; waited < 10s && old.view()->leading; waited += 50ms) {
+      std::ignore = writer.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+      cluster.RunFor(50ms);
+    }
+    EXPECT_FALSE(old.view()->leading) << latency / 1ms << " ms";
+  }
+}
+
+}  // namespace
+}  // namespace varve::sim
