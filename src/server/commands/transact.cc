@@ -80,12 +80,16 @@ class Attempts {
   std::span<const Step> steps_;
   const Watches& watches_;
   const Instant deadline_ = Now() + kAnswerTimeout;
+  bool tried_ = false;
 };
 
 Task<Attempts::Outcome> Attempts::Try() {
   const bool changes = std::ranges::any_of(steps_, [](auto& step) { return step.spec->changes(); });
   Transaction transaction(client_.session, changes ? When::Latest() : client_.plain_when());
-  CO_ASSIGN_OR_RETURN(Reply reply, co_await Within(deadline_, RunSteps(transaction)));
+  Result<Reply> read = co_await Within(deadline_, RunSteps(transaction));
+  // The store is not to blame if earlier attempts used up the time.
+  if (std::exchange(tried_, true) && Now() >= deadline_) co_return Contended();
+  CO_ASSIGN_OR_RETURN(Reply reply, std::move(read));
   Commit commit = transaction.CheckedCommit(watches_);
   const bool checks_reads =
       std::ranges::any_of(commit.ops, [](const Op& op) { return op.if_version.has_value(); });
