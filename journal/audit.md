@@ -51,9 +51,8 @@ made harsher for the purpose. None lost a write or gave a wrong value. Four fail
 | A healthy node gave `UNAVAILABLE` because a peer's link was narrow | [Fixed](shared-cache.md), except on a node that is still filling its disk |
 | With a new leader's link narrow both ways for 8 s, a follower lagged over 5 s | Shortened, but not cured. The docs state it, and that scene is not in the audit. |
 
-Two faults of the audit itself remain. `reads-fail-together` counts the time for which a node was paused, which no present
-scene combines with it. And one run ended with promises untested, apparently because a complaint left from a storm, with a
-new one, made the leader hand over just as a follower was cut off. A node could withdraw its complaints once it is answered again.
+One fault of the audit itself remains. `reads-fail-together` counts the time for which a node was paused, which no present
+scene combines with it. [Excuses](audit-excuses.md) tells how its deadlines and errors were made strict, and what that found.
 
 ## Changes to its checks
 
