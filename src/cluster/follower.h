@@ -39,7 +39,8 @@ class Follower : public Role {
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
   Instant complained_at_ = kLongAgo;
-  bool may_have_complaints_ = false;
+  // True at first, since this node may have complained before it restarted.
+  bool may_have_complaints_ = true;
   Instant reported_at_ = kLongAgo;
   // Spreads the candidates out, so that few race for one slot.
   Duration stagger_{};

@@ -28,6 +28,16 @@ TEST(Complaints, OfAFollowerThatIsAnsweredAgainDoNotCount) {
   ExpectLeaderOutlastsCut(cluster, second);
 }
 
+TEST(Complaints, FromBeforeARestartDoNotCount) {
+  TestCluster cluster;
+  TestNode& first = cluster.follower(0);
+  TestNode& second = cluster.follower(1);
+  CutOffForAWhile(cluster, first);
+  first.Restart();
+  cluster.CatchUp();
+  ExpectLeaderOutlastsCut(cluster, second);
+}
+
 TEST(Complaints, ReplaceAnUnreachableLeaderOnASlowStore) {
   for (const Duration latency : {200ms, 300ms}) {
     TestCluster cluster;
