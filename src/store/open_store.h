@@ -22,7 +22,8 @@ struct StoreOptions {
 // unfinished requests unanswered.
 Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options);
 
-// Fails, saying why, unless the store can be written and honours create-if-absent.
+// Fails, saying why, unless the store can be written and honours create-if-absent, even
+// when creates race.
 Task<Status> ProbeStore(Store& store);
 
 }  // namespace varve

@@ -1,3 +1,4 @@
+#include "base/async.h"
 #include "store/create.h"
 #include "store/open_store.h"
 
@@ -6,26 +7,90 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 
-Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name, Bytes first) {
+// MinIO with two pools lets several racers win more than half of these races. At only 36%, it
+// would pass all 32 less than once in a million probes. Races that run side by side are caught more
+// often than lone ones, and a heat's creates all fit in the log's lane at once.
+constexpr int kRacers = 4;
+constexpr int kRacesInHeat = 8;
+constexpr int kHeats = 4;
+
+Error Unsafe(std::string_view fault) {
+  return MakeError(ErrorCode::kInvalid,
+                   "the store {}, so two leaders could overwrite each other's commits: use a store "
+                   "that lets only one create of a name succeed",
+                   fault);
+}
+
+// Makes up a name, and adds it to those that the probe must delete.
+std::string NewName(std::vector<std::string>& names) {
+  return names.emplace_back(fmt::format("probes/{:016x}", Executor::Current().Random()));
+}
+
+// Waits for them all, so that none is still under way when the names are deleted.
+Task<Status> FirstFailure(std::vector<Future<Status>> outcomes) {
+  Status first = kOk;
+  for (const Future<Status>& outcome : outcomes) {
+    const Status status = co_await outcome;
+    if (first.ok()) first = status;
+  }
+  co_return first;
+}
+
+Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
+  const Bytes first = Bytes::Copy("first");
+  CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, first, Lane::kBulk, kPatience));
   const Status second =
-      co_await CreateExactly(store, name, Bytes::Copy("second"), Lane::kLog, kPatience);
+      co_await CreateExactly(store, name, Bytes::Copy("second"), Lane::kBulk, kPatience);
   if (!second.ok() && !second.Is(ErrorCode::kExists)) co_return second;
-  const Result<Bytes> kept = co_await store.Get(name, {.lane = Lane::kLog});
-  CO_RETURN_IF_ERROR(kept);
-  if (!second.ok() && *kept == first) co_return kOk;
-  co_return Error{ErrorCode::kInvalid,
-                  "the store ignores create-if-absent (If-None-Match: *), so two leaders could "
-                  "overwrite each other's commits: use a store that honours it"};
+  CO_ASSIGN_OR_RETURN(const Bytes kept, co_await store.Get(name, {.lane = Lane::kBulk}));
+  if (!second.ok() && kept == first) co_return kOk;
+  co_return Unsafe("ignores create-if-absent (If-None-Match: *)");
+}
+
+Task<Status> Enter(Store& store, std::string name, int racer, int& winners) {
+  const Bytes bytes(fmt::to_string(racer));
+  Status created = co_await store.Create(name, bytes, Lane::kLog);
+  // S3 answers 409 to a racer for as long as the race is undecided.
+  if (created.Is(ErrorCode::kUnavailable)) {
+    created = co_await CreateExactly(store, name, bytes, Lane::kLog, kPatience);
+  }
+  if (created.ok()) ++winners;
+  co_return created.Is(ErrorCode::kExists) ? kOk : created;
+}
+
+Task<Status> Race(Store& store, std::string name) {
+  int winners = 0;
+  TaskScope scope;
+  std::vector<Future<Status>> racers;
+  racers.reserve(kRacers);
+  for (int racer = 0; racer < kRacers; ++racer) {
+    racers.push_back(Start(scope, Enter(store, name, racer, winners)));
+  }
+  const Status finished = co_await FirstFailure(std::move(racers));
+  if (winners <= 1) co_return finished;
+  co_return Unsafe("let racing creates of one name both succeed, as MinIO does with several pools");
+}
+
+Task<Status> RunHeats(Store& store, std::vector<std::string>& names) {
+  for (int heat = 0; heat < kHeats; ++heat) {
+    TaskScope scope;
+    std::vector<Future<Status>> races;
+    while (races.size() < kRacesInHeat) races.push_back(Start(scope, Race(store, NewName(names))));
+    CO_RETURN_IF_ERROR(co_await FirstFailure(std::move(races)));
+  }
+  co_return kOk;
 }
 
 }  // namespace
 
 Task<Status> ProbeStore(Store& store) {
-  const std::string name = fmt::format("probes/{:016x}", Executor::Current().Random());
-  const Bytes first = Bytes::Copy("first");
-  CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, first, Lane::kLog, kPatience));
-  const Status verdict = co_await CheckSecondCreateIsRefused(store, name, first);
-  const Status deleted = co_await store.Delete({name});
+  std::vector<std::string> names;
+  TaskScope scope;
+  std::vector<Future<Status>> checks;
+  checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
+  checks.push_back(Start(scope, RunHeats(store, names)));
+  const Status verdict = co_await FirstFailure(std::move(checks));
+  const Status deleted = co_await store.Delete(std::move(names));
   co_return verdict.ok() ? deleted : verdict;
 }
 

@@ -1,0 +1,75 @@
+#include <set>
+
+#include "tests/store/s3_servers.h"
+
+namespace varve {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Request = MockS3::Request;
+using Response = MockS3::Response;
+
+// A bucket whose creates a test can judge.
+class Probe : public testing::Test {
+ protected:
+  using Judge = std::function<Response(const Request&, bool exists)>;
+
+  static Response Honestly(bool exists) {
+    return exists ? Response::Failure(412, "PreconditionFailed") : Response{};
+  }
+
+  std::string Verdict(const Judge& judge) {
+    const MockS3 server([&](const Request& request) {
+      const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
+      if (request.method == "GET") return Response{200, objects_.at(key)};
+      if (request.method == "POST") {
+        std::erase_if(objects_, [&](const auto& object) {
+          return request.body.find(object.first) != std::string::npos;
+        });
+        return Response{};
+      }
+      Response response = judge(request, objects_.contains(key));
+      if (response.status == 200) objects_[key] = request.body;
+      return response;
+    });
+    return Message(BlockingStore({.url = "s3://bucket"}).Probe());
+  }
+
+  void TearDown() override { EXPECT_THAT(objects_, IsEmpty()); }
+
+  std::map<std::string, std::string> objects_;
+};
+
+TEST_F(Probe, RefusesAServerThatIgnoresTheCondition) {
+  EXPECT_THAT(Verdict([](const Request&, bool) { return Response{}; }),
+              HasSubstr("ignores create-if-absent"));
+}
+
+TEST_F(Probe, RefusesAServerThatMisjudgesOneRaceInThirty) {
+  std::set<std::string> contested;
+  EXPECT_THAT(Verdict([&](const Request& request, bool exists) {
+                const bool second = exists && request.body != "second" && request.body != "first" &&
+                                    objects_.at(request.target.substr(8)) != request.body &&
+                                    contested.insert(request.target).second;
+                return second && contested.size() == 30 ? Response{} : Honestly(exists);
+              }),
+              HasSubstr("racing creates"));
+}
+
+TEST_F(Probe, OutlastsConflictsThatS3AsksItToRetry) {
+  // The first name meets more of them than one request's attempts allow for.
+  std::string unlucky;
+  int conflicts = 0;
+  EXPECT_EQ(Verdict([&](const Request& request, bool exists) {
+              if (unlucky.empty() && request.body == "0") unlucky = request.target;
+              if (request.target != unlucky || conflicts == 20) return Honestly(exists);
+              ++conflicts;
+              return Response::Failure(409, "ConditionalRequestConflict");
+            }),
+            "OK");
+  EXPECT_EQ(conflicts, 20);
+}
+
+}  // namespace
+}  // namespace varve
