@@ -16,6 +16,12 @@ namespace varve {
 Status CheckMount(const File& directory) {
   struct statfs file_system{};
   if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("examine", directory.path());
+  if (file_system.f_type == FUSE_SUPER_MAGIC) {
+    return MakeError(ErrorCode::kInvalid,
+                     "{} is on a FUSE mount, where two machines may both create one file: use a "
+                     "local file system, NFS or s3://",
+                     directory.path());
+  }
   if (file_system.f_type != NFS_SUPER_MAGIC) return kOk;
 
   ASSIGN_OR_RETURN(const struct stat status, directory.Stat());

@@ -9,7 +9,7 @@
 
 namespace varve {
 
-// Refuses a directory on an NFS mount that remembers missing files (O1).
+// Refuses a directory on a FUSE mount (O3), or on an NFS mount that remembers missing files (O1).
 Status CheckMount(const File& directory);
 
 // Whether the text of /proc/self/mountinfo shows that the NFS mount of `device` asks its server
