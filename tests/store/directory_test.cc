@@ -49,28 +49,30 @@ TEST_F(DirectoryStore, OthersHaveNoAccess) {
   }
 }
 
-TEST_F(DirectoryStore, AbandonedTemporaryFilesAreNeverListedAndAreRemoved) {
+TEST_F(DirectoryStore, TemporaryFilesAreNeverListed) {
   ASSERT_TRUE(store_.Create("cluster", "bytes").ok());
-  const std::string abandoned = directory_ / ".tmp/000000000000000a";
-  const std::string in_use = directory_ / ".tmp/000000000000000b";
-  std::ofstream(in_use) << "half";
-  std::ofstream(abandoned) << "half";
-  fs::last_write_time(in_use, fs::file_time_type::clock::now() + 1h);
-  fs::last_write_time(abandoned, fs::file_time_type::clock::now() - 1h);
+  std::ofstream(directory_ / ".tmp/000000000000000a") << "half";
   EXPECT_THAT(store_.Names(""), ElementsAre("cluster"));
-  EXPECT_TRUE(Eventually([&] { return !fs::exists(abandoned); }));
-  EXPECT_TRUE(fs::exists(in_use));
 }
 
-TEST_F(DirectoryStore, CreatesGoOnAfterTheirIdleTemporaryFolderIsRemoved) {
+TEST_F(DirectoryStore, WriterWhoseTemporaryFileIsRemovedStartsAgain) {
+  const Bytes bytes(RandomText(8 * kMiB));
   ASSERT_TRUE(store_.Create("first", "bytes").ok());
-  const fs::path folder = *fs::directory_iterator(directory_ / ".tmp");
-  std::ofstream(folder / "000000000000000a") << "half";
-  for (const fs::path& path : {folder / "000000000000000a", folder}) {
-    fs::last_write_time(path, fs::file_time_type::clock::now() - 1h);
+  const auto remove_one = [this] {
+    std::error_code gone;
+    for (const auto& entry : fs::recursive_directory_iterator(directory_ / ".tmp")) {
+      if (entry.is_regular_file(gone) && fs::remove(entry, gone)) return true;
+    }
+    return false;
+  };
+  // A create may end before its file is seen.
+  for (bool removed = false; !removed;) {
+    ASSERT_TRUE(store_.Delete({"tables/a"}).ok());
+    auto created = store_.async().Create("tables/a", bytes, Lane::kBulk);
+    while (!removed && !created.ready()) removed = remove_one();
+    ASSERT_EQ(Message(store_.Wait(std::move(created))), "OK");
   }
-  EXPECT_TRUE(Eventually([&] { return !fs::exists(folder); }));
-  EXPECT_TRUE(store_.Create("second", "bytes").ok());
+  EXPECT_TRUE(store_.Text("tables/a") == bytes.view());
 }
 
 TEST_F(DirectoryStore, FailedWriteNamesItsCauseLeavesNothingAndPasses) {

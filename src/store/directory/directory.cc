@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cstdio>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
 
 #include "base/hooks.h"
@@ -16,6 +15,7 @@ namespace varve {
 namespace {
 
 constexpr size_t kMaxEstablished = 1024;
+constexpr int kMaxWrites = 3;
 
 // "a/b/" for both "a/b/c" and "a/b/c/".
 std::string ParentOf(const std::string& name) {
@@ -62,13 +62,19 @@ Directory::Directory(File root) : root_(std::move(root)) {}
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
   RETURN_IF_ERROR(Establish(ParentOf(name)));
 
-  ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
-  absl::Cleanup discard = [&] { unlinkat(root_.fd(), temporary.name.c_str(), 0); };
-  ASSIGN_OR_RETURN(const struct stat made, temporary.file.Stat());
-  clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(made.st_mtim))});
-  RETURN_IF_ERROR(WriteDurably(temporary.file, bytes, lane));
-  RETURN_IF_ERROR(Publish(temporary.name, name));
-  std::move(discard).Cancel();
+  for (int attempt = 1;; ++attempt) {
+    ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
+    if (const Result<struct stat> made = temporary.file.Stat(); made.ok()) {
+      clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(made->st_mtim))});
+    }
+    Status placed = WriteDurably(temporary.file, bytes, lane);
+    if (placed.ok()) placed = Publish(temporary.name, name);
+    if (placed.ok()) break;
+    // Another process takes the file for abandoned if this one stands still for long.
+    const bool swept = temporary.file.Deleted();
+    unlinkat(root_.fd(), temporary.name.c_str(), 0);
+    if (!swept || attempt == kMaxWrites) return placed;
+  }
 
   if (PLANTED_BUG("skip_directory_sync")) return kOk;
   return SyncDirectory(ParentOf(name));
@@ -177,7 +183,7 @@ Status Directory::Delete(const std::vector<std::string>& names) {
 
 void Directory::Tidy() {
   open_files_.CloseDeleted();
-  staging_.Tidy();
+  staging_.Tidy(std::chrono::steady_clock::now());
 }
 
 }  // namespace varve

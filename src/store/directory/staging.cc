@@ -5,7 +5,6 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <ctime>
 #include <random>
 
 #include "store/object_id.h"
@@ -15,8 +14,9 @@ namespace {
 
 constexpr const char* kTop = ".tmp/";
 constexpr uint64_t kFilesPerFolder = 512;
-// Removing a temporary file that is still in use only fails that create, so clocks may be wrong.
-constexpr time_t kAbandonedAfterSeconds = 60;
+// A writer that was only paused for this long finds its file gone, and starts again.
+constexpr Duration kAbandonedAfter = 60s;
+constexpr Duration kSweepInterval = 5s;
 
 uint64_t RandomStart() {
   std::random_device device;
@@ -29,25 +29,6 @@ void SpreadFolders(const File& directory) {
   if (ioctl(directory.fd(), FS_IOC_GETFLAGS, &flags) != 0) return;
   flags |= FS_TOPDIR_FL;
   ioctl(directory.fd(), FS_IOC_SETFLAGS, &flags);
-}
-
-// The store may be someone's own directory, given by mistake, so this takes only names like ours.
-void RemoveAbandoned(const File& parent, const std::string& name, bool folders_too) {
-  const Result<File> directory = parent.Open(name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-  if (!directory.ok()) return;
-  const Result<std::vector<File::Entry>> entries = directory->Entries();
-  if (!entries.ok()) return;
-  for (const File::Entry& entry : *entries) {
-    struct stat status{};
-    if (entry.name.size() != 16 || !HexField(entry.name, 0) ||
-        fstatat(directory->fd(), entry.name.c_str(), &status, 0) != 0 ||
-        std::time(nullptr) - status.st_mtime <= kAbandonedAfterSeconds) {
-      continue;
-    }
-    const bool folder = folders_too && entry.is_directory;
-    if (folder) RemoveAbandoned(*directory, entry.name, /*folders_too=*/false);
-    unlinkat(directory->fd(), entry.name.c_str(), folder ? AT_REMOVEDIR : 0);
-  }
 }
 
 }  // namespace
@@ -76,6 +57,34 @@ Status Staging::MakeFolder(const std::string& folder) const {
   return root_.MakeDirectory(folder);
 }
 
-void Staging::Tidy() const { RemoveAbandoned(root_, kTop, /*folders_too=*/true); }
+void Staging::Tidy(Instant now) {
+  if (now < swept_at_ + kSweepInterval) return;
+  swept_at_ = now;
+  Sweep(kTop, std::exchange(sightings_, {}));
+}
+
+// The store may be someone's own directory, given by mistake, so this takes only names like ours.
+void Staging::Sweep(const std::string& folder, const Sightings& earlier) {
+  // With its final slash, the name would be followed even if it were a link.
+  const Result<File> directory =
+      root_.Open(folder.substr(0, folder.size() - 1), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!directory.ok()) return;
+  const Result<std::vector<File::Entry>> entries = directory->Entries();
+  if (!entries.ok()) return;
+  for (const File::Entry& entry : *entries) {
+    struct stat status{};
+    if (entry.name.size() != 16 || !HexField(entry.name, 0) ||
+        fstatat(directory->fd(), entry.name.c_str(), &status, 0) != 0) {
+      continue;
+    }
+    const bool is_folder = folder == kTop && entry.is_directory;
+    if (is_folder) Sweep(folder + entry.name + '/', earlier);
+    const State state{folder + entry.name, status.st_mtime};
+    const auto seen = earlier.find(state);
+    const Instant since = sightings_[state] = seen == earlier.end() ? swept_at_ : seen->second;
+    if (swept_at_ < since + kAbandonedAfter) continue;
+    unlinkat(directory->fd(), entry.name.c_str(), is_folder ? AT_REMOVEDIR : 0);
+  }
+}
 
 }  // namespace varve

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <string>
+#include <utility>
 
+#include "base/types.h"
 #include "store/file.h"
 
 namespace varve {
@@ -25,14 +28,21 @@ class Staging {
   // An empty file, open for writing.
   Result<Temporary> Create();
 
-  // Removes what has been left unchanged for a minute, whichever process made it.
-  void Tidy() const;
+  // Removes what these calls have seen unchanged for a minute, whichever process made it. A file's
+  // time is compared only with its earlier time, so wall clocks may be wrong. One thread calls.
+  void Tidy(Instant now);
 
  private:
+  using State = std::pair<std::string, time_t>;  // A name, and when it was modified.
+  using Sightings = std::map<State, Instant>;    // When each was first seen.
+
   Status MakeFolder(const std::string& folder) const;
+  void Sweep(const std::string& folder, const Sightings& earlier);
 
   const File& root_;
   std::atomic<uint64_t> next_;
+  Instant swept_at_ = kLongAgo;
+  Sightings sightings_;
 };
 
 }  // namespace varve
