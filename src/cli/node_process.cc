@@ -88,6 +88,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   CO_ASSIGN_OR_RETURN(const Identity identity,
                       co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
+  if (!store_->caveat().empty()) spdlog::warn("{}", store_->caveat());
   const Tuning tuning{.fan_out = options_.fan_out,
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {

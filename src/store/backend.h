@@ -47,6 +47,7 @@ class Backend {
   virtual void Delete(std::vector<std::string> names, Reply<Unit> reply) = 0;
   virtual bool outage() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
+  virtual std::string_view caveat() const { return ""; }
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

@@ -49,6 +49,7 @@ class BackedStore : public Store {
 
   bool outage() const override { return backend_->outage(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
+  std::string_view caveat() const override { return backend_->caveat(); }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:

@@ -68,6 +68,10 @@ class Store {
   // created.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
 
+  // What the operator must check by hand, since no probe can, or "". It is known once the store has
+  // answered.
+  virtual std::string_view caveat() const { return ""; }
+
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };

@@ -21,8 +21,9 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
 
-tcp::acceptor Listen(asio::io_context& context) {
-  return {context, {asio::ip::address_v4::loopback(), 0}};
+tcp::acceptor Listen(asio::io_context& context, const char* address = "127.0.0.1",
+                     uint16_t port = 0) {
+  return {context, {asio::ip::make_address(address), port}};
 }
 
 bool Shell(const std::string& command) { return std::system(command.c_str()) == 0; }
@@ -96,7 +97,8 @@ void Minio::Stop() const {
 Minio::~Minio() { Stop(); }
 
 struct MockS3::Server {
-  explicit Server(Handler handler) : handler(std::move(handler)) {}
+  Server(Handler handler, const char* address, uint16_t port)
+      : handler(std::move(handler)), acceptor(Listen(context, address, port)) {}
 
   void Accept() {
     boost::system::error_code error;
@@ -137,7 +139,7 @@ struct MockS3::Server {
 
   Handler handler;
   asio::io_context context;
-  tcp::acceptor acceptor = Listen(context);
+  tcp::acceptor acceptor;
   std::mutex mutex;
   std::vector<Request> requests;
   std::list<tcp::socket> sockets;
@@ -149,9 +151,9 @@ MockS3::Response MockS3::Response::Failure(int status, std::string_view code) {
   return {status, fmt::format("<Error><Code>{}</Code><Message>Sorry.</Message></Error>", code)};
 }
 
-MockS3::MockS3(Handler handler)
-    : server_(std::make_unique<Server>(std::move(handler))),
-      variables_(fmt::format("http://127.0.0.1:{}", port())) {}
+MockS3::MockS3(Handler handler, const char* address, uint16_t port)
+    : server_(std::make_unique<Server>(std::move(handler), address, port)),
+      variables_(fmt::format("http://{}:{}", address, this->port())) {}
 
 MockS3::MockS3(std::vector<Response> script)
     : MockS3([script = std::move(script), next = size_t{0}](const Request&) mutable {

@@ -51,12 +51,14 @@ class Minio {
   explicit Minio(bool https);
   ~Minio();
 
+  std::string certificate() const { return directory_ / "certs/public.crt"; }
+
  private:
   bool Start(const std::string& address);
   void Stop() const;
 
   TemporaryDirectory directory_;
-  Variable certificate_{"AWS_CA_BUNDLE", directory_ / "certs/public.crt"};
+  Variable certificate_{"AWS_CA_BUNDLE", certificate()};
   std::optional<S3Variables> variables_;
   pid_t pid_ = 0;
 };
@@ -84,7 +86,8 @@ class MockS3 {
 
   using Handler = std::function<Response(const Request&)>;
 
-  explicit MockS3(Handler handler);
+  // Port 0 is any that is free.
+  explicit MockS3(Handler handler, const char* address = "127.0.0.1", uint16_t port = 0);
   // Gives these responses in turn, and the last one from then on.
   explicit MockS3(std::vector<Response> script);
   ~MockS3();

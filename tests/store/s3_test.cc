@@ -120,6 +120,51 @@ TEST(S3, CreateSendsTheSameBytesThroughPassingFailures) {
   }
 }
 
+TEST(S3, ThrottlingByAnyServiceBehindTheStoreIsRetried) {
+  for (const char* code :
+       {"ThrottlingException", "KMS.ThrottlingException", "Throttling", "RequestThrottled",
+        "TooManyRequestsException", "RequestLimitExceeded"}) {
+    const MockS3 server(Script{Response::Failure(400, code), {200, "bytes"}});
+    EXPECT_EQ(Connect().Text("a"), "bytes") << code;
+  }
+}
+
+TEST(S3, GetsSlowDownForAStoreThatThrottles) {
+  // It serves 200 a second, with bursts of 10.
+  const MockS3 server([free_at = kLongAgo](const MockS3::Request&) mutable {
+    const Instant now = std::chrono::steady_clock::now();
+    if (free_at > now + 50ms) return Response::Failure(503, "SlowDown");
+    free_at = std::max(free_at, now) + 5ms;
+    return Response{200, "bytes"};
+  });
+  BlockingStore store = Connect();
+  std::vector<Future<Result<Bytes>>> gets;
+  while (gets.size() < 400) gets.push_back(store.async().Get("table", {.size = 5}));
+  int failed = 0;
+  for (auto& get : gets) failed += store.Wait(std::move(get)).ok() ? 0 : 1;
+  EXPECT_LE(failed, 4);
+  EXPECT_LE(server.requests().size(), 600);
+}
+
+TEST(S3, AuthoritiesAreReadOnceForAllConnections) {
+  Minio::Require();
+  if (IsSkipped() || HasFailure()) return;
+  const Minio minio(true);
+  const TemporaryDirectory directory;
+  std::filesystem::copy(minio.certificate(), directory / "bundle");
+  const Variable bundle("AWS_CA_BUNDLE", directory / "bundle");
+  BlockingStore store = Connect();
+  ASSERT_EQ(Message(store.Create("a", "bytes", Lane::kBulk)), "OK");
+
+  std::filesystem::remove(directory / "bundle");
+  // One that needed the file would fail, and be sent again on the first connection.
+  const uint64_t retries = CounterTotal("store_retries");
+  std::vector<Future<Result<Bytes>>> gets;
+  while (gets.size() < 8) gets.push_back(store.async().Get("a", {.lane = Lane::kBulk}));
+  for (auto& get : gets) EXPECT_EQ(Message(store.Wait(std::move(get))), "OK");
+  EXPECT_EQ(CounterTotal("store_retries"), retries);
+}
+
 TEST(S3, CreateWhoseReplyWasLostSucceedsOnlyIfTheBytesAreItsOwn) {
   for (const std::string found : {"ours", "theirs"}) {
     const MockS3 server(
@@ -238,6 +283,16 @@ TEST(S3Window, OpensAgainForAStoreThatHasBecomeSlowerForGood) {
   EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 128);
 }
 
+TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {
+  Window window(8, 128);
+  Instant now;
+  SettledWindow(window, now, [](int) { return 60ms; });
+  for (int answer = 0; answer < 200; ++answer) window.RecordThrottled(now);
+  EXPECT_EQ(window.size(), 1);
+  window.Record(now + 2s, 60ms, true);
+  EXPECT_EQ(window.size(), 128);
+}
+
 TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {
   const MockS3 server([](const MockS3::Request& request) {
     if (request.headers.at("x-amz-date").starts_with("20130524")) return Response{200, "bytes"};
@@ -270,17 +325,6 @@ TEST(S3, DeleteFailsIfOneKeyFailsInsideA200) {
   const MockS3 server(Script{
       {200, "<DeleteResult>" + Response::Failure(0, "AccessDenied").body + "</DeleteResult>"}});
   EXPECT_THAT(Message(Connect().Delete({"a", "b"})), HasSubstr("s3:DeleteObject"));
-}
-
-TEST(S3, ProbeRefusesAServerThatIgnoresTheCondition) {
-  std::map<std::string, std::string> objects;
-  const MockS3 server([&objects](const MockS3::Request& request) {
-    if (request.method == "GET") return Response{200, objects[request.target]};
-    if (request.method == "PUT") objects[request.target] = request.body;
-    return Response{};
-  });
-  EXPECT_THAT(Message(Connect().Probe()), HasSubstr("ignores create-if-absent"));
-  EXPECT_EQ(server.requests().back().target, "/bucket?delete=");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include <absl/strings/match.h>
 #include <pugixml.hpp>
 
 namespace varve {
@@ -13,6 +14,13 @@ constexpr const char* kNotS3 = "NotS3";
 
 bool IsOneOf(std::string_view code, std::initializer_list<std::string_view> codes) {
   return std::ranges::find(codes, code) != codes.end();
+}
+
+// Each service behind S3 has its own words, and KMS sends its `ThrottlingException` in a 400.
+bool AsksToSlowDown(const S3Answer& answer) {
+  return answer.http.status == 429 || absl::StrContains(answer.code, "Throttl") ||
+         IsOneOf(answer.code, {"SlowDown", "RequestLimitExceeded", "BandwidthLimitExceeded",
+                               "TooManyRequestsException"});
 }
 
 std::string Advice(const S3Answer& answer, const S3Settings& settings) {
@@ -35,7 +43,7 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   if (code == "AccessDenied") {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket";
   }
-  if (code == "SlowDown" || answer.http.status == 429) return "the store is throttling requests";
+  if (AsksToSlowDown(answer)) return "the store is throttling requests";
   if (code == kNotS3 && answer.http.status < 500) {
     return fmt::format("the endpoint {} does not speak S3 (AWS_ENDPOINT_URL)", endpoint);
   }
@@ -70,9 +78,12 @@ bool S3Answer::passing() const {
   if (ok()) return false;
   // A 409 is a race with another request for the same key.
   return http.status == 0 || http.status == 200 || http.status == 408 || http.status == 409 ||
-         http.status == 429 || (http.status >= 500 && http.status != 501) ||
-         IsOneOf(code, {"RequestTimeout", "RequestTimeTooSkewed", "IncompleteBody"});
+         throttled() || (http.status >= 500 && http.status != 501) ||
+         IsOneOf(code, {"RequestTimeout", "RequestTimeoutException", "RequestTimeTooSkewed",
+                        "IncompleteBody", "PriorRequestNotComplete"});
 }
+
+bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }
 
 Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {
   std::string detail = message;

@@ -13,6 +13,8 @@ struct S3Answer {
   bool ok() const { return http.status / 100 == 2 && code.empty(); }
   // Whether sending the same request again may go better.
   bool passing() const;
+  // Whether the store asks for fewer requests.
+  bool throttled() const;
   // A failure as kUnavailable, with what the user should check.
   Error Explain(const S3Settings& settings, const S3Request& request) const;
 

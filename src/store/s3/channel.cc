@@ -1,5 +1,7 @@
 #include "store/s3/channel.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/async.h"
 #include "base/counter.h"
 #include "store/backend.h"
@@ -17,14 +19,17 @@ constexpr Duration kOutlastsReaders = 4s;
 constexpr Duration kLongestRetrying = 20s;
 // A larger transfer's time is bandwidth, which a second copy would only take from it.
 constexpr size_t kMaxHedgedBytes = 2 * kMiB;
+// An address that answers no request for this long is left for the next.
+constexpr Duration kSilence = 1s;
 
 }  // namespace
 
-S3Channel::S3Channel(S3Settings settings, Options options)
+S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, Options options)
     : settings_(std::move(settings)),
+      endpoint_(endpoint),
       options_(options),
       window_(options.least_concurrency.value_or(options.concurrency), options.concurrency),
-      loop_(2 * options.concurrency, settings_.ca_file, options.quick_resends) {}
+      loop_(endpoint, 2 * options.concurrency, settings_.ca_file, options.quick_resends) {}
 
 Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> abandoned) {
   const Future<bool> turn = waiting_.emplace_back(Now(), std::move(abandoned)).turn.future();
@@ -68,6 +73,8 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
+    if (answer.http.server.starts_with("MinIO")) saw_minio_ = true;
+    if (answer.throttled() && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow by choice.
     if (request.pace && attempt == 1) deadline = Now() + kLongestRetrying;
     if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;
@@ -82,14 +89,16 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
 
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   const Instant start = Now();
-  const bool hedged =
-      options_.hedged && !request.key.empty() && request.body.size() <= kMaxHedgedBytes;
+  const bool may_copy = options_.hedged && request.body.size() <= kMaxHedgedBytes;
+  const bool hedged = may_copy && !request.key.empty();
   Hedging& hedging = hedging_[request.method == "GET" ? 0 : 1];
   Race race;
   TaskScope copies;
   copies.Spawn(SendCopy(request, race));
   if (hedged) copies.Spawn(SendCopyIfSlow(request, race, hedging));
+  if (may_copy) copies.Spawn(SendCopyIfRerouted(request, race));
   S3Answer answer = co_await race.winner.future();
+  if (answer.http.status == 0) endpoint_.LeaveIfSilent(start, Now());
   if (hedged && !answer.passing()) hedging.Record(Elapsed(start, Now()));
   answer.resent = race.sent > 1;
   co_return answer;
@@ -98,9 +107,10 @@ Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
 Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   ++race.sent;
   ++race.running;
+  const absl::Cleanup ended = [&race] { --race.running; };
   S3Answer answer = S3Answer::Read(
       request, co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
-  if (--race.running == 0 || !answer.passing()) race.winner.Set(std::move(answer));
+  if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
 }
 
 Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging) {
@@ -108,6 +118,20 @@ Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, Hedging& 
   if (!hedging.Spend()) co_return;
   hedges.Add();
   co_await SendCopy(request, race);
+}
+
+// The first copy is left to run, since the store may only be slow.
+Task<> S3Channel::SendCopyIfRerouted(const S3Request& request, Race& race) {
+  uint64_t route = endpoint_.route_number();
+  TaskScope copy;
+  for (co_await Sleep(kSilence);; co_await Sleep(kSilence / 4)) {
+    endpoint_.LeaveIfSilent(Now() - kSilence, Now());
+    if (route == endpoint_.route_number()) continue;
+    route = endpoint_.route_number();
+    hedges.Add();
+    copy.Cancel();
+    copy.Spawn(SendCopy(request, race));
+  }
 }
 
 }  // namespace varve

@@ -27,9 +27,11 @@ class S3Channel {
     // Whether a long queue serves its newest first. In order, each answer would come just as its
     // reader gave up, and the store would work for nobody.
     bool newest_first = false;
+    // Whether the concurrency falls while the store throttles.
+    bool yields = true;
   };
 
-  S3Channel(S3Settings settings, Options options);
+  S3Channel(S3Settings settings, Endpoint& endpoint, Options options);
   ~S3Channel() { loop_.Stop(); }
 
   Executor& executor() { return loop_; }
@@ -37,6 +39,8 @@ class S3Channel {
   // Whether the last attempt to end had a passing failure. Any thread may call.
   bool failing() const { return failing_; }
   const StoreClock& clock() const { return clock_; }
+  // Whether an answer has come from MinIO. Any thread may call.
+  bool saw_minio() const { return saw_minio_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
@@ -61,8 +65,10 @@ class S3Channel {
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
   Task<> SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging);
+  Task<> SendCopyIfRerouted(const S3Request& request, Race& race);
 
   const S3Settings settings_;
+  Endpoint& endpoint_;
   const Options options_;
   Window window_;
   size_t active_ = 0;
@@ -71,6 +77,7 @@ class S3Channel {
   Duration clock_error_{};          // How far the store's clock is ahead of ours.
   StoreClock clock_;
   std::atomic<bool> failing_ = false;
+  std::atomic<bool> saw_minio_ = false;
   HttpLoop loop_;
 };
 

@@ -22,8 +22,20 @@ int OnLogSocket(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) 
 // One request, which is under way while this lives.
 class Transfer {
  public:
-  Transfer(CURLM* multi, const HttpRequest& request, const std::string& ca_file, bool quick_resends)
-      : multi_(multi), request_(request) {
+  // Where it is sent.
+  struct Way {
+    Endpoint& endpoint;
+    std::string addresses;
+    std::shared_ptr<CURLSH> pool;
+  };
+
+  Transfer(CURLM* multi, Way way, const HttpRequest& request, const std::string& ca_file,
+           bool quick_resends)
+      : multi_(multi), way_(std::move(way)), request_(request) {
+    if (!way_.addresses.empty()) addresses_ = curl_slist_append(nullptr, way_.addresses.c_str());
+    Set(CURLOPT_RESOLVE, addresses_);
+    Set(CURLOPT_SHARE, way_.pool.get());
+    Set(CURLOPT_QUICK_EXIT, 1L);  // Or ending a transfer would wait for libcurl's own lookup.
     for (const std::string& header : request.headers) AddHeader(header.c_str());
     AddHeader("Expect:");  // Waiting for "100 Continue" would cost each create a round trip.
     Set(CURLOPT_HTTPHEADER, headers_);
@@ -41,6 +53,8 @@ class Transfer {
       Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
+    // With a directory of authorities as well, libcurl parses the file for every connection.
+    Set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     if (quick_resends) Set(CURLOPT_SOCKOPTFUNCTION, &OnLogSocket);
     Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     Set(CURLOPT_PATH_AS_IS, 1L);
@@ -61,6 +75,7 @@ class Transfer {
     curl_multi_remove_handle(multi_, easy_);
     curl_easy_cleanup(easy_);
     curl_slist_free_all(headers_);
+    curl_slist_free_all(addresses_);
   }
 
   Future<Result<HttpResponse>> response() const { return response_.future(); }
@@ -70,16 +85,15 @@ class Transfer {
       return response_.Set(Error{ErrorCode::kUnavailable,
                                  error_[0] != 0 ? error_.data() : curl_easy_strerror(outcome)});
     }
+    way_.endpoint.OnHeard(Now());
     long status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
     HttpResponse response{static_cast<int>(status), Bytes(std::move(body_))};
     response.to_first_byte =
         TimeOf(CURLINFO_STARTTRANSFER_TIME_T) - TimeOf(CURLINFO_PRETRANSFER_TIME_T);
-    curl_header* date = nullptr;
-    if (curl_easy_header(easy_, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
-      response.date = Timestamp{} +
-                      std::chrono::seconds(std::max<time_t>(curl_getdate(date->value, nullptr), 0));
-    }
+    response.date = Timestamp{} + std::chrono::seconds(
+                                      std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
+    response.server = Header("Server");
     response_.Set(std::move(response));
   }
 
@@ -112,6 +126,7 @@ class Transfer {
   }
 
   static size_t Receive(char* data, size_t /*one*/, size_t size, Transfer* transfer) {
+    transfer->way_.endpoint.OnHeard(Now());
     std::string& body = transfer->body_;
     curl_off_t length = 0;
     if (body.empty()) {
@@ -122,6 +137,13 @@ class Transfer {
     body.reserve(needed);
     body.append(data, size);
     return size;
+  }
+
+  // "" if the response has none.
+  const char* Header(const char* name) const {
+    curl_header* header = nullptr;
+    return curl_easy_header(easy_, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
+                                                                                    : "";
   }
 
   Duration TimeOf(CURLINFO event) const {
@@ -137,9 +159,11 @@ class Transfer {
   void AddHeader(const char* header) { headers_ = curl_slist_append(headers_, header); }
 
   CURLM* multi_;
+  const Way way_;
   const HttpRequest& request_;
   CURL* easy_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
+  curl_slist* addresses_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_{};
   size_t sent_ = 0;
   size_t allowed_ = 0;
@@ -156,14 +180,23 @@ CURLM* NewMulti(size_t pooled_connections) {
   return multi;
 }
 
+std::shared_ptr<CURLSH> NewPool() {
+  std::shared_ptr<CURLSH> pool(curl_share_init(), curl_share_cleanup);
+  curl_share_setopt(pool.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT);
+  return pool;
+}
+
 // NOLINTEND(google-runtime-int)
 
 }  // namespace
 
-HttpLoop::HttpLoop(size_t pooled_connections, std::string ca_file, bool quick_resends)
-    : ca_file_(std::move(ca_file)),
+HttpLoop::HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file,
+                   bool quick_resends)
+    : endpoint_(endpoint),
+      ca_file_(std::move(ca_file)),
       quick_resends_(quick_resends),
       multi_(NewMulti(pooled_connections)),
+      pool_(NewPool()),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 HttpLoop::~HttpLoop() {
@@ -179,7 +212,10 @@ void HttpLoop::Stop() {
 }
 
 Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
-  Transfer transfer(multi_, request, ca_file_, quick_resends_);
+  Endpoint::Route route = endpoint_.CurrentRoute(Now());
+  if (std::exchange(pool_route_, route.number) != route.number) pool_ = NewPool();
+  Transfer transfer(multi_, {endpoint_, std::move(route.addresses), pool_}, request, ca_file_,
+                    quick_resends_);
   TaskScope pacing;
   if (request.pace) pacing.Spawn(transfer.Pace());
   co_return co_await transfer.response();

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <random>
 #include <string>
@@ -14,6 +15,7 @@
 #include "base/executor.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "store/s3/endpoint.h"
 
 namespace varve {
 
@@ -32,6 +34,7 @@ struct HttpResponse {
   int status = 0;
   Bytes body;
   Timestamp date;            // The server's, or zero.
+  std::string server;        // Its name for itself, if it gives one.
   Duration to_first_byte{};  // From when the request was sent.
 };
 
@@ -39,7 +42,7 @@ struct HttpResponse {
 class HttpLoop final : public Executor {
  public:
   // With `quick_resends`, TCP sends a lost packet again sooner, at the risk of sending it twice.
-  HttpLoop(size_t pooled_connections, std::string ca_file, bool quick_resends);
+  HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file, bool quick_resends);
   ~HttpLoop() override;
 
   // Call on this executor. Fails with kUnavailable if no whole response comes. Cancelling it closes
@@ -60,9 +63,13 @@ class HttpLoop final : public Executor {
   void FinishTransfers();
   int MillisecondsToSleep();
 
+  Endpoint& endpoint_;
   const std::string ca_file_;
   const bool quick_resends_;
   CURLM* multi_;
+  // The connections of one route. Transfers keep an earlier route's alive until they end.
+  std::shared_ptr<CURLSH> pool_;
+  uint64_t pool_route_ = 0;
   std::mt19937_64 random_{std::random_device()()};
   std::multimap<Instant, Callback> timers_;
   std::mutex mutex_;

@@ -151,17 +151,24 @@ constexpr uint64_t kLargeGetBytes = 512 * kKiB;
 class S3Backend : public Backend {
  public:
   explicit S3Backend(const S3Settings& settings)
-      : log_(settings, {.concurrency = 32, .attempts = 4, .hedged = true, .quick_resends = true}),
-        client_(settings, {.concurrency = 128, .attempts = 5, .hedged = true}),
-        pieces_(settings, {.concurrency = 128,
-                           .least_concurrency = 8,
-                           .attempts = 5,
-                           .hedged = true,
-                           .newest_first = true}),
-        large_pieces_(settings,
+      : endpoint_(std::make_shared<Endpoint>(settings.scheme + "://" + settings.host)),
+        log_(settings, *endpoint_,
+             {.concurrency = 32,
+              .attempts = 4,
+              .hedged = true,
+              .quick_resends = true,
+              .yields = false}),
+        client_(settings, *endpoint_, {.concurrency = 128, .attempts = 5, .hedged = true}),
+        pieces_(settings, *endpoint_,
+                {.concurrency = 128,
+                 .least_concurrency = 8,
+                 .attempts = 5,
+                 .hedged = true,
+                 .newest_first = true}),
+        large_pieces_(settings, *endpoint_,
                       {.concurrency = 8, .least_concurrency = 2, .attempts = 5, .hedged = true}),
-        uploads_(settings, {.concurrency = 16, .attempts = 5, .hedged = true}),
-        bulk_(settings, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
+        uploads_(settings, *endpoint_, {.concurrency = 16, .attempts = 5, .hedged = true}),
+        bulk_(settings, *endpoint_, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
     if (lane == Lane::kLog) {
@@ -197,6 +204,11 @@ class S3Backend : public Backend {
 
   bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
   std::optional<Timestamp> date() const override { return log_.clock().Read(); }
+  std::string_view caveat() const override {
+    if (!log_.saw_minio()) return "";
+    return "the store is MinIO: check that it runs with MINIO_FS_OSYNC=on, or a power cut can lose "
+           "acknowledged writes";
+  }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
  private:
@@ -215,6 +227,7 @@ class S3Backend : public Backend {
         [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
   }
 
+  const std::shared_ptr<Endpoint> endpoint_;
   UploadRate bulk_rate_;
   UploadTurns bulk_turns_{bulk_rate_};
   S3Channel log_;
