@@ -11,45 +11,20 @@ import shutil
 import uuid
 
 import pytest
-from harness import Cluster, Ports, fetch, flags, spawn, varve, wait_until
+from harness import Cluster, Ports, flags, varve
+from minio_server import BUCKET, running_minio
 from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
-BUCKET = "varve-test"
 
 
 @pytest.fixture(scope="session")
 def minio(tmp_path_factory):
     """The URL of a bucket. The AWS_ variables point at its server for the rest of the run."""
-    if shutil.which("minio") is None:
-        missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        missing("minio is not on PATH: install conda-forge's minio-server")
     directory = tmp_path_factory.mktemp("minio")
     (directory / "data" / BUCKET).mkdir(parents=True)
-    with contextlib.closing(Ports()) as ports, pytest.MonkeyPatch.context() as patch:
-        address = f"127.0.0.1:{ports.take()}"
-        user, password = "varve-test", uuid.uuid4().hex
-        patch.delenv("AWS_SESSION_TOKEN", raising=False)
-        patch.setenv("AWS_ENDPOINT_URL", f"http://{address}")
-        patch.setenv("AWS_REGION", "us-east-1")
-        patch.setenv("AWS_ACCESS_KEY_ID", user)
-        patch.setenv("AWS_SECRET_ACCESS_KEY", password)
-        environment = {
-            **os.environ,
-            "MINIO_ROOT_USER": user,
-            "MINIO_ROOT_PASSWORD": password,
-            "MINIO_UPDATE": "off",
-            "MINIO_BROWSER": "off",
-            "MINIO_CALLHOME_ENABLE": "off",
-        }
-        command = ["minio", "server", "--address", address, directory / "data"]
-        with spawn(command, directory / "minio.log", env=environment) as server:
-            try:
-                health = f"http://{address}/minio/health/cluster"
-                wait_until(lambda: fetch(health)[0] == 200, "MinIO")
-                yield f"s3://{BUCKET}"
-            finally:
-                server.kill()
+    with running_minio(directory, "data"):
+        yield f"s3://{BUCKET}"
     shutil.rmtree(directory)
 
 

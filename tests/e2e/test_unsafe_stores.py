@@ -1,0 +1,110 @@
+"""Stores that could lose acknowledged writes, and a node that could harm a safe one."""
+
+import contextlib
+import errno
+import os
+import struct
+import subprocess
+import sys
+import time
+import uuid
+
+import pytest
+from harness import BINARY, PATIENCE, ROOT, varve
+from minio_server import BUCKET, running_minio
+
+STORE = f"s3://{BUCKET}"
+POOLS = ["a{1...2}", "b{1...2}"]
+
+
+@pytest.fixture
+def grown_minio(tmp_path, start_cluster):
+    """A MinIO that got a second pool after a cluster and a backup were made in it.
+
+    Gives a node of another cluster, which is the one that was backed up.
+    """
+    for drive in ("a1", "a2"):
+        (tmp_path / drive / BUCKET).mkdir(parents=True)
+    varve("init", "--store", tmp_path / "source")
+    node = start_cluster(1, store=tmp_path / "source").nodes[0]
+    with running_minio(tmp_path, POOLS[0]):
+        varve("init", "--store", f"{STORE}/cluster")
+        varve("backup", "--node", node.address, "--to", f"{STORE}/backups")
+    with running_minio(tmp_path, *POOLS):
+        yield node
+
+
+def test_minio_with_two_pools_is_refused(grown_minio, free_port, tmp_path):
+    serve = ["serve", "--name=a", f"--listen=127.0.0.1:{free_port}", "--cache-disk=0"]
+    for command in (
+        ["init", "--store", f"{STORE}/new"],
+        [*serve, "--store", f"{STORE}/cluster"],
+        ["backup", "--node", grown_minio.address, "--to", f"{STORE}/new"],
+        ["restore", "--from", f"{STORE}/backups", "--store", f"{STORE}/new"],
+    ):
+        result = varve(*command, check=False, timeout=PATIENCE)
+        assert result.returncode != 0, command
+        assert "racing creates" in result.stderr, command
+
+
+def test_a_node_names_minios_sync_setting_once(minio, start_cluster, tmp_path):
+    for store, mentions in ((f"{minio}/{uuid.uuid4().hex}", 1), (tmp_path / "store", 0)):
+        varve("init", "--store", store)
+        node = start_cluster(1, store=store).nodes[0]
+        node.call("SET", "k", "v")
+        assert node.log().count("MINIO_FS_OSYNC=on") == mentions
+
+
+def serve_empty_fuse_directory(device):
+    """Answers the kernel until the file system is unmounted."""
+    getattr_opcode, statfs_opcode, init_opcode = 3, 17, 26
+    answers = {
+        init_opcode: struct.pack("II56x", 7, 31),
+        statfs_opcode: bytes(80),
+        getattr_opcode: struct.pack("16xQ52xII20x", 1, 0o40700, 2),
+    }
+    with contextlib.suppress(OSError):
+        while True:
+            _, opcode, unique = struct.unpack_from("IIQ", os.read(device, 1 << 20))
+            body = answers.get(opcode, b"")
+            error = 0 if body else -errno.ENOSYS
+            os.write(device, struct.pack("IiQ", 16 + len(body), error, unique) + body)
+
+
+def test_a_fuse_mount_is_refused(tmp_path):
+    if os.getuid() != 0 or not os.path.exists("/dev/fuse"):
+        pytest.skip("mounting FUSE takes root and /dev/fuse")
+    with open("/dev/fuse", "r+b", buffering=0) as device:
+        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
+        script = f'mount -i -t fuse -o {options} empty "$1" && echo && exec "$0" init --store "$1"'
+        # The mount ends with its namespace.
+        with subprocess.Popen(
+            ["unshare", "--mount", "sh", "-c", script, BINARY, tmp_path],
+            pass_fds=[device.fileno()],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as init:
+            if not init.stdout.readline():
+                pytest.skip(f"cannot mount FUSE here: {init.stderr.read()}")
+            serve_empty_fuse_directory(device.fileno())
+            assert init.wait(PATIENCE) != 0
+            assert "is on a FUSE mount" in init.stderr.read()
+
+
+def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp_path, monkeypatch):
+    library, error, store = tmp_path / "clock.so", tmp_path / "error", tmp_path / "store"
+    source = ROOT / "tests" / "faults" / "wall_clock.c"
+    subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
+    error.write_bytes((90_000_000).to_bytes(8, sys.byteorder))
+    varve("init", "--store", store)
+    cluster = start_cluster(1, store=store)
+    live = store / ".tmp" / "00000000000000aa" / "00000000000000bb"
+    live.parent.mkdir()
+    live.write_text("half of a table")
+
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("WALL_CLOCK_ERROR", str(error))
+    cluster.add_node()
+    time.sleep(1)
+    assert live.exists()
