@@ -23,6 +23,12 @@ bool AsksToSlowDown(const S3Answer& answer) {
                                "TooManyRequestsException"});
 }
 
+// A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403.
+bool IsFull(const S3Answer& answer) {
+  return answer.http.status == 507 ||
+         IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
+}
+
 std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   const std::string& code = answer.code;
   const std::string endpoint = settings.scheme + "://" + settings.host;
@@ -40,6 +46,7 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   if (IsOneOf(code, {"PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidRegion"})) {
     return fmt::format("the bucket is not in the region {} (AWS_REGION)", settings.region);
   }
+  if (IsFull(answer)) return "the store has no room";
   if (code == "AccessDenied") {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket";
   }
@@ -75,7 +82,7 @@ S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response)
 }
 
 bool S3Answer::passing() const {
-  if (ok()) return false;
+  if (ok() || IsFull(*this)) return false;
   // A 409 is a race with another request for the same key.
   return http.status == 0 || http.status == 200 || http.status == 408 || http.status == 409 ||
          throttled() || (http.status >= 500 && http.status != 501) ||
@@ -92,8 +99,9 @@ Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) co
   } else if (http.status != 0) {
     detail = fmt::format("HTTP {} {} {}", http.status, Quoted(code), Quoted(message));
   }
-  return MakeError(ErrorCode::kUnavailable, "{}: {} s3://{}/{}: {}", Advice(*this, settings),
-                   request.method, settings.bucket, request.key, detail);
+  return MakeError(IsFull(*this) ? ErrorCode::kFull : ErrorCode::kUnavailable,
+                   "{}: {} s3://{}/{}: {}", Advice(*this, settings), request.method,
+                   settings.bucket, request.key, detail);
 }
 
 }  // namespace varve

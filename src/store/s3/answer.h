@@ -15,7 +15,7 @@ struct S3Answer {
   bool passing() const;
   // Whether the store asks for fewer requests.
   bool throttled() const;
-  // A failure as kUnavailable, with what the user should check.
+  // A failure as kUnavailable or kFull, with what the user should check.
   Error Explain(const S3Settings& settings, const S3Request& request) const;
 
   HttpResponse http;  // Its status is zero if no response came.
