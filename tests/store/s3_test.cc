@@ -289,7 +289,7 @@ TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {
   SettledWindow(window, now, [](int) { return 60ms; });
   for (int answer = 0; answer < 200; ++answer) window.RecordThrottled(now);
   EXPECT_EQ(window.size(), 1);
-  window.Record(now + 2s, 60ms, true);
+  for (int answer = 0; answer < 512; ++answer) window.Record(now + 2s, 60ms, true);
   EXPECT_EQ(window.size(), 128);
 }
 

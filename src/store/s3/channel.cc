@@ -74,7 +74,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     failing_ = answer.passing();
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
     if (answer.http.server.starts_with("MinIO")) saw_minio_ = true;
-    if (answer.throttled() && options_.yields) window_.RecordThrottled(Now());
+    if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow by choice.
     if (request.pace && attempt == 1) deadline = Now() + kLongestRetrying;
     if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;

@@ -16,19 +16,18 @@ class Window {
   Window(size_t least, size_t most)
       : least_(static_cast<double>(least)),
         most_(static_cast<double>(most)),
-        size_(std::min(2 * least_, most_)),
-        ceiling_(most_) {}
+        size_(std::min(2 * least_, most_)) {}
 
   size_t size() const { return static_cast<size_t>(std::min(size_, ceiling_)); }
 
   // `full` says whether the window was holding requests back.
   void Record(Instant now, Duration to_first_byte, bool full) {
     quickest_.Record(now, to_first_byte);
-    ceiling_ = now > throttled_at_ + kThrottleMemory ? most_ : ceiling_ + kThrottledShare;
+    ceiling_ += now > throttled_at_ + kThrottleMemory ? kGrowth : kThrottledShare;
     if (to_first_byte > kSpread * quickest_.time() + kAllowedQueue) {
       size_ = std::max(size_ - 0.5, least_);
     } else if (full) {
-      size_ = std::min(size_ + 0.25, most_);
+      size_ = std::min(size_ + kGrowth, most_);
     }
   }
 
@@ -41,6 +40,7 @@ class Window {
   // Most of an idle store's answers come within this multiple of its quickest.
   static constexpr int kSpread = 3;
   static constexpr Duration kAllowedQueue = 20ms;
+  static constexpr double kGrowth = 0.25;  // For each answer.
   // The window settles where about this share of the requests is throttled.
   static constexpr double kThrottledShare = 0.05;
   static constexpr Duration kThrottleMemory = 1s;
@@ -48,7 +48,7 @@ class Window {
   double least_;
   double most_;
   double size_;
-  double ceiling_;
+  double ceiling_ = most_;
   Instant throttled_at_ = kLongAgo;
   Quickest quickest_;
 };
