@@ -77,8 +77,27 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
                         Quoted(options_.store.url));
   }
   CO_RETURN_IF_ERROR(identity);
-  CO_RETURN_IF_ERROR(co_await ProbeStore(*store_));
+  const Status probed = co_await ProbeStore(*store_);
+  probed_ = probed.ok();
+  // Only a running node can make room. The store passed a probe when its cluster was made.
+  if (probed.Is(ErrorCode::kFull)) {
+    spdlog::warn("the store is full, and will be probed once it has room: {}",
+                 probed.error().message);
+    co_return identity;
+  }
+  CO_RETURN_IF_ERROR(probed);
   co_return identity;
+}
+
+Task<Status> NodeProcess::FinishProbe() {
+  for (Backoff backoff(1s, 5s); !probed_;) {
+    co_await backoff.Wait();
+    const Status probed = co_await ProbeStore(*store_);
+    if (probed.Is(ErrorCode::kInvalid)) co_return probed;
+    probed_ = probed.ok();
+    if (probed_) spdlog::info("the store has passed its probe");
+  }
+  co_return kOk;
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {

@@ -24,7 +24,8 @@ size_t FitConnections(size_t wanted) {
 }
 
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
-  const Status started = co_await process.Start(std::move(ports));
+  Status started = co_await process.Start(std::move(ports));
+  if (started.ok()) started = co_await process.FinishProbe();
   if (!started.ok()) end.Set(started);
 }
 

@@ -23,7 +23,7 @@ struct StoreOptions {
 Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options);
 
 // Fails, saying why, unless the store can be written and honours create-if-absent, even
-// when creates race.
+// when creates race. kInvalid means that it is unsafe, and kFull that it had no room for the test.
 Task<Status> ProbeStore(Store& store);
 
 }  // namespace varve

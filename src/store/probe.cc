@@ -26,14 +26,16 @@ std::string NewName(std::vector<std::string>& names) {
   return names.emplace_back(fmt::format("probes/{:016x}", Executor::Current().Random()));
 }
 
-// Waits for them all, so that none is still under way when the names are deleted.
-Task<Status> FirstFailure(std::vector<Future<Status>> outcomes) {
-  Status first = kOk;
+// Waits for them all, so that none is still under way when the names are deleted. Proof that
+// the store is unsafe outranks any other failure.
+Task<Status> Worst(std::vector<Future<Status>> outcomes) {
+  Status worst = kOk;
   for (const Future<Status>& outcome : outcomes) {
     const Status status = co_await outcome;
-    if (first.ok()) first = status;
+    if (worst.ok() || (status.Is(ErrorCode::kInvalid) && !worst.Is(ErrorCode::kInvalid)))
+      worst = status;
   }
-  co_return first;
+  co_return worst;
 }
 
 Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
@@ -66,7 +68,7 @@ Task<Status> Race(Store& store, std::string name) {
   for (int racer = 0; racer < kRacers; ++racer) {
     racers.push_back(Start(scope, Enter(store, name, racer, winners)));
   }
-  const Status finished = co_await FirstFailure(std::move(racers));
+  const Status finished = co_await Worst(std::move(racers));
   if (winners <= 1) co_return finished;
   co_return Unsafe("let racing creates of one name both succeed, as MinIO does with several pools");
 }
@@ -76,7 +78,7 @@ Task<Status> RunHeats(Store& store, std::vector<std::string>& names) {
     TaskScope scope;
     std::vector<Future<Status>> races;
     while (races.size() < kRacesInHeat) races.push_back(Start(scope, Race(store, NewName(names))));
-    CO_RETURN_IF_ERROR(co_await FirstFailure(std::move(races)));
+    CO_RETURN_IF_ERROR(co_await Worst(std::move(races)));
   }
   co_return kOk;
 }
@@ -89,7 +91,7 @@ Task<Status> ProbeStore(Store& store) {
   std::vector<Future<Status>> checks;
   checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
   checks.push_back(Start(scope, RunHeats(store, names)));
-  const Status verdict = co_await FirstFailure(std::move(checks));
+  const Status verdict = co_await Worst(std::move(checks));
   const Status deleted = co_await store.Delete(std::move(names));
   co_return verdict.ok() ? deleted : verdict;
 }

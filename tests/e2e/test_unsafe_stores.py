@@ -2,18 +2,24 @@
 
 import contextlib
 import errno
+import http.client
+import http.server
 import os
 import struct
 import subprocess
 import sys
+import threading
 import time
 import uuid
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
-from harness import BINARY, PATIENCE, ROOT, varve
+from harness import BINARY, PATIENCE, ROOT, varve, wait_until
 from minio_server import BUCKET, running_minio
 
 STORE = f"s3://{BUCKET}"
+FUSE = Path("/dev/fuse")
 POOLS = ["a{1...2}", "b{1...2}"]
 
 
@@ -55,6 +61,59 @@ def test_a_node_names_minios_sync_setting_once(minio, start_cluster, tmp_path):
         assert node.log().count("MINIO_FS_OSYNC=on") == mentions
 
 
+@pytest.fixture
+def proxy(minio, monkeypatch):
+    """Stands before MinIO, and answers the probe's creates with its `status`, unless it is None."""
+    real = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+
+    class Forward(http.server.BaseHTTPRequestHandler):
+        def forward(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, answer = server.status, b""
+            if status is None or self.command != "PUT" or "/probes/" not in self.path:
+                with contextlib.closing(http.client.HTTPConnection(real.netloc)) as store:
+                    store.request(self.command, self.path, body, dict(self.headers))
+                    reply = store.getresponse()
+                    status, answer = reply.status, reply.read()
+            self.send_response(status)
+            self.send_header("Content-Length", len(answer))
+            self.end_headers()
+            self.wfile.write(answer)
+
+        do_GET = do_PUT = do_POST = forward
+
+    class Proxy(http.server.ThreadingHTTPServer):
+        request_queue_size = 128
+        status = None
+
+    with Proxy(("127.0.0.1", 0), Forward) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def node_on_full_store(minio, proxy, start_cluster):
+    store = f"{minio}/{uuid.uuid4().hex}"
+    varve("init", "--store", store)
+    proxy.status = 507
+    return start_cluster(1, store=store).nodes[0]
+
+
+def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
+    assert "the store is full" in node_on_full_store.log()
+    proxy.status = None
+    wait_until(lambda: "passed its probe" in node_on_full_store.log(), "the probe")
+
+
+def test_a_node_ends_if_that_late_probe_fails(proxy, node_on_full_store):
+    proxy.status = 200
+    process, node_on_full_store.process = node_on_full_store.process, None
+    assert process.wait(PATIENCE) != 0
+    assert "racing creates" in node_on_full_store.log()
+
+
 def serve_empty_fuse_directory(device):
     """Answers the kernel until the file system is unmounted."""
     getattr_opcode, statfs_opcode, init_opcode = 3, 17, 26
@@ -72,9 +131,9 @@ def serve_empty_fuse_directory(device):
 
 
 def test_a_fuse_mount_is_refused(tmp_path):
-    if os.getuid() != 0 or not os.path.exists("/dev/fuse"):
+    if os.getuid() != 0 or not FUSE.exists():
         pytest.skip("mounting FUSE takes root and /dev/fuse")
-    with open("/dev/fuse", "r+b", buffering=0) as device:
+    with FUSE.open("r+b", buffering=0) as device:
         options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
         script = f'mount -i -t fuse -o {options} empty "$1" && echo && exec "$0" init --store "$1"'
         # The mount ends with its namespace.
