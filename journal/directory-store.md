@@ -47,3 +47,12 @@ between a rename and its journal line makes the checker drop a name that another
 The fake disk replaces only `fsync`, and notes what the directory or file holds at that moment. So it
 knows nothing of how the store works, and it undoes unsynced deletes too. The planted bugs
 `skip_directory_sync` and `trust_unsynced_object` each lose objects under it.
+
+## Abandoned temporary files
+
+A node removed temporary files whose time was a minute behind its wall clock. I had reasoned that a wrong
+clock could only fail a create. But a follower 90 s fast removed every live file once a second, so no table
+was ever finished. Reading the file system's own clock from a new file would still trust a wall clock, which can step.
+Locks end with their process, but on NFS they depend on the mount's options. So a node now compares a file's
+time only with what it saw before, and counts the minute on its monotonic clock. The price is that a node
+must run for a minute before it frees anything.
