@@ -7,7 +7,6 @@ import http.server
 import os
 import struct
 import subprocess
-import sys
 import threading
 import time
 import uuid
@@ -15,8 +14,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from harness import BINARY, PATIENCE, ROOT, varve, wait_until
+from harness import BINARY, PATIENCE, varve, wait_until
 from minio_server import BUCKET, running_minio
+from rig.clocks import Clock
 
 STORE = f"s3://{BUCKET}"
 FUSE = Path("/dev/fuse")
@@ -151,19 +151,15 @@ def test_a_fuse_mount_is_refused(tmp_path):
             assert "is on a FUSE mount" in init.stderr.read()
 
 
-def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp_path, monkeypatch):
-    library, error, store = tmp_path / "clock.so", tmp_path / "error", tmp_path / "store"
-    source = ROOT / "tests" / "faults" / "wall_clock.c"
-    subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
-    error.write_bytes((90_000_000).to_bytes(8, sys.byteorder))
+def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp_path):
+    clock, store = Clock(tmp_path / "clock"), tmp_path / "store"
+    clock.set_wall_error(90)
     varve("init", "--store", store)
     cluster = start_cluster(1, store=store)
     live = store / ".tmp" / "00000000000000aa" / "00000000000000bb"
     live.parent.mkdir()
     live.write_text("half of a table")
 
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("WALL_CLOCK_ERROR", str(error))
-    cluster.add_node()
+    cluster.add_node(prefix=clock.prefix)
     time.sleep(1)
     assert live.exists()
