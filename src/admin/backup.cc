@@ -69,12 +69,14 @@ Task<Result<Backups>> OpenBackups(Storage storage) {
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
                                         Backups before, size_t keep) {
   const Checkpoint& last = *before.checkpoint;
-  if (ts <= last.cut_ts()) {
+  // Another cluster's clock may be behind the last backup, but that is not the cause to give.
+  const Status descends = co_await CheckLineage(client, lineage, last);
+  if (ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
     co_return MakeError(ErrorCode::kInvalid,
                         "timestamp {} is not after this store's last backup, which is at {}", ts,
                         last.cut_ts());
   }
-  CO_RETURN_IF_ERROR(co_await CheckLineage(client, lineage, last));
+  CO_RETURN_IF_ERROR(descends);
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   TreeWriter writer(last.storage(), NextManifest(last.manifest(), lineage.id, ts, settings, keep));
   ChangeCopier copier(client, ts, last, writer);

@@ -22,7 +22,7 @@ def expect_refused(node, store, *causes, code=2):
     result = back_up(node, store, check=False)
     assert result.returncode == code, result.stdout + result.stderr
     for words in causes:
-        assert words in result.stderr
+        assert words in result.stderr, result.stderr
     assert "to an empty store" in result.stderr or "another store" in result.stderr
     assert contents(store) == before
     assert len(node.call("PINS")) == pins
