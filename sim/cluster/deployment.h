@@ -26,6 +26,22 @@ struct NodeOptions {
   bool host_clock = false;
 };
 
+// A store whose clients can each be given a go-between.
+class TappedStore : public SimStore {
+ public:
+  using Tap = std::function<std::unique_ptr<Store>(const Process&, std::unique_ptr<Store>)>;
+  using SimStore::SimStore;
+
+  // For the clients that connect from now on.
+  void SetTap(Tap tap) { tap_ = std::move(tap); }
+  std::unique_ptr<Store> Connect(Process& client) {
+    return tap_ ? tap_(client, SimStore::Connect(client)) : SimStore::Connect(client);
+  }
+
+ private:
+  Tap tap_;
+};
+
 // All that a cluster's machines share: a world, a network, and a store on which `init` has run.
 // Only one may exist at a time. Logs are off unless SPDLOG_LEVEL is set, and show simulated time.
 class Deployment {
@@ -34,7 +50,7 @@ class Deployment {
   ~Deployment();
 
   World& world() { return world_; }
-  SimStore& store() { return store_; }
+  TappedStore& store() { return store_; }
   SimNetwork& network() { return network_; }
   SimHooks& hooks() { return hooks_; }
   ClusterId cluster_id() const { return cluster_id_; }
@@ -44,7 +60,7 @@ class Deployment {
  private:
   World world_;
   SimHooks hooks_{world_};
-  SimStore store_{world_};
+  TappedStore store_{world_};
   SimNetwork network_{world_};
   ClusterId cluster_id_{world_.random().Next()};
   Process& outside_ = world_.AddProcess("outside");

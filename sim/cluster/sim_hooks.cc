@@ -14,6 +14,7 @@ Future<Unit> SimHooks::Pause(std::string_view point) {
     return pause->released_.Wait();
   }
   const Duration stall = stall_ ? stall_(process) : 0s;
+  if (stall > 0s && watcher_) watcher_(process, point, stall);
   return stall > 0s ? Sleep(stall) : Future<Unit>::Ready({});
 }
 

@@ -17,6 +17,7 @@ class Pause;
 class SimHooks : public Hooks {
  public:
   using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
+  using StallWatcher = std::function<void(Process&, std::string_view point, Duration stall)>;
 
   explicit SimHooks(World& world) : world_(world) { installed = this; }
   ~SimHooks() override { installed = nullptr; }
@@ -27,6 +28,8 @@ class SimHooks : public Hooks {
   const ProbeCounts& probes() const { return probes_; }
   // `stall` says how long to hold each task that no Pause object parks.
   void SetStalls(std::function<Duration(Process&)> stall) { stall_ = std::move(stall); }
+  // `watcher` is told of each task that is so held.
+  void WatchStalls(StallWatcher watcher) { watcher_ = std::move(watcher); }
 
  private:
   friend class sim::Pause;
@@ -34,6 +37,7 @@ class SimHooks : public Hooks {
   World& world_;
   std::list<sim::Pause*> pauses_;
   std::function<Duration(Process&)> stall_;
+  StallWatcher watcher_;
   ProbeCounts probes_;
 };
 

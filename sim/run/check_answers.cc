@@ -12,28 +12,18 @@ bool MayBeSlow(const Operation& operation) {
          operation.As<StepDownCall>() != nullptr;
 }
 
-// The workload's only bad requests are commits and handovers.
-bool IsExpected(const History& history, const Operation& operation, ErrorCode code) {
-  if (code == ErrorCode::kCorrupt) return !history.garbled.empty();
-  if (code == ErrorCode::kInvalid) {
-    return operation.As<CommitCall>() != nullptr || operation.As<StepDownCall>() != nullptr;
-  }
-  return code != ErrorCode::kNotYet && code != ErrorCode::kNotFound && code != ErrorCode::kExists;
-}
-
 }  // namespace
 
 void CheckAnswers(History& history) {
   std::map<size_t, WorldTime> last_answers;
   for (const Operation& operation : history.operations) {
-    history.Expect(!operation.error || IsExpected(history, operation, operation.error->code),
-                   operation, "an error is one that the request can have");
     WorldTime& last_answer = last_answers[operation.connection];
     const WorldTime turn = std::max(operation.sent, last_answer);
     last_answer = std::max(last_answer, operation.answered);
     if (operation.answered - turn <= kAnswerPromise || MayBeSlow(operation)) continue;
     WorldTime stalled{};
-    for (const auto& [node, from, to] : history.stalls) {
+    for (const auto& [harm, node, subject, from, to] : history.troubles) {
+      if (harm != Harm::kFrozen && harm != Harm::kTaskHeld) continue;
       if (node == operation.node && from < operation.answered && to > turn) stalled += to - from;
     }
     history.Expect(operation.answered - turn - stalled <= kAnswerPromise, operation,

@@ -130,8 +130,8 @@ void CheckReads(History& history, const Truth& truth) {
     if (operation.ok()) checker.Check(operation);
     if (const std::optional<When> when = operation.when();
         when && operation.Is(ErrorCode::kFuture)) {
-      history.Expect(when->ts > truth.NewestAnswer(operation.sent), operation,
-                     "a timestamp that has been served is not in the future");
+      history.Expect(when->ts > truth.NewestAnswer(operation.sent) + kMaxFuture, operation,
+                     "a timestamp near one that has been served is waited for");
     }
   }
 }

@@ -1,7 +1,9 @@
 // The promises, checked once a run is over. Each check adds what it finds to the violations.
 #pragma once
 
+#include "sim/run/excuses.h"
 #include "sim/run/history.h"
+#include "sim/run/plan.h"
 #include "sim/run/truth.h"
 
 namespace varve::sim {
@@ -20,7 +22,16 @@ void CheckReads(History& history, const Truth& truth);
 // CheckReads, which finds horizons in what HISTORY left out.
 void CheckHorizon(History& history, const Truth& truth);
 
-// Every request is answered in time, and only with errors that clients know.
+// Every request is answered in time.
 void CheckAnswers(History& history);
+
+// Every error that is no verdict on the request itself has an excuse: trouble that can cause that
+// very error on that node, and that lasted for as long as the node must wait before giving it.
+ErrorTally CheckErrors(History& history, const Plan& plan, const Truth& truth,
+                       const Excuses& excuses);
+
+// A checkpoint is collected under a node only once the leader has waited for it as long as it
+// should, or could not hear from it (G2).
+void CheckCollection(History& history, const Plan& plan, const Excuses& excuses);
 
 }  // namespace varve::sim

@@ -34,10 +34,12 @@ Client::Client(Stage& stage) : stage_(stage) { MoveTo(stage.AnyMachine()); }
 void Client::MoveTo(Machine& machine) {
   machine_ = &machine;
   connection_id_.reset();
+  connected_at_ = stage_.world().now();
   connections_.push_back(std::make_unique<Connection>(machine));
 }
 
 void Client::HangUp() {
+  stage_.Note(Harm::kHungUp, "", 0s);
   connections_.clear();
   MoveTo(stage_.AnyMachine());
 }
@@ -54,6 +56,7 @@ Future<const Operation*> Client::Send(Call call) {
   connection_id_ = connection_id_.value_or(operations.size());
   Operation& operation = operations.emplace_back(
       Operation{std::move(call), *connection_id_, machine_->name(), stage_.world().now()});
+  operation.connected = connected_at_;
   if (const auto* copy = operation.As<CommitCall>()) copy->write->copies.push_back(&operation);
   const Promise<const Operation*> done;
   std::visit([&](auto& held) { calls_.Spawn(Record(operation, held, done)); }, operation.call);

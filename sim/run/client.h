@@ -32,6 +32,7 @@ class Client {
   Stage& stage_;
   Machine* machine_ = nullptr;
   std::optional<size_t> connection_id_;
+  WorldTime connected_at_;
   std::vector<std::unique_ptr<Connection>> connections_;
   TaskScope calls_;
 };

@@ -27,8 +27,9 @@ Task<> Flood::NarrowLinks(Overload overload) {
     network.NarrowInto(machine.name(), overload.bytes_in_per_second);
     network.NarrowOutOf(machine.name(), overload.bytes_out_per_second);
   }
+  stage_.Note(Harm::kLinksNarrow, "", stage_.plan.duration);
   co_await Sleep(stage_.plan.duration);
-  network.Widen();
+  stage_.Note(Harm::kLinksNarrow, "", network.Widen());
 }
 
 // Few faults last long enough for a backlog of reads to use up its patience.

@@ -1,17 +1,17 @@
-// All that clients sent and got in one run. The checks see nothing else of the cluster, apart from
-// the horizons and checkpoints that nodes would show in INFO.
+// All that clients sent and got in one run, and the faults that it met. The checks see nothing else
+// of the cluster, apart from its leaders, and what nodes would show in INFO.
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "cluster/session.h"
-#include "sim/world/world.h"
+#include "sim/run/trouble.h"
 
 namespace varve::sim {
 
@@ -94,6 +94,11 @@ struct Operation {
   // For a write: it took no effect, and never will.
   bool refused() const { return error && error->code != ErrorCode::kUnknown; }
 
+  // Whether the leader must judge it.
+  bool writes() const {
+    return As<CommitCall>() != nullptr || As<AdminCall>() != nullptr ||
+           As<CheckpointCall>() != nullptr || As<StepDownCall>() != nullptr;
+  }
   // For a read that names a `when`.
   std::optional<When> when() const;
   // The timestamp in a successful answer, if it has one.
@@ -105,13 +110,8 @@ struct Operation {
   WorldTime sent;
   WorldTime answered = WorldTime::max();
   std::optional<Error> error;
-};
-
-// A time when a node, or one of its tasks, was not running.
-struct Stall {
-  std::string node;
-  WorldTime from;
-  WorldTime to;
+  // When its connection was opened.
+  WorldTime connected;
 };
 
 struct HorizonSighting {
@@ -124,11 +124,14 @@ struct History {
   // Both in the order first sent.
   std::deque<Operation> operations;
   std::deque<Write> writes;
-  std::vector<Stall> stalls;
-  // The nodes to which the store may have given damaged bytes.
-  std::set<std::string> garbled;
+  std::list<Trouble> troubles;
+  std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
   std::map<CheckpointId, Timestamp> cuts;
+  // When each manifest was first sent to the store.
+  std::map<std::string, WorldTime> manifests;
+  // When a node was first seen to serve from a checkpoint that had been collected.
+  std::map<std::pair<std::string, CheckpointId>, WorldTime> stranded;
   // The broken promises found so far.
   std::vector<std::string> violations;
 

@@ -52,10 +52,7 @@ Duration Nemesis::AtPausePoint(Process& process) {
     Machine& victim = *std::ranges::find(stage_.machines, process.name(), &Machine::name);
     stage_.outside().executor().Post([this, &victim] { Strike(victim); });
   }
-  const Duration stall = random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
-  const WorldTime now = stage_.world().now();
-  stage_.history.stalls.push_back({process.name(), now, now + stall});
-  return stall;
+  return random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
 }
 
 Task<> Nemesis::Kill(Machine& victim, Duration length) {
@@ -68,6 +65,7 @@ Task<> Nemesis::Kill(Machine& victim, Duration length) {
 Task<> Nemesis::Terminate(Machine& victim, Duration length) {
   Announce("terminate", victim, length);
   victim.Terminate();
+  stage_.Note(Harm::kDown, victim.name(), length);
   co_await Sleep(length);
   co_await Kill(victim, 0s);
 }
@@ -75,8 +73,7 @@ Task<> Nemesis::Terminate(Machine& victim, Duration length) {
 Task<> Nemesis::Freeze(Machine& victim, Duration length) {
   Announce("freeze", victim, length);
   Process& process = victim.process();
-  const WorldTime now = stage_.world().now();
-  stage_.history.stalls.push_back({victim.name(), now, now + length});
+  stage_.Note(Harm::kFrozen, victim.name(), length);
   process.Pause();
   co_await Sleep(length);
   process.Resume();
@@ -84,7 +81,10 @@ Task<> Nemesis::Freeze(Machine& victim, Duration length) {
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,
                           Duration length) {
-  for (const auto& [from, to] : blocks) stage_.network().Block(from, to);
+  for (const auto& [from, to] : blocks) {
+    stage_.network().Block(from, to);
+    stage_.Note(Harm::kLinkCut, from, length, to);
+  }
   co_await Sleep(length);
   stage_.network().Unblock(blocks);
 }
@@ -120,13 +120,17 @@ Task<> Nemesis::BreakLinks(Machine& victim, Duration length) {
   Announce("break links", victim, length);
   for (size_t left = random_.Between(1, 8); left > 0; --left) {
     stage_.network().BreakLinks(victim.name());
+    stage_.Note(Harm::kLinkCut, victim.name(), 0s);
     co_await Sleep(length / 8);
   }
 }
 
 Task<> Nemesis::SlowNetwork(Machine& victim, Duration length) {
   Announce("slow the network", victim, length);
-  stage_.network().conditions().most_latency = random_.Spread(10ms, 2s);
+  const Duration latency = random_.Spread(10ms, 2s);
+  stage_.network().conditions().most_latency = latency;
+  // Dialling a leader and writing through it take about ten trips, and the dial alone three.
+  if (10 * latency > 1s) stage_.Note(Harm::kLinkCut, "", length + 3 * latency);
   co_await Sleep(length);
   stage_.network().conditions() = stage_.plan.network;
 }
@@ -194,7 +198,6 @@ Task<> Nemesis::GarbleReads(Machine& victim, Duration length) {
                            random_.OneOf({"", "log/", "manifests/", "tables/", "blobs/"}),
                            victim.name(), random_.Spread(1, 1000)};
   Announce(fmt::format("garble reads of '{}'", filter.prefix), victim, length);
-  stage_.history.garbled.insert(victim.name());
   const SimStore::Trap trap(stage_.store(), filter, Fate::kGarble);
   co_await Sleep(length);
 }

@@ -48,6 +48,9 @@ struct Plan {
   std::optional<Overload> overload;
 };
 
+// The name of the node that has this place in a plan.
+inline std::string NodeName(size_t index) { return fmt::format("n{}", index); }
+
 // Draws the number of nodes too, if `nodes` is zero.
 Plan DrawPlan(Random& random, size_t nodes);
 

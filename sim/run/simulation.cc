@@ -41,12 +41,15 @@ Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& neme
   co_return co_await Recover(stage, client);
 }
 
-void Check(History& history) {
+ErrorTally Check(History& history, const Plan& plan) {
   const Truth truth(history);
   CheckWrites(history, truth);
   CheckReads(history, truth);
   CheckHorizon(history, truth);
   CheckAnswers(history);
+  const Excuses excuses(history, plan);
+  CheckCollection(history, plan, excuses);
+  return CheckErrors(history, plan, truth, excuses);
 }
 
 Totals Count(Stage& stage, const Nemesis& nemesis) {
@@ -79,12 +82,17 @@ RunReport Simulate(uint64_t seed, size_t nodes) {
   if (!stage.world().RunUntil([&] { return conducted.ready() || !history.violations.empty(); })) {
     history.Violate("the run does not end");
   }
+  ErrorTally errors{};
   if (history.violations.empty()) {
-    const Status recovered = conducted.Take();
-    recovered.ok() ? Check(history) : history.Violate("no recovery: {}", recovered.error().message);
+    if (const Status recovered = conducted.Take(); recovered.ok()) {
+      errors = Check(history, stage.plan);
+    } else {
+      history.Violate("no recovery: {}", recovered.error().message);
+    }
   }
   return {history.violations, stage.world().trace(),
-          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().probes()};
+          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().probes(),
+          errors};
 }
 
 }  // namespace varve::sim

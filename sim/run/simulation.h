@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sim/cluster/sim_hooks.h"
+#include "sim/run/error_rules.h"
 
 namespace varve::sim {
 
@@ -22,6 +23,7 @@ struct RunReport {
   uint64_t trace = 0;
   Totals totals;
   SimHooks::ProbeCounts probes;
+  ErrorTally errors;
 };
 
 // Runs one seed's cluster, clients and faults, lets it recover, and checks every answer. The seed

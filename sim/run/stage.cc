@@ -1,13 +1,27 @@
 #include "sim/run/stage.h"
 
 namespace varve::sim {
+namespace {
+
+// The longest time between two looks at the nodes.
+constexpr Duration kLongestLook = 50ms;
+
+}  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
   history.first_settings = plan.settings;
   store().conditions() = plan.store;
   network().conditions() = plan.network;
+  store().SetTap(std::bind_front(&StoreWitness::Watch, &witness));
+  hooks().WatchStalls([this](Process& process, std::string_view point, Duration stall) {
+    Note(Harm::kTaskHeld, process.name(), stall, std::string(point));
+  });
+  network().WatchCacheTraffic(
+      [this](const std::string& asker, Duration time) { Note(Harm::kAsking, asker, time); });
+  // The first start is like any other after a long stop.
+  history.troubles.push_back({Harm::kDown, "", "", -kForever, world().now()});
   for (const NodeOptions& options : plan.nodes) {
-    machines.emplace_back(*this, fmt::format("n{}", machines.size()), options).Start();
+    machines.emplace_back(*this, NodeName(machines.size()), options).Start();
   }
 }
 
@@ -25,10 +39,15 @@ Machine& Stage::Leader() {
   return *leader;
 }
 
+void Stage::Note(Harm harm, std::string node, Duration length, std::string subject) {
+  history.troubles.push_back(
+      {harm, std::move(node), std::move(subject), world().now(), world().now() + length});
+}
+
 Task<> Stage::Watch() {
   while (history.violations.empty()) {
     int leases = 0;
-    for (const Machine& machine : machines) {
+    for (Machine& machine : machines) {
       if (!machine.serving()) continue;
       Inspect(machine);
       if (machine.view()->freshness.lease_until > machine.process().Now()) ++leases;
@@ -36,14 +55,23 @@ Task<> Stage::Watch() {
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());
     }
-    co_await Sleep(random().Between(1ms, 50ms));
+    co_await Sleep(random().Between(1ms, kLongestLook));
   }
 }
 
-void Stage::Inspect(const Machine& machine) {
+void Stage::Inspect(Machine& machine) {
   const ViewPtr view = machine.view();
-  if (view->damage && !history.garbled.contains(machine.name())) {
+  const auto garbled = [&](const Trouble& trouble) {
+    return trouble.harm == Harm::kGarbled && trouble.node == machine.name();
+  };
+  if (view->damage && std::ranges::none_of(history.troubles, garbled)) {
     history.Violate("{} sees damage: {}", machine.name(), *view->damage);
+  }
+  // From here a leader slows writes.
+  if (const Tuning& tuning = machine.options().tuning;
+      view->generations.size() > 1 &&
+      2 * view->ingest_bytes() >= tuning.ingest_bytes + tuning.generation_bytes) {
+    Note(Harm::kIngestFull, machine.name(), kLongestLook);
   }
   if (view->horizon() < std::exchange(horizons_[&machine.process()], view->horizon())) {
     history.Violate("the horizon of {} moved back to {}", machine.name(), view->horizon());
@@ -52,6 +80,12 @@ void Stage::Inspect(const Machine& machine) {
     history.horizons.push_back({world().now(), view->horizon()});
   }
   const Checkpoint& checkpoint = *view->checkpoint;
+  if (!store().Read(ManifestName(checkpoint.manifest().ref))) {
+    history.stranded.emplace(std::pair(machine.name(), checkpoint.id()), world().now());
+  }
+  if (!history.cuts.empty() && checkpoint.id() < history.cuts.rbegin()->first) {
+    Note(Harm::kOutdated, machine.name(), kLongestLook);
+  }
   if (history.cuts.emplace(checkpoint.id(), checkpoint.cut_ts()).first->second !=
       checkpoint.cut_ts()) {
     history.Violate("there are two checkpoints numbered {}", checkpoint.id());

@@ -5,6 +5,7 @@
 #include "sim/cluster/machine.h"
 #include "sim/run/history.h"
 #include "sim/run/plan.h"
+#include "sim/run/store_witness.h"
 
 namespace varve::sim {
 
@@ -22,12 +23,17 @@ class Stage : public Deployment {
   // Notes horizons and checkpoints for ever, and that no two nodes hold a lease.
   Task<> Watch();
 
+  // Puts a fault that begins now in the history, where it can excuse errors. An empty `node` means
+  // every node. Faults of the store, and kills, are noted without this.
+  void Note(Harm harm, std::string node, Duration length, std::string subject = "");
+
   const Plan plan;
   History history;
+  StoreWitness witness{*this, plan, history};
   std::deque<Machine> machines;
 
  private:
-  void Inspect(const Machine& machine);
+  void Inspect(Machine& machine);
 
   std::map<const Process*, Timestamp> horizons_;
 };

@@ -30,6 +30,7 @@ constexpr int kViolationStatus = 3;
 struct Tally {
   Totals totals;
   std::array<uint64_t, std::size(kProbes)> seeds_by_probe;
+  ErrorTally errors;
 };
 
 void Add(Tally& tally, const RunReport& report) {
@@ -39,6 +40,7 @@ void Add(Tally& tally, const RunReport& report) {
   for (size_t i = 0; i < std::size(kProbes); ++i) {
     if (report.probes.contains(kProbes[i])) ++std::atomic_ref(tally.seeds_by_probe.at(i));
   }
+  tally.errors.AddAtomically(report.errors);
 }
 
 [[noreturn]] void RunSeed(const SweepOptions& options, uint64_t seed, Tally& tally) {
@@ -96,6 +98,7 @@ bool Sweep(const SweepOptions& options) {
   }
   while (!running.empty()) failures += Reap(running) ? 0 : 1;
 
+  if (options.show_excuses) tally.errors.Print();
   const bool covered = !options.require_probes || AllProbesFired(tally);
   const Totals& totals = tally.totals;
   fmt::print(

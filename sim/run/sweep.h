@@ -14,6 +14,8 @@ struct SweepOptions {
   uint64_t replay_every = 16;
   // Fail unless every probe that the simulator can reach fires.
   bool require_probes = false;
+  // Print what excused each kind of error.
+  bool show_excuses = false;
   size_t most_failures = 20;
 };
 

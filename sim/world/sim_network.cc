@@ -29,6 +29,7 @@ struct SimNetwork::End {
   std::weak_ptr<End> peer;
   Executor* executor = nullptr;  // Unset until accepted.
   PeerService service = {};
+  std::string dialler;
   Link::Handlers handlers;
   std::deque<Packet> incoming;
   size_t unread_bytes = 0;
@@ -92,7 +93,8 @@ class SimNetwork::Listener : public Transport {
     const auto near = std::make_shared<End>(End{process_.name(), address, {}, &executor()});
     const auto far = std::make_shared<End>(End{address, process_.name(), near});
     near->peer = far;
-    far->service = service;
+    near->service = far->service = service;
+    near->dialler = far->dialler = process_.name();
     network_.ends_.insert(network_.ends_.end(), {near, far});
     network_.Pump(far);
     return std::make_unique<SimLink>(network_, near);
@@ -139,6 +141,16 @@ WorldTime SimNetwork::Bottleneck::Pass(const std::string& other, size_t bytes, W
   return until;
 }
 
+Duration SimNetwork::Widen() {
+  WorldTime clear = world_.now();
+  for (auto* bottlenecks : {&inbound_, &outbound_}) {
+    for (const auto& [address, bottleneck] : std::exchange(*bottlenecks, {})) {
+      for (const auto& [other, until] : bottleneck.busy_until) clear = std::max(clear, until);
+    }
+  }
+  return std::chrono::ceil<Duration>(clear - world_.now());
+}
+
 void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> message) {
   if (to->closed) return;
   if (message && !damaging_.empty() && damaging_.erase({to->peer_address, to->address}) > 0) {
@@ -156,6 +168,9 @@ void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> messa
   }
   if (const auto in = inbound_.find(to->address); in != inbound_.end()) {
     passed = std::max(passed, in->second.Pass(to->peer_address, bytes, world_.now()));
+  }
+  if (cache_watcher_ && to->service == PeerService::kCache) {
+    cache_watcher_(to->dialler, std::chrono::ceil<Duration>(passed + latency - world_.now()));
   }
   to->incoming.push_back({passed + latency, std::move(message)});
   Pump(to);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -45,10 +46,12 @@ class SimNetwork {
   void NarrowOutOf(const std::string& address, uint64_t bytes_per_second) {
     outbound_[address] = {bytes_per_second};
   }
-  // Ends all narrowing. What was already sent is no faster.
-  void Widen() {
-    inbound_.clear();
-    outbound_.clear();
+  // Ends all narrowing. What was already sent is no faster, and takes the time returned.
+  Duration Widen();
+
+  // `watcher` is told of each message of the shared cache: who asked, and how long it will travel.
+  void WatchCacheTraffic(std::function<void(const std::string& asker, Duration)> watcher) {
+    cache_watcher_ = std::move(watcher);
   }
 
   // Changes the last byte of the next message that `from` sends to `to`.
@@ -89,6 +92,7 @@ class SimNetwork {
   std::map<std::string, Bottleneck> outbound_;
   std::list<std::shared_ptr<End>> ends_;
   size_t ends_kept_ = 0;
+  std::function<void(const std::string&, Duration)> cache_watcher_;
 };
 
 }  // namespace varve::sim

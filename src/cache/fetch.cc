@@ -14,7 +14,8 @@ Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
   Result<Bytes> stored =
       co_await store.Get(ObjectName(piece.kind, piece.object),
                          {.lane = lane, .offset = piece.offset, .size = piece.size});
-  if (stored.Is(ErrorCode::kNotFound) && PLANTED_BUG("read_trips_over_collection")) {
+  if (stored.Is(ErrorCode::kNotFound) &&
+      (PLANTED_BUG("read_not_tried_again") || PLANTED_BUG("read_trips_over_collection"))) {
     // Only kNotFound makes a reader try a newer checkpoint (V6).
     co_return Error{ErrorCode::kUnavailable, stored.error().message};
   }

@@ -52,8 +52,9 @@ NodeContext::NodeContext(NodeShared& shared)
                    }}) {}
 
 Holds NodeContext::holds() {
-  // Collection then waits for no reader (G2). The other half of this bug is in FetchPiece.
-  const bool holds_none = PLANTED_BUG("read_trips_over_collection");
+  // The second bug is the first together with one in FetchPiece.
+  const bool holds_none =
+      PLANTED_BUG("collection_waits_for_nobody") || PLANTED_BUG("read_trips_over_collection");
   return {holds_none ? CheckpointId::Max() : replica.OldestHeld(),
           shared.open_tickets.Oldest(replica.view().applied_ts())};
 }

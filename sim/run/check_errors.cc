@@ -1,0 +1,169 @@
+#include <algorithm>
+
+#include "sim/run/checks.h"
+
+namespace varve::sim {
+namespace {
+
+// How many moments of a run are sampled for the tally.
+constexpr int kSamples = 8;
+// A leader counts a node as live for this long after hearing from it.
+constexpr Duration kLiveWithin = 1s;
+
+// Other checks judge these against the state of the cluster.
+bool IsVerdict(const Operation& operation) {
+  if (operation.Is(ErrorCode::kConflict) || operation.Is(ErrorCode::kInvalid)) {
+    return operation.As<CommitCall>() != nullptr;
+  }
+  return operation.Is(ErrorCode::kFuture) || operation.Is(ErrorCode::kTooOld) ||
+         operation.Is(ErrorCode::kNoPin);
+}
+
+bool Matches(const ErrorRule& rule, const Operation& operation) {
+  return operation.Is(rule.code) &&
+         rule.asker != (operation.writes() ? Asker::kReader : Asker::kWriter) &&
+         operation.error->message.find(rule.text) != std::string::npos;
+}
+
+class ErrorChecker {
+ public:
+  ErrorChecker(History& history, const Plan& plan, const Truth& truth, const Excuses& excuses)
+      : history_(history), plan_(plan), truth_(truth), excuses_(excuses) {}
+
+  void Check(const Operation& operation) {
+    const WorldTime began = Began(operation);
+    if (!operation.error || IsVerdict(operation)) return;
+    if (operation.As<StepDownCall>() != nullptr && operation.Is(ErrorCode::kInvalid)) {
+      return CheckHandover(operation);
+    }
+    const ErrorRule* closest = nullptr;
+    for (const ErrorRule& rule : rules_) {
+      if (!Matches(rule, operation)) continue;
+      if (const auto excuse =
+              FindExcuse(rule, operation.node, began, operation.answered, Ahead(operation))) {
+        ++tally_.rules.at(&rule - rules_.data()).errors.at(static_cast<size_t>(*excuse));
+        return;
+      }
+      if (closest == nullptr) closest = &rule;
+    }
+    if (closest == nullptr) {
+      return history_.Expect(false, operation, "an error is one that the request can have");
+    }
+    history_.Violate("an error has an excuse: {}. It takes {} ms. In force, in ms:{}",
+                     Describe(operation), closest->wait / 1ms,
+                     InForce(operation.node, began - closest->before, operation.answered));
+  }
+
+  // Tries every rule on requests that were never made, to show how often it would refuse one.
+  void Sample() {
+    for (int sample = 0; sample < kSamples; ++sample) {
+      const WorldTime sent = plan_.duration * (2 * sample + 1) / (2 * kSamples);
+      const std::string node = NodeName(sample % plan_.nodes.size());
+      for (size_t i = 0; const ErrorRule& rule : rules_) {
+        const Duration time = std::max(rule.wait - rule.before, plan_.store.most_latency);
+        ErrorTally::Counts& counts = tally_.rules.at(i++);
+        ++counts.moments;
+        if (FindExcuse(rule, node, sent, sent + time)) ++counts.excused_moments;
+      }
+    }
+  }
+
+  const ErrorTally& tally() const { return tally_; }
+
+ private:
+  struct Backlog {
+    WorldTime began;
+    WorldTime ended = WorldTime::min();
+  };
+
+  // When the request's troubles may have begun. Call it for every request, in order.
+  WorldTime Began(const Operation& operation) {
+    if (operation.error && operation.error->message.ends_with("connection was lost")) {
+      return operation.connected;
+    }
+    if (operation.writes()) return operation.sent;
+    // The reads of a backlog share their patience.
+    Backlog& backlog = backlogs_[operation.connection];
+    if (operation.sent > backlog.ended) backlog.began = operation.sent;
+    backlog.ended = std::max(backlog.ended, operation.answered);
+    return backlog.began;
+  }
+
+  // How long a read may have had to wait for its timestamp to come.
+  Duration Ahead(const Operation& operation) const {
+    const When when = operation.when().value_or(When::Latest());
+    if (when.kind != When::Kind::kAt) return 0s;
+    return std::clamp<Duration>(when.ts - truth_.NewestAnswer(operation.sent), 0s, kMaxFuture);
+  }
+
+  // The excuse that held longest, if together they are enough.
+  std::optional<Excuse> FindExcuse(const ErrorRule& rule, const std::string& node, WorldTime from,
+                                   WorldTime to, Duration ahead = 0s) const {
+    from -= rule.before;
+    const Spans held = excuses_.During(node, rule.excuses, from, to);
+    if (held.empty() || Length(held) < rule.wait - ahead - excuses_.usual_time())
+      return std::nullopt;
+    // The fastest clock gains 1%.
+    if (to - from < rule.wait * 98 / 100) return std::nullopt;
+    if (!rule.at_end.empty() &&
+        excuses_.During(node, rule.at_end, to - excuses_.usual_time(), to).empty()) {
+      return std::nullopt;
+    }
+    return std::ranges::max(rule.excuses, {}, [&](Excuse excuse) {
+      return Length(excuses_.During(node, {excuse}, from, to));
+    });
+  }
+
+  // A handover fails only if no node that was asked for is fit to take over, or another is under
+  // way.
+  void CheckHandover(const Operation& operation) {
+    using enum Excuse;
+    const WorldTime from = operation.sent - kLiveWithin;
+    const bool raced = std::ranges::any_of(history_.operations, [&](const Operation& other) {
+      return &other != &operation && other.As<StepDownCall>() != nullptr &&
+             other.sent <= operation.answered && other.answered >= from;
+    });
+    const std::string& successor = operation.As<StepDownCall>()->successor;
+    size_t fit = 0;
+    for (size_t i = 0; i < plan_.nodes.size(); ++i) {
+      const Spans unfit = excuses_.During(NodeName(i),
+                                          {kDown, kFrozen, kCutOff, kLinksNarrow, kIngestFull,
+                                           kLogFaulty, kCatchingUp, kLeaderUnfit},
+                                          from, operation.answered);
+      const bool asked_for = successor.empty() || successor == NodeName(i);
+      if (asked_for && plan_.nodes[i].may_lead && unfit.empty()) ++fit;
+    }
+    // If any node was asked for, one of them is the leader.
+    history_.Expect(raced || fit <= (successor.empty() ? 1 : 0), operation,
+                    "a fit successor takes over");
+  }
+
+  std::string InForce(const std::string& node, WorldTime from, WorldTime to) const {
+    std::string text;
+    for (size_t i = 0; i < kExcuses; ++i) {
+      const Spans held = excuses_.During(node, {static_cast<Excuse>(i)}, from, to);
+      if (!held.empty()) text += fmt::format(" {} {};", kExcuseNames.at(i), Length(held) / 1ms);
+    }
+    return text;
+  }
+
+  History& history_;
+  const Plan& plan_;
+  const Truth& truth_;
+  const Excuses& excuses_;
+  const std::span<const ErrorRule> rules_ = ErrorRules();
+  std::map<size_t, Backlog> backlogs_;  // By connection.
+  ErrorTally tally_{};
+};
+
+}  // namespace
+
+ErrorTally CheckErrors(History& history, const Plan& plan, const Truth& truth,
+                       const Excuses& excuses) {
+  ErrorChecker checker(history, plan, truth, excuses);
+  for (const Operation& operation : history.operations) checker.Check(operation);
+  checker.Sample();
+  return checker.tally();
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,121 @@
+#include "sim/run/error_rules.h"
+
+#include <atomic>
+#include <numeric>
+
+#include "base/limits.h"
+
+namespace varve::sim {
+namespace {
+
+using enum Excuse;
+using enum Asker;
+using Code = ErrorCode;
+using List = std::vector<Excuse>;
+
+// A write that cannot be judged by then is refused.
+constexpr Duration kJudgeTimeout = 2900ms;
+// Lag runs from the last record, which an idle leader wrote up to this long before its trouble.
+constexpr Duration kLongestHeartbeat = 500ms;
+
+List operator+(List a, const List& b) {
+  a.insert(a.end(), b.begin(), b.end());
+  return a;
+}
+
+std::vector<ErrorRule> MakeRules() {
+  // The node cannot be current with a leader.
+  const List lag = {kDown,       kFrozen,   kCutOff,      kLinksNarrow,    kIngestFull,
+                    kCatchingUp, kElection, kLeaderUnfit, kLeaderSplitting};
+  const List read = lag + List{kReadHeld};
+  const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers};
+  const List upload = {kFrozen, kDataSlow, kDataFailed};
+  const List write =
+      lag + upload + List{kWriteHeld, kFetching, kAskingPeers, kLeaderIngestFull, kLeaderFetching};
+  return {
+      {Code::kUnknown, "connection was lost", kAny, {kDown, kHungUp}},
+      {Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout},
+      {Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag},
+      {Code::kNoLeader, "could not reach a leader", kWriter, write, kJudgeTimeout},
+      {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
+      {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
+      {Code::kLagging, "long pause", kWriter, write + fetch, kLongPause},
+      {Code::kLagging, "not been current", kReader, read, kMaxLag - kLongestHeartbeat, kMaxLag},
+      {Code::kLagging, "could not catch up", kReader, read, kRequestTimeout},
+      {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
+      // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
+      {Code::kNoLeader,
+       "could not reach a leader",
+       kWriter,
+       {kUnsureOfTime},
+       0s,
+       0s,
+       {kUnsureOfTime}},
+      {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
+      {Code::kOverloaded, "too busy", kWriter, {kUnsureOfTime}, 0s, 0s, {kUnsureOfTime}},
+      {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
+      {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
+      {Code::kOverloaded, "offered more writes", kWriter, write, 2s, 2s},
+      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout},
+      // The deadline rests on the node's last news of the leader's clock, which may have been slow.
+      {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout, kJudgeTimeout},
+      {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout, kJudgeTimeout},
+      {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
+      {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
+      {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s, fetch},
+      {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},
+       kRequestTimeout / 2},
+      {Code::kUnavailable, "was not tried", kReader, fetch, kRequestTimeout},
+      {Code::kUnavailable, "behind with large values", kWriter, upload, 2s},
+      {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
+      // V6: the node must have waited for a newer checkpoint, or lost the time to try it.
+      {Code::kUnavailable, "is missing", kReader, read + fetch + List{kOutdated}, 1s},
+      {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},
+      {Code::kUnavailable, "is missing", kWriter, {kLeaderOutdated}},
+      {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
+       2 * kMaxLag},
+      {Code::kCorrupt, "log/", kAny, {kLogGarbled}},
+      {Code::kCorrupt, "roots/", kAny, {kLogGarbled}},
+      {Code::kCorrupt, "tables/", kReader, {kDataGarbled}},
+      {Code::kCorrupt, "blobs/", kReader, {kDataGarbled}},
+      {Code::kCorrupt, "tables/", kWriter, {kLeaderDataGarbled}},
+  };
+}
+
+}  // namespace
+
+std::span<const ErrorRule> ErrorRules() {
+  static const std::vector<ErrorRule> rules = MakeRules();
+  return rules;
+}
+
+void ErrorTally::AddAtomically(const ErrorTally& other) {
+  for (size_t rule = 0; rule < kMostRules; ++rule) {
+    Counts& sum = rules.at(rule);
+    const Counts& more = other.rules.at(rule);
+    for (size_t i = 0; i < kExcuses; ++i) std::atomic_ref(sum.errors.at(i)) += more.errors.at(i);
+    std::atomic_ref(sum.moments) += more.moments;
+    std::atomic_ref(sum.excused_moments) += more.excused_moments;
+  }
+}
+
+void ErrorTally::Print() const {
+  const auto percent = [](uint64_t part, uint64_t whole) {
+    return 100.0 * static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
+  };
+  for (size_t i = 0; const ErrorRule& rule : ErrorRules()) {
+    const auto& [errors, moments, excused_moments] = rules.at(i++);
+    const uint64_t total = std::reduce(errors.begin(), errors.end());
+    fmt::print("{:>8} {} \"{}\"{}: no excuse {:.1f}% of the time\n        ", total,
+               ErrorWord(rule.code), rule.text, rule.asker == kWriter ? ", to a write" : "",
+               percent(moments - excused_moments, moments));
+    for (size_t excuse = 0; excuse < kExcuses; ++excuse) {
+      if (const double share = percent(errors.at(excuse), total); share >= 0.5) {
+        fmt::print(" {:.0f}% {};", share, kExcuseNames.at(excuse));
+      }
+    }
+    fmt::print("\n");
+  }
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,286 @@
+#include "sim/run/excuses.h"
+
+#include <algorithm>
+
+#include "leader/proposal.h"
+
+namespace varve::sim {
+namespace {
+
+using enum Excuse;
+
+// The longest pause before a follower dials again, and then its idle probe.
+constexpr Duration kRedialTime = 300ms;
+// Between a starting node's tries.
+constexpr Duration kLongestStartPause = 500ms;
+// A node that waits for a peer pings it, and waits this long for the answer.
+constexpr Duration kLongestPingGap = 200ms;
+// Of the disk cache and then memory, in a pickup.
+constexpr Duration kLongestWarming = 4s;
+
+Spans Extended(const Spans& spans, WorldTime tail) {
+  Spans extended;
+  for (const auto& span : spans) {
+    extended += Between(WorldTime(span.lower()), WorldTime(span.upper()) + tail);
+  }
+  return extended;
+}
+
+// The first `length` of each span.
+Spans Beginnings(const Spans& spans, WorldTime length) {
+  Spans beginnings;
+  for (const auto& span : spans) {
+    beginnings += Between(WorldTime(span.lower()), WorldTime(span.lower()) + length);
+  }
+  return beginnings & spans;
+}
+
+// `spans`, and all of `more` that follows on from them with no gap longer than `gap`.
+Spans Prolonged(const Spans& spans, const Spans& more, WorldTime gap) {
+  Spans prolonged;
+  for (const auto& whole : spans + Extended(more, gap)) {
+    if (const auto first = spans.lower_bound(whole);
+        first != spans.end() && first->lower() < whole.upper()) {
+      prolonged += Spans::interval_type::right_open(first->lower(), whole.upper());
+    }
+  }
+  return prolonged;
+}
+
+bool IsData(const std::string& object) {
+  return object.starts_with("tables/") || object.starts_with("blobs/");
+}
+
+// What a command takes in a queue, or nothing for a read.
+size_t QueuedBytes(const Operation& operation) {
+  if (const auto* call = operation.As<CommitCall>()) {
+    return Proposal{.command = call->write->commit}.bytes();
+  }
+  return operation.writes() ? Proposal{}.bytes() : 0;
+}
+
+// When the changes add up to more than `limit`.
+Spans Above(const std::map<WorldTime, int64_t>& changes, size_t limit) {
+  Spans above;
+  int64_t sum = 0;
+  WorldTime since{};
+  for (const auto& [when, change] : changes) {
+    if (std::cmp_greater(sum, limit)) above += Between(since, when);
+    sum += change;
+    since = when;
+  }
+  return above;
+}
+
+}  // namespace
+
+Spans Between(WorldTime from, WorldTime to) {
+  return Spans(Spans::interval_type::right_open(from.count(), to.count() + 1));
+}
+
+WorldTime Length(const Spans& spans) { return WorldTime(boost::icl::length(spans)); }
+
+Excuses::Excuses(const History& history, const Plan& plan)
+    : usual_time_(kRedialTime + 8 * (plan.store.most_latency + plan.network.most_latency)) {
+  for (size_t i = 0; i < plan.nodes.size(); ++i) spans_[NodeName(i)];
+  for (const Trouble& trouble : history.troubles) {
+    if (!trouble.node.empty()) {
+      AddOwn(trouble.node, trouble);
+    } else {
+      for (const auto& [node, spans] : spans_) AddOwn(node, trouble);
+    }
+  }
+  for (const auto& [node, spans] : spans_) {
+    // A node cannot start until it has read the store.
+    At(node, kDown) = Prolonged(At(node, kDown), During(node, {kLogFaulty, kFrozen}),
+                                usual_time_ + kLongestStartPause);
+  }
+  AddElections(history, plan);
+  AddLinks(history);
+  AddPeers(plan);
+  AddLeaders();
+  for (const auto& [node, spans] : spans_) AddRecoveries(node, plan);
+  AddQueues(history, plan);
+}
+
+Spans Excuses::During(const std::string& node, const std::vector<Excuse>& any, WorldTime from,
+                      WorldTime to) const {
+  Spans held;
+  for (const Excuse excuse : any) {
+    boost::icl::add_intersection(held, spans_.at(node).at(static_cast<size_t>(excuse)),
+                                 *Between(from, to).begin());
+  }
+  return held;
+}
+
+void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
+  const auto add = [&](Excuse excuse, Duration recovery = 0s) {
+    At(node, excuse) += Between(trouble.from, trouble.to + recovery);
+  };
+  const std::string& subject = trouble.subject;
+  switch (trouble.harm) {
+    case Harm::kDown:
+      return add(kDown, usual_time_);
+    case Harm::kFrozen:
+      return add(kFrozen, usual_time_);
+    case Harm::kTaskHeld:
+      if (subject.starts_with("read.")) return add(kReadHeld);
+      if (subject.starts_with("write.")) return add(kWriteHeld);
+      if (subject.starts_with("election.")) return add(kFrozen);
+      if (subject.starts_with("pickup.")) return add(kPickupHeld);
+      return;
+    case Harm::kLinkCut:
+      return;  // It depends on who leads.
+    case Harm::kLinksNarrow:
+      // The windows take a second to grow, and a write that was passed over as long to expire.
+      return add(kLinksNarrow, usual_time_ + 2s);
+    case Harm::kIngestFull:
+      return add(kIngestFull);
+    case Harm::kOutdated:
+      return add(kOutdated);
+    case Harm::kAsking:
+      return add(kAskingPeers);
+    case Harm::kHungUp:
+      return add(kHungUp, 1ms);
+    case Harm::kStoreSlow:
+      return add(IsData(subject) ? kDataSlow : kLogFaulty);
+    case Harm::kStoreFailed:
+      return add(IsData(subject) ? kDataFailed : kLogFaulty);
+    case Harm::kGarbled:
+      if (!IsData(subject)) add(kLogFaulty);
+      return add(IsData(subject) ? kDataGarbled : kLogGarbled);
+    case Harm::kSplitting:
+      return AddToAll(kLeaderSplitting, Between(trouble.from, trouble.to));
+    case Harm::kFetching:
+      return add(IsData(subject) ? kFetching : kReplaying);
+  }
+}
+
+void Excuses::AddElections(const History& history, const Plan& plan) {
+  std::map<int64_t, const Candidacy*> winners;
+  Duration lease = history.first_settings.lease;
+  for (const auto& [nonce, candidacy] : history.candidacies) {
+    if (candidacy.won && !candidacy.tries.empty()) winners[candidacy.epoch] = &candidacy;
+    lease = std::max(lease, candidacy.lease);
+  }
+  // A follower may take half a lease to find the last record in the store. Then comes F2's wait, on
+  // a clock that may be slow.
+  const Duration failover = lease / 2 + lease * 107 / 100 + usual_time_;
+  Spans none_fit = Between(0s, kForever);
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    if (!plan.nodes[i].may_lead) continue;
+    // A node that is fit again must watch the log stand still before it may lead.
+    none_fit &= Extended(During(NodeName(i), {kDown, kFrozen, kLogFaulty, kIngestFull}), failover);
+  }
+  // The lack of a leader is an excuse only until another node should have taken over.
+  const auto inevitable = [&](const Spans& lack) {
+    return Beginnings(lack, failover) + (lack & none_fit);
+  };
+
+  AddToAll(kElection, inevitable(Between(0s, winners.begin()->second->tries.back())));
+  for (const auto& [epoch, winner] : winners) {
+    const auto next = winners.find(epoch + 1);
+    const WorldTime began = winner->tries.front();
+    const WorldTime ended = next == winners.end() ? kForever : next->second->tries.back();
+    reigns_[winner->node] += Between(began, ended);
+    const Spans unfit = During(winner->node, {kDown, kFrozen, kLogFaulty}, began, ended);
+    AddToAll(kLeaderUnfit, inevitable(unfit));
+    AddToAll(kElection, Between(winner->tries.back(), winner->tries.back() + usual_time_));
+    if (next == winners.end()) continue;
+    const Candidacy& successor = *next->second;
+    // Nobody may take over while its records still come, even if it cannot confirm them.
+    AddToAll(kLeaderUnfit, unfit & Between(began, std::max(began, successor.last_record)));
+    // A leader that stops writing for no reason excuses nothing.
+    if (successor.handed_over || intersects(unfit, Between(successor.last_record - lease, ended))) {
+      AddToAll(kElection, inevitable(Between(successor.last_record, ended)));
+    }
+  }
+}
+
+void Excuses::AddLinks(const History& history) {
+  for (const auto& [harm, one, other, from, to] : history.troubles) {
+    if (harm != Harm::kLinkCut) continue;
+    const auto joins = [&](const std::string& a, const std::string& b) {
+      return (one.empty() || one == a) && (other.empty() || other == b);
+    };
+    for (const auto& [leader, reign] : reigns_) {
+      const Spans cut = Extended(Between(from, to) & reign, usual_time_);
+      for (const auto& [node, spans] : spans_) {
+        if (node != leader && (joins(node, leader) || joins(leader, node)))
+          At(node, kCutOff) += cut;
+      }
+    }
+  }
+}
+
+// A node that has asked a peer for some bytes waits while that peer gets them.
+void Excuses::AddPeers(const Plan& plan) {
+  Spans homes_busy;
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    if (plan.nodes[i].disk_bytes == 0) continue;
+    homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
+  }
+  for (const auto& [node, spans] : spans_) {
+    Spans& asking = At(node, kAskingPeers);
+    asking += homes_busy & Extended(asking, kLongestPingGap);
+  }
+}
+
+void Excuses::AddLeaders() {
+  for (const auto& [node, reign] : reigns_) {
+    AddToAll(kLeaderIngestFull, At(node, kIngestFull) & reign);
+    AddToAll(kLeaderOutdated, At(node, kOutdated) & reign);
+    AddToAll(kLeaderFetching, During(node, {kFetching, kAskingPeers, kDataSlow, kFrozen}) & reign);
+    AddToAll(kLeaderDataFailed, At(node, kDataFailed) & reign);
+    AddToAll(kLeaderDataGarbled, At(node, kDataGarbled) & reign);
+  }
+}
+
+void Excuses::AddRecoveries(const std::string& node, const Plan& plan) {
+  const Spans setbacks =
+      During(node, {kDown, kFrozen, kCutOff, kLinksNarrow, kIngestFull, kElection, kLeaderUnfit});
+  // A follower is pushed the log, and needs the store only once something has put it behind. Unless
+  // leaders keep so few records that any burst can.
+  const bool short_backlog = std::ranges::any_of(plan.nodes, [](const NodeOptions& options) {
+    return options.tuning.backlog_bytes < Tuning{}.backlog_bytes;
+  });
+  const Spans behind = short_backlog ? setbacks + At(node, kLogFaulty) : setbacks;
+  const Spans reading = During(node, {kLogFaulty, kReplaying});
+  // It may jump to a checkpoint, which it warms first.
+  const Spans warming =
+      At(node, kOutdated) & Extended(Prolonged(behind, reading, kRedialTime), kLongestWarming);
+  At(node, kCatchingUp) = Prolonged(behind, reading + warming, kRedialTime) - setbacks;
+  At(node, kUnsureOfTime) = Prolonged(
+      At(node, kDown), reading + warming + During(node, {kFrozen, kAskingPeers}), kRedialTime);
+  // It takes the log for damaged until it has read on.
+  At(node, kLogGarbled) =
+      Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);
+}
+
+// A queue of a few bytes, as some plans have, is filled by a second write.
+void Excuses::AddQueues(const History& history, const Plan& plan) {
+  std::map<std::string, std::map<WorldTime, int64_t>> own;
+  std::map<WorldTime, int64_t> all;
+  for (const Operation& operation : history.operations) {
+    const auto bytes = static_cast<int64_t>(QueuedBytes(operation));
+    // Its client may not have waited for the node, nor the node for the leader.
+    const WorldTime left =
+        operation.answered + (operation.Is(ErrorCode::kUnknown) ? kRequestTimeout : 0s);
+    for (auto* changes : {&own[operation.node], &all}) {
+      (*changes)[operation.sent] += bytes;
+      (*changes)[left] -= bytes;
+    }
+  }
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    const std::string node = NodeName(i);
+    const size_t limit = plan.nodes[i].tuning.queue_bytes + Proposal{}.bytes();
+    At(node, kQueueFull) = Above(own[node], limit - 1);
+    AddToAll(kLeaderQueueFull, Above(all, limit - 1) & reigns_[node]);
+  }
+}
+
+void Excuses::AddToAll(Excuse excuse, const Spans& spans) {
+  for (const auto& [node, all] : spans_) At(node, excuse) += spans;
+}
+
+}  // namespace varve::sim

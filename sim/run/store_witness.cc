@@ -1,0 +1,130 @@
+#include "sim/run/store_witness.h"
+
+#include "log/record.h"
+
+namespace varve::sim {
+namespace {
+
+// The longest that a node waits before it tries a failed request for the log again.
+constexpr Duration kLongestRetryPause = 500ms;
+// Covers the time to move the largest object of a run.
+constexpr Duration kTransferSlack = 10ms;
+
+}  // namespace
+
+class StoreWitness::Tap : public Store {
+ public:
+  Tap(StoreWitness& witness, std::string node, std::unique_ptr<Store> store)
+      : witness_(witness), node_(std::move(node)), store_(std::move(store)) {
+    witness_.Close(node_, "");
+  }
+  ~Tap() override { witness_.Open({Harm::kDown, node_, "", witness_.now(), kForever}); }
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    witness_.NoteRecord(node_, name, bytes);
+    if (name.starts_with("manifests/")) witness_.history_.manifests.emplace(name, witness_.now());
+    return witness_.Follow({node_, name, witness_.now()}, store_->Create(name, bytes, lane));
+  }
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    return witness_.Follow(
+        {node_, name, witness_.now(), witness_.deployment_.store().Read(name), options},
+        store_->Get(name, options));
+  }
+
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    return witness_.Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));
+  }
+
+  // No request waits for a delete, so its faults excuse nothing.
+  Future<Status> Delete(std::vector<std::string> names) override {
+    return store_->Delete(std::move(names));
+  }
+
+  std::optional<Timestamp> date() const override { return store_->date(); }
+
+ private:
+  StoreWitness& witness_;
+  std::string node_;
+  std::unique_ptr<Store> store_;
+};
+
+std::unique_ptr<Store> StoreWitness::Watch(const Process& process, std::unique_ptr<Store> store) {
+  return std::make_unique<Tap>(*this, process.name(), std::move(store));
+}
+
+template <typename T>
+Future<Result<T>> StoreWitness::Follow(Request request, Future<Result<T>> answer) {
+  Close(request.node, request.name);
+  // The node may be paused or dead when the answer comes.
+  const Executor::Enter enter(deployment_.outside().executor());
+  return Start(requests_, NoteAnswer(std::move(request), std::move(answer)));
+}
+
+template <typename T>
+Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answer) {
+  const auto& [node, name, sent, object, options] = request;
+  // The run may end first.
+  const auto slow = history_.troubles.insert(history_.troubles.end(),
+                                             {Harm::kStoreSlow, node, name, sent, kForever});
+  Result<T> result = co_await answer;
+  slow->to = now();
+  if (now() - sent <= plan_.store.most_latency + kTransferSlack) history_.troubles.erase(slow);
+  if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
+    Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
+  }
+  if constexpr (std::is_same_v<T, Bytes>) {
+    if (result.ok()) NoteBytes(request, *result);
+  }
+  co_return result;
+}
+
+void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
+  if (get.options.lane == Lane::kLog || get.options.lane == Lane::kClient) {
+    history_.troubles.push_back({Harm::kFetching, get.node, get.name, get.sent, now()});
+  }
+  const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
+  if (object &&
+      bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size)) {
+    Open({Harm::kGarbled, get.node, get.name, get.sent, now() + kLongestRetryPause});
+  }
+}
+
+void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
+                              const Bytes& object) {
+  const std::optional<LogPosition> position = ParseRecordName(name);
+  if (!position) return;
+  const Result<Record> record = UnsealRecord(deployment_.cluster_id(), *position, object);
+  // Nobody writes in the folder of an epoch whose fence lost.
+  history_.candidacies[position->epoch.nonce].won = true;
+  Candidacy& candidacy = history_.candidacies[record->next().epoch.nonce];
+  candidacy.node = node;
+  candidacy.epoch = record->next().epoch.number;
+  candidacy.lease = std::max(candidacy.lease, record->lease);
+  const LogPosition next = record->next();
+  sent_.try_emplace({next.epoch.nonce, next.slot}, now(), record->handover.has_value());
+  if (record->fence() != nullptr) {
+    candidacy.tries.push_back(now());
+    std::tie(candidacy.last_record, candidacy.handed_over) =
+        sent_[{position->epoch.nonce, position->slot}];
+  }
+  if (const auto* part = std::get_if<BatchPart>(&record->body); part != nullptr && !part->last) {
+    history_.troubles.push_back(
+        {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency});
+  }
+}
+
+void StoreWitness::Open(Trouble trouble) {
+  Close(trouble.node, trouble.subject);
+  Trouble& noted = history_.troubles.emplace_back(std::move(trouble));
+  open_[{noted.node, noted.subject}] = &noted;
+}
+
+void StoreWitness::Close(const std::string& node, const std::string& subject) {
+  if (const auto open = open_.extract({node, subject})) {
+    open.mapped()->to = std::min(open.mapped()->to, now());
+  }
+}
+
+}  // namespace varve::sim

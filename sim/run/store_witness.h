@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "sim/run/history.h"
+#include "sim/run/plan.h"
+
+namespace varve::sim {
+
+// Stands between the nodes and the store, and notes in the history each fault that a request really
+// met, whatever set it off. It also sees processes come and go, and who leads under what lease.
+class StoreWitness {
+ public:
+  StoreWitness(Deployment& deployment, const Plan& plan, History& history)
+      : deployment_(deployment), plan_(plan), history_(history) {}
+
+  // The process counts as running for as long as the result lives.
+  std::unique_ptr<Store> Watch(const Process& process, std::unique_ptr<Store> store);
+
+ private:
+  class Tap;
+
+  struct Request {
+    std::string node;
+    std::string name;
+    WorldTime sent;
+    // For a get: the object as it was then, and the part asked for.
+    std::optional<Bytes> object;
+    GetOptions options;
+  };
+
+  template <typename T>
+  Future<Result<T>> Follow(Request request, Future<Result<T>> answer);
+  template <typename T>
+  Task<Result<T>> NoteAnswer(Request request, Future<Result<T>> answer);
+  void NoteBytes(const Request& get, const Bytes& bytes);
+  void NoteRecord(const std::string& node, const std::string& name, const Bytes& object);
+  // Notes a trouble that Close may cut short.
+  void Open(Trouble trouble);
+  void Close(const std::string& node, const std::string& subject);
+  WorldTime now() const { return deployment_.world().now(); }
+
+  Deployment& deployment_;
+  const Plan& plan_;
+  History& history_;
+  std::map<std::pair<std::string, std::string>, Trouble*> open_;
+  // When each record was first sent, and whether it hands over. By the position that follows it.
+  std::map<std::pair<uint64_t, Slot>, std::pair<WorldTime, bool>> sent_;
+  TaskScope requests_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,55 @@
+// The record of what went wrong around the nodes in one run, and when.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/world/world.h"
+
+namespace varve::sim {
+
+// Later than any run ends.
+inline constexpr WorldTime kForever = 24h;
+
+// A fault, named by what it does to a node. excuses.cc says what each can explain.
+enum class Harm : uint8_t {
+  kDown,         // No process runs, or it is stopping.
+  kFrozen,       // The process does not run.
+  kTaskHeld,     // One task is held at the pause point that is the subject.
+  kLinkCut,      // Its links stall or break: to the node that is the subject, or to all.
+  kLinksNarrow,  // Its links carry less than clients offer.
+  kIngestFull,   // Writes have outrun its checkpoints.
+  kOutdated,     // No fault: some node has a newer checkpoint.
+  kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
+  kHungUp,       // A client closed its connections.
+  // The subject of these is an object's name.
+  kStoreSlow,    // A request took longer than a sound store takes.
+  kStoreFailed,  // A request failed. It lasts until the node's next try.
+  kGarbled,      // A get gave wrong bytes.
+  kSplitting,    // No fault: a batch was going out in several records.
+  kFetching,     // No fault: a sound store was answering a get.
+};
+
+struct Trouble {
+  Harm harm = Harm::kDown;
+  std::string node;  // Empty for every node.
+  std::string subject;
+  WorldTime from;
+  WorldTime to;
+};
+
+// An epoch that a node tried to begin.
+struct Candidacy {
+  int64_t epoch = 0;
+  std::string node;
+  // When it sent its fence.
+  std::vector<WorldTime> tries;
+  bool won = false;
+  // When the record before its fence was first sent, and whether that was a handover.
+  WorldTime last_record;
+  bool handed_over = false;
+  // The longest that any of the epoch's records states.
+  Duration lease{};
+};
+
+}  // namespace varve::sim
