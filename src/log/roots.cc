@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include <spdlog/spdlog.h>
+
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "store/create.h"
@@ -35,7 +37,24 @@ Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number) {
 }
 
 Task<Result<Root>> Roots::Newest() {
-  CO_RETURN_IF_ERROR(co_await Advance());
+  CO_ASSIGN_OR_RETURN(const Root found, co_await Advance());
+  if (found.number > 0) {
+    // Collection deletes a manifest before the log that follows its cut. So this one get spares the
+    // listing, unless the root has been replaced.
+    const Result<Bytes> manifest =
+        co_await store_.Get(ManifestName(found.checkpoint), {.lane = Lane::kLog, .size = 1});
+    if (manifest.ok()) co_return known_;
+  }
+
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> later, co_await ListRoots(store_, found.number));
+  if (!later.empty()) {
+    if (later.front() > found.number + 1) {
+      spdlog::warn("the store has lost {}. A later root stands in, but run `varve verify`",
+                   RootName(found.number + 1));
+    }
+    CO_ASSIGN_OR_RETURN(const Root root, co_await LoadRoot(store_, cluster_, later.back()));
+    Remember(root);
+  }
   if (known_.number == 0) {
     co_return MakeError(
         ErrorCode::kNotFound,
@@ -77,11 +96,12 @@ Task<Result<Root>> Roots::Publish(Root root) {
         co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {
       PROBE("roots.number_taken");
-      CO_RETURN_IF_ERROR(co_await Advance());
     } else {
       CO_RETURN_IF_ERROR(created);
       Remember(root);
     }
+    // Even a number that was free may be a lost root's, with older checkpoints after it.
+    CO_RETURN_IF_ERROR(co_await Advance());
   }
   co_return known_;
 }

@@ -38,8 +38,9 @@ class Roots {
   Roots(Store& store, ClusterId cluster, Root known = {})
       : store_(store), cluster_(cluster), known_(known) {}
 
-  // A root at least as new as any that existed when the call began. Fails with kNotFound if there
-  // is none.
+  // A root at least as new as any that existed when the call began. If the store has lost roots, it
+  // may be an older one whose checkpoint and log have not been collected. Fails with kNotFound if
+  // there is none.
   Task<Result<Root>> Newest();
 
   // The newest root that comes before a missing one, or root 0. It takes one get if nothing has

@@ -71,6 +71,13 @@ def test_restore_names_a_lost_newest_root(release, new_store):
     assert (result.returncode, name in result.stderr) == (1, True), result.stderr
 
 
+def test_node_names_a_lost_root_and_starts_from_the_newest(release, start_cluster):
+    name = lose(release / "store", "roots", 0)
+    node = start_cluster(nodes=1, store=release / "store").nodes[0]
+    assert rows_at(node, "LATEST") == release.rows_at(release.expected["commits"][-1][0])
+    assert name in node.log()
+
+
 @pytest.mark.parametrize(("folder", "name"), [("restored", "cluster"), ("backups", "backup")])
 def test_every_command_names_a_lost_identity(release, source, free_port, folder, name):
     store = release / folder

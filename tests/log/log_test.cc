@@ -104,6 +104,15 @@ TEST_F(LogTest, NewestRootIsFoundInFewGetsAndItsFloorNeverFalls) {
   EXPECT_LE(box_.objects().requests(StoreOp::kGet) - gets_before, 20U);
 }
 
+TEST_F(LogTest, RootThatFillsAGapIsNotLeftBehindAnOlderOne) {
+  Roots successor(box_.store(), kCluster, Publish({}));
+  for (int64_t id = 1; id <= 2; ++id) Publish({.checkpoint = {{id}}});
+  box_.objects().Remove(RootName(2));
+  ASSERT_TRUE(box_.Run(successor.Publish({.checkpoint = {{3}}})).ok());
+  Roots newcomer(box_.store(), kCluster);
+  EXPECT_EQ(box_.Run(newcomer.Newest())->checkpoint.id, CheckpointId{3});
+}
+
 TEST_F(LogTest, StrayFilesHideNoRecordBeyondALostOne) {
   Write(kOld, 2, 1);
   for (int i = 0; i < 10; ++i) box_.objects().Write(fmt::format("log/notes-{}", i), {});

@@ -174,7 +174,8 @@ TEST_P(DamagedObject, GivesAnErrorOrTheRightAnswer) {
     // A node that cannot load its checkpoint does not start.
     noticed += node.serving() ? CountFailedReads(cluster, node) : 1;
   }
-  EXPECT_GT(noticed, 0);
+  // Nothing is collected yet, so the log replays from any root, and none is missed.
+  EXPECT_EQ(noticed > 0, prefix != "roots/" || harm != Harm::kRemoved);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -116,6 +116,11 @@ class SlowCandidate : public testing::Test {
 
 TEST_F(SlowCandidate, NeverLeadsFromACollectedSlot) { WakeCandidate(); }
 
+TEST_F(SlowCandidate, FindsTheFloorBeyondRootsThatTheStoreHasLost) {
+  LoseOldRoots(cluster_);
+  WakeCandidate();
+}
+
 TEST_F(SlowCandidate, FindsTheFloorUnfallenUnderANewLeaderThatWaitsForASlowNode) {
   const Root before = AllRoots(cluster_).back();
   const ViewPtr slow_reader = leader_.view();

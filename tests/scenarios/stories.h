@@ -45,6 +45,13 @@ inline void CollectWithoutStragglers(TestCluster& cluster) {
   cluster.Cycle();
 }
 
+// Removes every root but the newest.
+inline void LoseOldRoots(TestCluster& cluster) {
+  std::vector<std::string> roots = cluster.store().Names("roots/");
+  roots.pop_back();
+  for (const std::string& name : roots) cluster.store().Remove(name);
+}
+
 inline int64_t EpochOf(const TestNode& node) { return node.view()->leadership->epoch.number; }
 
 // Starts every node afresh, so that each has only what the store holds.
