@@ -53,8 +53,9 @@ Task<> Connection::Overlap(TaskScope& scope, Task<> task) {
 }
 
 Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {
-  MemoryBudget memory(SIZE_MAX);
-  Session session(gateway, memory);
+  const MemoryBudget buffers(SIZE_MAX);
+  ReadBudget budget(buffers);
+  Session session(gateway, budget);
   TaskScope scope;
   scope.Spawn(ServeRequests(*socket, session));
   co_await socket->hung_up.future();

@@ -10,11 +10,10 @@
 namespace varve {
 
 // What all of a node's connections hold together. As it fills, they first stop working ahead, then
-// large requests and replies are refused, and at last the largest holders are closed. Any thread
-// may use it.
+// large requests are refused, and at last the largest holders are closed. Any thread may use it.
 class MemoryBudget {
  public:
-  // One connection's part, or one read's. It moves in coarse steps, so small requests never touch
+  // One connection's part. It moves in coarse steps, so small requests never touch
   // the total.
   class Share {
    public:
@@ -31,15 +30,6 @@ class MemoryBudget {
       bytes_ = bytes;
     }
 
-    // Like Set, unless there is no room for so large a reply.
-    Status Raise(size_t bytes) {
-      const size_t before = bytes_;
-      Set(bytes);
-      if (bytes <= kSmallBytes || budget_.used() <= budget_.most_admitted()) return kOk;
-      Set(before);
-      return budget_.Refusal();
-    }
-
    private:
     static constexpr size_t kStepBytes = 4 * kKiB;
 
@@ -53,6 +43,8 @@ class MemoryBudget {
   explicit MemoryBudget(size_t limit) : limit_(limit) {}
 
   size_t limit() const { return limit_; }
+  // The part that large requests never get. ReadBudget hands it out.
+  size_t spare() const { return limit_ / 4; }
   size_t used() const { return used_.load(std::memory_order_relaxed); }
   bool tight() const { return used() > limit_ / 2; }
   bool exceeded() const { return used() > limit_; }
@@ -69,13 +61,8 @@ class MemoryBudget {
                      limit_);
   }
 
-  Status Admit(size_t bytes) const {
-    if (bytes > kSmallBytes && bytes > room()) return Refusal();
-    return kOk;
-  }
-
  private:
-  size_t most_admitted() const { return limit_ / 4 * 3; }
+  size_t most_admitted() const { return limit_ - spare(); }
 
   size_t limit_;
   alignas(64) std::atomic<size_t> used_ = 0;

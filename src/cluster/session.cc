@@ -47,6 +47,7 @@ Task<Result<Entries>> GetAtHand(const Snapshot& snapshot, std::span<const std::s
     if (snapshot.GetFromMemory(keys.subspan(result.entries.size()), part, result.entries) == 0) {
       co_return co_await NotTried<Entries>();
     }
+    CO_RETURN_IF_ERROR(snapshot.Charge());
   }
   co_return result;
 }
@@ -61,9 +62,11 @@ Task<Result<Entries>> GetWithOthers(Gateway& gateway, const Snapshot& snapshot,
 }
 
 Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::string> keys,
-                             ValueRange part) {
+                             ValueRange part, ReadBudget::Reservation& reservation) {
   Entries result{snapshot.ts()};
   result.entries.reserve(keys.size());
+  size_t most_gets = 0;
+  const absl::Cleanup refund = [&] { reservation.Refund(most_gets * ReadBudget::kLookupBytes); };
   TaskScope scope;
   std::list<Future<Result<Entry>>> gets;
   TurnMeter turn;
@@ -72,6 +75,10 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::stri
       keys = keys.subspan(result.entries.size() - taken);
     } else if (!keys.empty() && gets.size() < kGetsInFlight &&
                (gets.empty() || !gets.front().ready())) {
+      if (gets.size() == most_gets) {
+        ++most_gets;
+        CO_RETURN_IF_ERROR(reservation.Charge(ReadBudget::kLookupBytes));
+      }
       gets.push_back(Start(scope, snapshot.Get(keys.front(), part)));
       keys = keys.subspan(1);
     } else {
@@ -88,23 +95,27 @@ Task<Result<Entries>> GetAll(const Snapshot& snapshot, std::span<const std::stri
                           "one read returns at most {} bytes of values; ask for fewer keys",
                           kMaxReadBytes);
     }
+    CO_RETURN_IF_ERROR(snapshot.Charge());
   }
   co_return result;
 }
 
 // As many of the first keys as have small enough values, which may be none.
-Task<Result<Entries>> FetchTogether(const Snapshot& snapshot, std::span<const std::string> keys) {
-  CO_ASSIGN_OR_RETURN(const Entries sized, co_await GetAll(snapshot, keys, {.size = 0}));
+Task<Result<Entries>> FetchTogether(const Snapshot& snapshot, std::span<const std::string> keys,
+                                    ReadBudget::Reservation& reservation) {
+  CO_ASSIGN_OR_RETURN(const Entries sized,
+                      co_await GetAll(snapshot, keys, {.size = 0}, reservation));
   size_t count = 0;
   for (uint64_t bytes = 0; count < keys.size(); ++count) {
     bytes += sized.entries[count].value_size;
     if (bytes > kTogetherBytes) break;
   }
-  co_return co_await GetAll(snapshot, keys.first(count), {});
+  co_return co_await GetAll(snapshot, keys.first(count), {}, reservation);
 }
 
 Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
-                                  std::span<const std::string> keys, Duration patience) {
+                                  std::span<const std::string> keys, Duration patience,
+                                  ReadBudget::Reservation& reservation) {
   Entries result{snapshot.ts()};
   result.entries.reserve(keys.size());
   if (snapshot.GetFromMemory(keys, {}, result.entries) < keys.size() && keys.size() > 1) {
@@ -113,8 +124,9 @@ Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
       return limit;
     };
     Result<Entries> together =
-        co_await gateway.watchdog().Within(deadline, FetchTogether(snapshot, keys));
+        co_await gateway.watchdog().Within(deadline, FetchTogether(snapshot, keys, reservation));
     if (together.ok() && !together->entries.empty()) co_return together;
+    reservation.Refund(reservation.used());
   }
   if (result.entries.empty()) {
     CO_ASSIGN_OR_RETURN(result.entries.emplace_back(), co_await snapshot.Get(keys.front()));
@@ -168,7 +180,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience
 }
 
 template <typename T, typename Function>
-Task<Result<T>> Session::Read(When when, Function read) {
+Task<Result<T>> Session::Read(When when, Function read, size_t overhead_bytes) {
   if (!writes_.idle() && when.kind != When::Kind::kAt) co_await writes_.Drain();
   const Instant began = Now();
   const Duration to_catch_up = patience_.For(ReadPatience::kCatchUp, began);
@@ -179,21 +191,20 @@ Task<Result<T>> Session::Read(When when, Function read) {
     patience_.OnFailure(ReadPatience::kCatchUp, began, opened.value_or(now));
     patience_.OnFailure(ReadPatience::kFetch, opened.value_or(now), now);
   };
-  for (;;) {
+  for (const size_t charged = reservation_.used();;) {
     CheckpointId tried;
     Error error;
     {
-      MemoryBudget::Share fetching(memory_);
       CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, to_catch_up));
       if (!opened) opened = Now();
       if (patience == 0s) PROBE("read.no_patience_to_fetch");
-      snapshot.ChargeTo(fetching);
+      snapshot.ChargeTo(reservation_);
       const auto deadline = [&] {
         return std::max(std::min(*opened + patience, began + kRequestTimeout),
-                        began + TransferTime(snapshot.transfer_bytes()));
+                        began + TransferTime(snapshot.transfer_bytes() + overhead_bytes));
       };
       Result<T> result = co_await gateway_.watchdog().Within(deadline, read(snapshot, patience));
-      if (result.ok()) {
+      if (result.ok() || result.Is(ErrorCode::kOverloaded)) {
         std::move(failed).Cancel();
         co_return result;
       }
@@ -209,6 +220,7 @@ Task<Result<T>> Session::Read(When when, Function read) {
 
     // V6: the object may have been collected because this node was slow to move on.
     PROBE("read.object_missing");
+    reservation_.Refund(reservation_.used() - std::min(charged, reservation_.used()));
     const auto moved_on = [tried](const View& next, Instant /*now*/ = {}) {
       return next.checkpoint->id() > tried;
     };
@@ -228,11 +240,15 @@ Task<Result<Timestamp>> Session::Resolve(When when) {
 }
 
 Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, ValueRange part) {
-  return Read<Entries>(when,
-                       [keys = std::move(keys), part](const Snapshot& snapshot, Duration patience) {
-                         return patience > 0s ? GetAll(snapshot, keys, part)
-                                              : GetAtHand(snapshot, keys, part, keys.size());
-                       });
+  const size_t row_bytes = keys.size() * ReadBudget::kRowBytes;
+  size_t key_bytes = 0;
+  for (const std::string& key : keys) key_bytes += key.size();
+  CO_RETURN_IF_ERROR(reservation_.Charge(row_bytes + key_bytes));
+  const auto read = [&](const Snapshot& snapshot, Duration patience) {
+    return patience > 0s ? GetAll(snapshot, keys, part, reservation_)
+                         : GetAtHand(snapshot, keys, part, keys.size());
+  };
+  co_return co_await Read<Entries>(when, read, row_bytes);
 }
 
 // A lone key waits for other connections' keys. The later ones of a pipeline do not, since each
@@ -242,13 +258,17 @@ Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> k
   return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot, Duration patience) {
     if (patience == 0s) return GetAtHand(snapshot, keys, {}, 1);
     return lone ? GetWithOthers(gateway_, snapshot, keys.front())
-                : GetFirstFew(gateway_, snapshot, keys, patience);
+                : GetFirstFew(gateway_, snapshot, keys, patience, reservation_);
   });
 }
 
 Task<> Session::Warm(Timestamp ts, std::string key) {
   const Result<Snapshot> snapshot = Snapshot::At(gateway_.TakeView(), ts);
-  if (!snapshot.ok()) co_return;
+  const absl::Cleanup refund = [this] {
+    warming_.Refund(ReadBudget::kLookupBytes);
+    if (warming_.used() == 0) warming_.Release();
+  };
+  if (!warming_.Charge(ReadBudget::kLookupBytes).ok() || !snapshot.ok()) co_return;
   const auto deadline = [limit = Now() + kRequestTimeout] { return limit; };
   std::ignore = co_await gateway_.watchdog().Within(deadline, snapshot->Find(Space::kRows, key));
 }
@@ -273,7 +293,8 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
   Digest digest;
   std::string header;
   for (RangeQuery query{.range = std::move(range)};; co_await Yield()) {
-    CO_ASSIGN_OR_RETURN(Page page, co_await Range(when, query));
+    reservation_.Release();
+    CO_ASSIGN_OR_RETURN(Page page, co_await reservation_.Run([&] { return Range(when, query); }));
     for (const PageRow& row : page.rows) {
       header.clear();
       EncodeTo(header, row.key);

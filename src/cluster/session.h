@@ -42,9 +42,13 @@ struct PinStatus {
 // may still commit.
 class Session {
  public:
-  // Values count against `memory` while they are being fetched.
-  Session(Gateway& gateway, MemoryBudget& memory)
-      : gateway_(gateway), memory_(memory), writes_(gateway) {}
+  Session(Gateway& gateway, ReadBudget& budget)
+      : gateway_(gateway), reservation_(budget), warming_(budget), writes_(gateway, budget) {}
+
+  // Reads are charged to this, and fail with kOverloaded if it has no room. Make them within its
+  // Run to have them wait instead, and release it once their results are gone.
+  ReadBudget::Reservation& reservation() { return reservation_; }
+  const ReadBudget::Reservation& reservation() const { return reservation_; }
 
   // Says that every request that will be made before the next such call has now reached this
   // process. Pipelined LATEST reads then share one round trip to the leader. Without this call, a
@@ -69,7 +73,7 @@ class Session {
   Task<> Warm(Timestamp ts, std::string key);
   Task<Result<Page>> Range(When when, RangeQuery query);
   Task<Result<std::vector<HistoryEntry>>> History(std::string key, size_t limit);
-  // Hashes the keys, values and versions in the range.
+  // Hashes the keys, values and versions in the range. Each page waits for room by itself.
   Task<Result<Digest>> Hash(When when, KeyRange range);
   Task<Result<std::vector<PinStatus>>> Pins();
   Task<Result<Settings>> GetSettings();
@@ -88,12 +92,14 @@ class Session {
   // Waits for a View that may answer a read at `when`, whose turn came at `began`.
   Task<Result<Snapshot>> Open(When when, Instant began, Duration patience);
   // Runs `read` on a snapshot at `when`. If an object has gone, tries again on a newer checkpoint.
-  // `read` is also given its patience, and must start no fetch if that is zero.
+  // `read` is also given its patience, and must start no fetch if that is zero. Its time limit
+  // allows for `overhead_bytes` as it does for values.
   template <typename T, typename Function>
-  Task<Result<T>> Read(When when, Function read);
+  Task<Result<T>> Read(When when, Function read, size_t overhead_bytes = 0);
 
   Gateway& gateway_;
-  MemoryBudget& memory_;
+  ReadBudget::Reservation reservation_;
+  ReadBudget::Reservation warming_;  // For all calls of Warm.
   WritePipeline writes_;
   ReadPatience patience_;
   std::optional<Instant> arrived_;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/async.h"
+#include "base/read_budget.h"
 #include "cluster/forwarder.h"
 #include "cluster/gateway.h"
 #include "cluster/pipeline_depth.h"
@@ -14,7 +15,8 @@ namespace varve {
 // their evidence side by side, but lets them go only in the order given (W5).
 class WritePipeline {
  public:
-  explicit WritePipeline(Gateway& gateway) : gateway_(gateway), session_(gateway.NextSessionId()) {}
+  WritePipeline(Gateway& gateway, ReadBudget& budget)
+      : gateway_(gateway), budget_(budget), session_(gateway.NextSessionId()) {}
 
   // Every command up to the next such call has now reached this process.
   void MarkArrival(Instant now) { arrived_ = now; }
@@ -32,9 +34,11 @@ class WritePipeline {
 
   Task<Result<Receipt>> Write(Command command, Instant awaited_until);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
+  Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
   void Release();
 
   Gateway& gateway_;
+  ReadBudget& budget_;
   uint64_t session_;
   std::list<Turn> turns_;
   std::optional<Instant> arrived_;

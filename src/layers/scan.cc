@@ -62,6 +62,11 @@ uint64_t Sum(const Run& run, uint64_t TableInfo::* field) {
   return sum;
 }
 
+// What a cursor over a View holds, apart from what it reads ahead.
+size_t CursorBytes(const View& view) {
+  return view.checkpoint->manifest().tree.row_runs.size() * ReadBudget::kLookupBytes;
+}
+
 // A cursor over all of a View's layers that expects to give about `rows` keys.
 std::unique_ptr<RowCursor> NewViewCursor(const View& view, const CursorStart& start, size_t rows,
                                          TableReadOptions options) {
@@ -100,14 +105,19 @@ Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Storage& storage = view_->checkpoint->storage();
   const Course course(query);
-  const std::unique_ptr<RowCursor> cursor =
-      NewViewCursor(*view_, course.start(), query.limit,
-                    {.keys_only = query.keys_only, .at = ts_, .stop_key = course.stop_key()});
+  const size_t expected_rows = std::min(query.limit, kMostExpectedRows);
+  CO_RETURN_IF_ERROR(Charge(CursorBytes(*view_) + expected_rows * sizeof(PageRow)));
+  const std::unique_ptr<RowCursor> cursor = NewViewCursor(*view_, course.start(), query.limit,
+                                                          {.keys_only = query.keys_only,
+                                                           .at = ts_,
+                                                           .stop_key = course.stop_key(),
+                                                           .reservation = reservation_});
   bool drop_a_row =
       PLANTED_BUG("cursor_needs_its_key") && co_await ResumesFromLostKey(view_, course.start());
 
   Page page{.ts = ts_};
-  RowCollector rows(query.keys_only, std::min(query.limit, kMostExpectedRows));
+  RowCollector rows(query.keys_only, expected_rows);
+  const uint64_t earlier_bytes = transfer_bytes_;
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
@@ -140,11 +150,11 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     }
     if (row.kind != RowKind::kDelete && !std::exchange(drop_a_row, false)) {
       CO_RETURN_IF_ERROR(rows.Add(row));
+      transfer_bytes_ = earlier_bytes + rows.bytes();
+      CO_RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes));
     }
     cursor->NextKey();
   }
-  transfer_bytes_ += rows.bytes();
-  CO_RETURN_IF_ERROR(Charge());
   page.keys = rows.memory();
   CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage));
   co_return page;
@@ -152,8 +162,10 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
 
 Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
                                                           size_t limit) const {
+  CO_RETURN_IF_ERROR(Charge(CursorBytes(*view_)));
   const std::unique_ptr<RowCursor> cursor =
-      NewViewCursor(*view_, {.key = key, .ts = ts_}, 0, {.at = ts_, .stop_key = std::string(key)});
+      NewViewCursor(*view_, {.key = key, .ts = ts_}, 0,
+                    {.at = ts_, .stop_key = std::string(key), .reservation = reservation_});
 
   std::vector<HistoryEntry> history;
   RowCollector rows(/*keys_only=*/false, /*expected_rows=*/1);
@@ -175,11 +187,12 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
           "the history of {} is over {} MiB; ask for at most {} versions with LIMIT", Quoted(key),
           kMaxHistoryBytes / kMiB, history.size() - 1);
     }
+    // It is both a row and an entry, in vectors that grow by doubling.
+    CO_RETURN_IF_ERROR(Charge(2 * ReadBudget::kRowBytes));
     if (is_last) break;
     if (turn.Spend(row.payload.size())) co_await Yield();
   }
 
-  CO_RETURN_IF_ERROR(Charge());
   CO_ASSIGN_OR_RETURN(auto values, co_await rows.Finish(view_->checkpoint->storage()));
   for (size_t i = 0; i < history.size(); ++i) {
     if (history[i].value) history[i].value = std::move(values[i].value);

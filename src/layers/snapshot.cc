@@ -12,13 +12,26 @@ namespace {
 
 bool IsLarge(const std::optional<Version>& row) { return row && row->kind == RowKind::kPointer; }
 
+// A short part of a value must not keep the rest of its row, or of its chunks, in memory.
+void Trim(Entry& entry) {
+  if (entry.value.size() > 2 * kBlobChunkBytes) return;
+  entry.value = entry.value.empty() ? Bytes() : Bytes::Copy(entry.value.view());
+}
+
 }  // namespace
+
+Status Snapshot::Charge(size_t overhead) const {
+  if (reservation_ == nullptr) return kOk;
+  const uint64_t found = transfer_bytes_ - std::exchange(charged_bytes_, transfer_bytes_);
+  return reservation_->Charge(ReadBudget::kCopies * found + overhead);
+}
 
 Entry Snapshot::SmallEntry(std::optional<Version> row, ValueRange part) const {
   if (!row || row->kind == RowKind::kDelete) return {};
   const uint64_t size = row->payload.size();
   Entry entry{row->ts, std::move(row->payload).Slice(std::min(part.offset, size), part.size), size};
   transfer_bytes_ += entry.value.size();
+  if (entry.value.size() < size) Trim(entry);
   return entry;
 }
 
@@ -66,6 +79,7 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
     CO_RETURN_IF_ERROR(Charge());
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
                                                             part.offset, part.size));
+    if (entry.value.size() < entry.value_size) Trim(entry);
   }
   co_return entry;
 }

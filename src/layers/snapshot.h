@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/memory_budget.h"
+#include "base/read_budget.h"
 #include "base/task.h"
 #include "layers/query.h"
 #include "layers/search.h"
@@ -26,8 +26,11 @@ class Snapshot {
   const View& view() const { return *view_; }
   // The bytes of values that its reads have found or set out to fetch, for their time limit.
   uint64_t transfer_bytes() const { return transfer_bytes_; }
-  // Those bytes must fit in `share` before large values are fetched, or the read gets kOverloaded.
-  void ChargeTo(MemoryBudget::Share& share) { share_ = &share; }
+  // From now on, reads are charged before they allocate, and fail as the charge does.
+  void ChargeTo(ReadBudget::Reservation& reservation) { reservation_ = &reservation; }
+  // Charges for `overhead`, and for the values found since the last call. Get and GetFromMemory
+  // leave small values to their caller, which makes this call once it has a few.
+  Status Charge(size_t overhead = 0) const;
 
   // The key's newest row, deletes included, without fetching a large value. A delete at or below
   // the horizon may be gone.
@@ -56,12 +59,12 @@ class Snapshot {
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
 
   Entry SmallEntry(std::optional<Version> row, ValueRange part) const;
-  Status Charge() const { return share_ == nullptr ? kOk : share_->Raise(transfer_bytes_); }
 
   ViewPtr view_;
   Timestamp ts_;
   mutable uint64_t transfer_bytes_ = 0;
-  MemoryBudget::Share* share_ = nullptr;
+  mutable uint64_t charged_bytes_ = 0;  // Of those.
+  ReadBudget::Reservation* reservation_ = nullptr;
 };
 
 }  // namespace varve

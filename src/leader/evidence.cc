@@ -13,7 +13,6 @@
 namespace varve {
 namespace {
 
-constexpr size_t kLookupsInFlight = 64;
 // Other connections get a turn after this many.
 constexpr size_t kLookupsPerTurn = 256;
 

@@ -14,6 +14,9 @@
 
 namespace varve {
 
+// How many of a commit's keys are looked up side by side.
+inline constexpr size_t kLookupsInFlight = 64;
+
 // A key's newest row.
 struct KeyState {
   Timestamp changed_ts;  // Of a write or a delete. Zero if there is no row.

@@ -84,15 +84,14 @@ std::string_view Connection::Inspect() {
   if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
 
   WatchBacklog();
+  if (interpreter_.client().session.reservation().held() > 0) Account();
 
   const uint64_t activity = received_ + consumed_ - stream_.queued_bytes();
   const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();
   seconds_still_ = still ? seconds_still_ + 1 : 0;
   if (seconds_still_ <= kStallSeconds) return {};
   if (input_.size() >= kMaxReadAheadBytes) return "it sends requests and does not read the replies";
-  if (held_bytes() > MemoryBudget::kSmallBytes && worker_.service().memory.tight()) {
-    return "it holds memory that others need, and has stalled";
-  }
+  if (crowds_others()) return "it holds memory that others need, and has stalled";
   return {};
 }
 
@@ -204,16 +203,27 @@ bool Connection::past_last_request() const {
   return consumed_ >= serve_before_ && parser_.between_requests() && !interpreter_.client().multi;
 }
 
+bool Connection::crowds_others() const {
+  return held_bytes() > MemoryBudget::kSmallBytes && worker_.service().memory.tight();
+}
+
 // Decides whether to read on, and accounts for what is held.
 void Connection::Settle() {
   const MemoryBudget& memory = worker_.service().memory;
   const bool reads_ahead = awaiting_reader_ && input_.size() < kMaxReadAheadBytes &&
                            !interpreter_.client().needs_login() && !memory.tight();
   input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
+  Account();
+}
 
+// While memory is tight, a reply keeps its read's room until it is sent. So reads go no faster than
+// their replies are taken.
+void Connection::Account() {
   const size_t before = held_bytes();
   share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.queued_bytes());
-  if (held_bytes() > before && memory.exceeded()) worker_.ShedSoon();
+  if (held_bytes() > before && worker_.service().memory.exceeded()) worker_.ShedSoon();
+  if (!interpreter_.idle()) return;
+  interpreter_.client().session.reservation().Release(crowds_others() ? stream_.queued_bytes() : 0);
 }
 
 Task<> Connection::PumpNextTurn() {

@@ -43,11 +43,13 @@ class Connection final : private Stream::Handler {
   bool TakeInput(std::string_view& fresh, size_t& work);
   size_t ParseSome(std::string_view& fresh);
   void Settle();
+  void Account();
   void NoteIfSocketDrained();
   Task<> PumpNextTurn();
   Task<> Finish();
 
   bool replies_backed_up() const;
+  bool crowds_others() const;
   bool caught_up() const;
   bool past_last_request() const;
   bool IsStale();

@@ -64,6 +64,8 @@ void AddProcess(const Service& service, std::vector<InfoField>& fields) {
   Section memory(fields, "Memory");
   memory.Add("used_memory_rss", ResidentBytes(), "Resident memory, in bytes");
   memory.Add("varve_buffer_bytes", service.memory.used(), "Memory held by client connections");
+  memory.Add("varve_read_bytes", service.reads.held(), "Memory set aside for reads");
+  memory.Add("varve_waiting_reads", service.reads.waiting(), "Reads that are waiting for memory");
   memory.Add("varve_cache_memory_bytes", service.cache.memory_bytes(), "Bytes in the memory cache");
   memory.Add("varve_cache_disk_bytes", service.cache.disk_bytes(), "Bytes in the disk cache");
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/memory_budget.h"
+#include "base/read_budget.h"
 #include "cache/cache.h"
 #include "cluster/node.h"
 #include "server/info.h"
@@ -31,6 +32,7 @@ struct Service {
   std::atomic<int64_t> last_client_id = 0;
   ScanTable scans{kMaxScanCursors};
   MemoryBudget memory{options.buffer_bytes};
+  ReadBudget reads{memory};
 };
 
 }  // namespace varve::resp

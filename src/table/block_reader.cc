@@ -46,6 +46,7 @@ Task<Status> BlockReader::Fetch(uint64_t limit) {
   const bool keep = options_.lane != Lane::kBulk && ahead.size < 3 * piece_.size;
   fetched_bytes_ += keep ? piece_.size : ahead.size;
   if (!keep) {
+    CO_RETURN_IF_ERROR(ChargeForWindow(ahead.size));
     CO_ASSIGN_OR_RETURN(window_, co_await cache_.ReadStored(ahead, options_.lane));
     window_piece_ = ahead;
     if (TakeFromWindow().ok()) co_return kOk;
@@ -68,6 +69,12 @@ Piece BlockReader::ReadAheadPiece(uint64_t limit) const {
   ahead.size = std::max(piece_.size, std::min({wish, room, kMaxReadAheadBytes}));
   if (options_.reverse) ahead.offset = End(piece_) - ahead.size;
   return ahead;
+}
+
+// A window is held twice over while the cache joins its parts, or the next one arrives.
+Status BlockReader::ChargeForWindow(uint64_t bytes) {
+  if (options_.reservation == nullptr || bytes <= largest_window_bytes_) return kOk;
+  return options_.reservation->Charge(2 * (bytes - std::exchange(largest_window_bytes_, bytes)));
 }
 
 Status BlockReader::TakeFromWindow() {

@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "base/read_budget.h"
 #include "cache/memory_cache.h"
 #include "table/block.h"
 #include "table/storage.h"
@@ -19,6 +20,7 @@ class BlockReader {
     size_t read_ahead_bytes = 0;
     bool reverse = false;
     bool needs_tail = false;
+    ReadBudget::Reservation* reservation = nullptr;  // If set, it is charged for reading ahead.
   };
 
   static constexpr size_t kExpectedBlocks = MemoryCache::kHops + 1;
@@ -41,6 +43,7 @@ class BlockReader {
 
  private:
   Piece ReadAheadPiece(uint64_t limit) const;
+  Status ChargeForWindow(uint64_t bytes);
   Status TakeFromWindow();
   void TakeDecoded(Bytes decoded);
 
@@ -48,6 +51,7 @@ class BlockReader {
   ClusterId cluster_;
   Options options_;
   uint64_t fetched_bytes_ = 0;
+  uint64_t largest_window_bytes_ = 0;
 
   Piece piece_;
   Block block_;  // Points into the three below.

@@ -71,7 +71,8 @@ RunCursor::RunCursor(const Storage& storage, std::span<const TableInfo> tables,
                  {.lane = options_.lane,
                   .read_ahead_bytes = options_.read_ahead_bytes,
                   .reverse = reverse_,
-                  .needs_tail = !options_.keys_only}}}},
+                  .needs_tail = !options_.keys_only,
+                  .reservation = options_.reservation}}}},
       ts_(start.key ? start.ts : Timestamp::Max()) {
   if (start.key) {
     key_ = *start.key;

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/read_budget.h"
 #include "table/row_cursor.h"
 #include "table/storage.h"
 #include "table/table_info.h"
@@ -23,6 +24,8 @@ struct TableReadOptions {
   Timestamp at = Timestamp::Max();
   // and rows that lie beyond this key in its direction.
   std::optional<std::string> stop_key;
+  // If set, it is charged before the cursor reads ahead, and Load fails as the charge does.
+  ReadBudget::Reservation* reservation = nullptr;
 };
 
 // A cursor over one table, or several in key order that do not overlap. They must outlive it.

@@ -6,10 +6,11 @@ import select
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import PATIENCE, wait_until
-from wire import Failure, frame
+from wire import Failure, Wire, frame
 
 MIB = 1 << 20
 PASSWORD = "correct horse"
@@ -203,7 +204,7 @@ def test_large_values_are_overloaded_until_a_stalled_holder_is_closed(start_node
     assert db("SET", "k", bytes(5 * MIB)) == "OK"
 
 
-def test_values_that_there_is_no_room_for_are_not_fetched(start_node, connect):
+def test_values_are_not_fetched_until_there_is_room(start_node, connect):
     node = start_node(client_buffers="16MiB", store_delay="300ms", cache_disk=0)
     values = {f"k{number}": random.Random(number).randbytes(5 * MIB) for number in range(12)}
     readers = {key: connect(node) for key in values}
@@ -212,10 +213,11 @@ def test_values_that_there_is_no_room_for_are_not_fetched(start_node, connect):
     before = node.info()["varve_store_read_bytes"]
     for key, reader in readers.items():
         reader.send(frame("GET", key))
-    replies = {key: reader.read() for key, reader in readers.items()}
-    refused = [reply.word for key, reply in replies.items() if reply != values[key]]
-    assert set(refused) == {"OVERLOADED"}
+    wait_until(lambda: node.info()["varve_waiting_reads"] > 0)
     assert node.info()["varve_store_read_bytes"] - before < len(values) * 5 * MIB
+    with ThreadPoolExecutor(len(readers)) as pool:
+        assert list(pool.map(Wire.read, readers.values())) == list(values.values())
+    assert node.info()["varve_store_read_bytes"] - before < (len(values) + 1) * 5 * MIB
     wait_until(lambda: node.info()["varve_buffer_bytes"] == 0)
 
 

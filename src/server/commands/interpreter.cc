@@ -58,6 +58,7 @@ bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
   }
 
   commands.Add();
+  reservation().Release();
   if (read) {
     // RunReads answers it.
   } else if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
@@ -123,6 +124,7 @@ bool Interpreter::TryGather(const PointRead& read) {
 }
 
 void Interpreter::RunReads() {
+  reservation().Release();
   tasks_.Spawn(placed_reads_due_ ? AnswerPlacedReads() : AnswerReads());
   if (running_) ahead_.Warm(client_.session);
 }
@@ -211,8 +213,9 @@ Task<> Interpreter::AnswerPlacedReads() {
   running_ = true;
   ReadQueue& reads = *writes_.front().placed_reads;
   Result<Entries> found = co_await reads.ReadSome(client_.session);
+  if (reservation().MustWait(found)) found = co_await reads.ReadFirst(client_.session);
   if (found.Is(ErrorCode::kTooOld)) found = Unplaced(found.error());
-  reads.Answer(found, client_);
+  reads.Answer(found, client_.reply);
   running_ = false;
   if (reads.empty()) {
     placed_reads_due_ = false;
@@ -224,7 +227,9 @@ Task<> Interpreter::AnswerPlacedReads() {
 
 Task<> Interpreter::AnswerReads() {
   running_ = true;
-  reads_.Answer(co_await reads_.ReadSome(client_.session), client_);
+  Result<Entries> found = co_await reads_.ReadSome(client_.session);
+  if (reservation().MustWait(found)) found = co_await reads_.ReadFirst(client_.session);
+  reads_.Answer(found, client_.reply);
   ahead_.Feed(reads_);
   running_ = false;
   client_.on_progress();
@@ -232,9 +237,12 @@ Task<> Interpreter::AnswerReads() {
 
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   running_ = true;
-  const Status status =
-      co_await (spec.Has(kTransacts) ? RunInTransaction(spec, request)
-                                     : std::get<Waiting>(spec.handler)(MakeCall(request)));
+  const auto run = [&] {
+    return spec.Has(kTransacts) ? RunInTransaction(spec, request)
+                                : std::get<Waiting>(spec.handler)(MakeCall(request));
+  };
+  // Only a read may be run again from its start. Transact has its own way to wait for room.
+  const Status status = co_await (spec.changes() ? run() : reservation().Run(run));
   if (!status.ok()) Refuse(request, status.error());
   request.Clear();
   running_ = false;

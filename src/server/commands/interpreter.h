@@ -52,6 +52,7 @@ class Interpreter {
                                    absl::FunctionRef<bool()> is_stale) const;
   Status CheckQueueable(const CommandSpec& spec, const Request& request) const;
   bool Queues(const CommandSpec& spec) const { return client_.multi && !spec.Has(kSkipsQueue); }
+  ReadBudget::Reservation& reservation() { return client_.session.reservation(); }
   Call MakeCall(const Request& request);
   std::optional<PointRead> AsPointRead(const CommandSpec* spec, const Request& request);
 

@@ -25,14 +25,12 @@ std::optional<PointRead> GetAsPointRead(const Call& call) {
 
 Task<Status> RunGet(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   AddValue(found.entries.front(), call.reply);
   co_return kOk;
 }
 
 Task<Status> RunMget(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   call.reply.Array(found.entries.size());
   for (const Entry& entry : found.entries) AddValue(entry, call.reply);
   co_return kOk;
@@ -77,7 +75,6 @@ Task<Status> RunGetRange(Call call) {
   const auto size = static_cast<int64_t>(sized.entries.front().value_size);
   CO_ASSIGN_OR_RETURN(const Entries found,
                       co_await Within(deadline, call.Get(key, ResolveEnds(start, end, size))));
-  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   call.reply.Bulk(found.entries.front().value);
   co_return kOk;
 }

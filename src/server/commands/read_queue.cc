@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/commands/values.h"
-
 namespace varve::resp {
 namespace {
 
@@ -34,18 +32,18 @@ Task<Result<Entries>> ReadQueue::ReadSome(Session& session) const {
   return session.GetSome(when_, std::span(keys_).first(std::min(width_, keys_.size())));
 }
 
-void ReadQueue::Answer(const Result<Entries>& found, Client& client) {
-  const Status status = found.ok() ? AdmitValues(client, *found) : found.error();
-  if (found.ok() && !status.ok() && found->entries.size() > 1) {
-    width_ = 1;  // There may be room for the first.
-    return;
-  }
+Task<Result<Entries>> ReadQueue::ReadFirst(Session& session) const {
+  return session.reservation().Run(
+      [this, &session] { return session.GetSome(when_, std::span(keys_).first(1)); });
+}
+
+void ReadQueue::Answer(const Result<Entries>& found, Reply& reply) {
   size_t answered = 1;
-  if (status.ok()) {
-    for (const Entry& entry : found->entries) tell_(found->ts, {&entry, 1}, client.reply);
+  if (found.ok()) {
+    for (const Entry& entry : found->entries) tell_(found->ts, {&entry, 1}, reply);
     answered = found->entries.size();
   } else {
-    client.reply.Fail(status.error());
+    reply.Fail(found.error());
   }
   const bool stopped_short = answered < std::min(width_, keys_.size());
   width_ = stopped_short ? answered : std::min(2 * width_, Search::kGroupSize);

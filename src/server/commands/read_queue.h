@@ -27,8 +27,10 @@ class ReadQueue {
 
   // Starts to read the first of the queue, and perhaps more. Pass the result to Answer.
   Task<Result<Entries>> ReadSome(Session& session) const;
+  // For when that found no room: reads the first alone, once there is some.
+  Task<Result<Entries>> ReadFirst(Session& session) const;
   // Replies to the reads that `found` covers, and drops them. An error is the first one's.
-  void Answer(const Result<Entries>& found, Client& client);
+  void Answer(const Result<Entries>& found, Reply& reply);
 
  private:
   bool AddIfLike(const PointRead& read);

@@ -30,7 +30,6 @@ Task<Status> RunGetAt(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Entries found,
                       co_await call.client.session.Get(when, Strings(call.request, 2)));
-  CO_RETURN_IF_ERROR(AdmitValues(call.client, found));
   TellVersions(found.ts, found.entries, call.reply);
   co_return kOk;
 }
@@ -47,9 +46,6 @@ Task<Status> RunRange(Call call) {
   CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true));
   const bool keys_only = query.keys_only;
   CO_ASSIGN_OR_RETURN(const Page page, co_await call.client.session.Range(when, std::move(query)));
-  size_t bytes = 0;
-  for (const PageRow& row : page.rows) bytes += row.key.size() + row.value.size();
-  CO_RETURN_IF_ERROR(call.client.service.memory.Admit(bytes));
   Reply& reply = call.reply;
   reply.Array(3);
   reply.Integer(page.ts);
@@ -78,9 +74,6 @@ Task<Status> RunHistory(Call call) {
   if (!arguments.done()) co_return arguments.Unexpected();
   CO_ASSIGN_OR_RETURN(const auto history,
                       co_await call.client.session.History(std::string(call.request[1]), limit));
-  size_t bytes = 0;
-  for (const HistoryEntry& entry : history) bytes += entry.value ? entry.value->size() : 0;
-  CO_RETURN_IF_ERROR(call.client.service.memory.Admit(bytes));
   call.reply.Array(history.size());
   for (const HistoryEntry& entry : history) {
     call.reply.Array(2);

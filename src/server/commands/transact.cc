@@ -69,26 +69,39 @@ class Attempts {
   Attempts(Client& client, std::span<const Step> steps, const Watches& watches)
       : client_(client), steps_(steps), watches_(watches) {}
 
-  Task<Outcome> Try();
+  // Makes one attempt, once there is room for its reads.
+  Task<Outcome> Try(Instant last_start);
 
  private:
+  Task<Outcome> TryNow();
   Task<Result<Reply>> RunSteps(Transaction& transaction);
   Task<Outcome> CommitBlindly(const Transaction& transaction);
+  Task<Result<Reply>> Replay(Timestamp ts);
   Future<Result<Receipt>> Submit(Commit commit);
+  ReadBudget::Reservation& reservation() { return client_.session.reservation(); }
 
   Client& client_;
   std::span<const Step> steps_;
   const Watches& watches_;
-  const Instant deadline_ = Now() + kAnswerTimeout;
+  const bool changes_ =
+      std::ranges::any_of(steps_, [](auto& step) { return step.spec->changes(); });
+  Instant deadline_ = Now() + kAnswerTimeout;
   bool tried_ = false;
 };
 
-Task<Attempts::Outcome> Attempts::Try() {
-  const bool changes = std::ranges::any_of(steps_, [](auto& step) { return step.spec->changes(); });
-  Transaction transaction(client_.session, changes ? When::Latest() : client_.plain_when());
+// Reads wait as long as they must, and their time runs from their turn. But a write must not commit
+// after its client has given up, so it keeps its deadline.
+Task<Attempts::Outcome> Attempts::Try(Instant last_start) {
+  return reservation().Run([this] { return TryNow(); }, changes_ ? last_start : Instant::max());
+}
+
+Task<Attempts::Outcome> Attempts::TryNow() {
+  const bool again = std::exchange(tried_, true);
+  if (!changes_) deadline_ = Now() + kAnswerTimeout;
+  Transaction transaction(client_.session, changes_ ? When::Latest() : client_.plain_when());
   Result<Reply> read = co_await Within(deadline_, RunSteps(transaction));
-  // The store is not to blame if earlier attempts used up the time.
-  if (std::exchange(tried_, true) && Now() >= deadline_) co_return Contended();
+  // The store is not to blame if earlier attempts, or the wait for room, used up the time.
+  if (again && changes_ && Now() >= deadline_) co_return OutOfTime();
   CO_ASSIGN_OR_RETURN(Reply reply, std::move(read));
   Commit commit = transaction.CheckedCommit(watches_);
   const bool checks_reads =
@@ -97,6 +110,7 @@ Task<Attempts::Outcome> Attempts::Try() {
   if (verdict.ok()) co_return std::move(reply);
   if (!IsBroken(verdict)) co_return verdict.error();
   if (!checks_reads) co_return std::nullopt;
+  reply.bytes() = {};
   if (!transaction.conditional()) co_return co_await CommitBlindly(transaction);
 
   // Either a read or a watch was broken. A commit of the watches alone tells which.
@@ -113,12 +127,17 @@ Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) 
   if (IsBroken(verdict)) co_return std::nullopt;
   if (verdict.Is(ErrorCode::kInvalid)) co_return Contended();  // An increment no longer works.
   CO_RETURN_IF_ERROR(verdict);
-  Transaction replay(client_.session, When::At(verdict->ts - 1us));
-  Result<Reply> reply = co_await Within(deadline_, RunSteps(replay));
+  const auto replay = [&] { return Replay(verdict->ts - 1us); };
+  Result<Reply> reply = co_await Within(deadline_, reservation().Run(replay));
   if (reply.ok()) co_return *std::move(reply);
   co_return MakeError(ErrorCode::kUnknown,
                       "the transaction committed at {}, but its replies could not be read: {}",
                       verdict->ts, reply.error());
+}
+
+Task<Result<Reply>> Attempts::Replay(Timestamp ts) {
+  Transaction transaction(client_.session, When::At(ts));
+  co_return co_await RunSteps(transaction);
 }
 
 Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
@@ -139,7 +158,9 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
     } else {
       CO_RETURN_IF_ERROR(status);
     }
-    CO_RETURN_IF_ERROR(client_.service.memory.Admit(reply.size()));
+    // Some steps have a reply that no read was charged for.
+    const size_t bytes = ReadBudget::kCopies * reply.size();
+    CO_RETURN_IF_ERROR(reservation().Charge(bytes - std::min(bytes, reservation().used())));
   }
   co_return reply;
 }
@@ -159,7 +180,7 @@ Task<Result<std::optional<Reply>>> Transact(Client& client, std::span<const Step
   const Instant last_start = Now() + kRetryTimeout;
   Attempts attempts(client, steps, watches);
   for (Backoff backoff(1ms, 50ms);; transaction_retries.Add()) {
-    Attempts::Outcome outcome = co_await attempts.Try();
+    Attempts::Outcome outcome = co_await attempts.Try(last_start);
     if (!outcome.Is(ErrorCode::kConflict)) co_return outcome;
     co_await backoff.Wait();
     if (Now() >= last_start) co_return Error{ErrorCode::kOverloaded, outcome.error().message};

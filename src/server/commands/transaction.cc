@@ -19,7 +19,12 @@ Entry Uncommitted(const std::optional<Bytes>& value, ValueRange part) {
 Task<Result<Entries>> Transaction::Get(std::vector<std::string> keys, ValueRange part) {
   std::vector<std::string> unwritten;
   for (const std::string& key : keys) {
-    if (!touched_[key].written) unwritten.push_back(key);
+    // The key is kept here and in the commit, and a value that was written goes into the reply.
+    const Touch& touch = touched_[key];
+    const size_t bytes =
+        ReadBudget::kRowBytes + key.size() + Uncommitted(touch.value, part).value.size();
+    CO_RETURN_IF_ERROR(session_.reservation().Charge(ReadBudget::kCopies * bytes));
+    if (!touch.written) unwritten.push_back(key);
   }
   Entries stored;
   if (!unwritten.empty()) {

@@ -1,0 +1,80 @@
+# Memory for reads
+
+## The problem
+
+`--client-buffers` was meant to bound what clients make a node hold. But 2,000 clients that each asked
+for a page of 3 MB took the node to 4.6 GiB, and 899 of them got `UNAVAILABLE` from a healthy store.
+
+Only the fetch of a large value was charged beforehand. The rest of the memory went here:
+
+- **Rows.** A page, an `MGET` or a `HISTORY` gathered all its small values, and was checked only then. So
+  24 `MGET`s each built 210 MB, and 19 were refused afterwards.
+- **Read-ahead.** A page's windows of up to 4 MiB for each run were never charged. That is all of `DIGEST`'s excess.
+- **Slices.** `EXISTS` and `STRLEN` ask for no bytes of a value, but each empty slice kept its whole row alive.
+- **The allocator**, which came to light only once the others were fixed. See below.
+
+The errors had the same cause. All the reads ran side by side, so all of them took as long as the crowd.
+
+## The options
+
+Only the last was built.
+
+- **Refuse sooner.** That bounds the memory, but a scan fails because other scans are running.
+- **Reserve the worst case first.** A key may hold 64 MiB, so every `MGET` would run alone.
+- **Wait in the middle of a read.** Reads that each hold a part can wait for each other for ever. They
+  would also hold their Views (V3).
+- **Start again.** A read is charged as it goes, before it allocates. If there is no room, it drops
+  everything and waits in line for what it needed, plus three times what it held. Its time limit starts again too.
+
+A read that waits holds nothing but its request, and requests do not count against the reads' quarter of
+the buffers. So the line always moves. It is first come, first served, and a read too large for its line
+runs alone, so none starves. Reads of up to 1 MiB have a line of their own, or a document would wait behind
+2,000 pages.
+
+A finished reply moves to its connection's share. Once that is over half the buffers, it keeps its read's
+room until it is sent. Without that, fast reads and slow clients would fill the buffers and get connections
+closed. Keeping it always would let four slow clients hold up every large read.
+
+A transaction that writes cannot wait for long, since it could then commit after its client had given
+up. A commit's lookups wait for their usual second, and are then left to the leader.
+
+## Measured
+
+One node, `--threads 4`, a directory store, and one run each at a load average of 60 to 130 on 32 cores.
+So the times are rough. One Python process took all the replies.
+
+| Clients and request | Peak before | Errors | Peak after | Errors | Time after |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 `RANGE`, 3 MB | 4,743 MiB | 899 | 474 MiB | 0 | 12 s |
+| 24 `MGET`, 60,000 keys and 210 MB | 5,469 | 20 | 841 | 0 | 12 s |
+| 24 `HISTORY`, 210 MB | 5,670 | 21 | 613 | 0 | 11 s |
+| 24 `EXISTS` of the same keys | 4,632 | 24 | 512 | 0 | 2 s |
+| 24 `EXEC` of 60 `MGET`s, 210 MB | 1,221 | 24 | 815 | 0 | 17 s |
+| 2,000 `DIGEST`, 17 MB | 4,206 | 1,562 | 474 | 0 | 102 s |
+| 500 `SCAN COUNT 100000` | 1,471 | 0 | 590 | 0 | 15 s, from 2 |
+| 200 `GET`, 16 MiB | 1,326 | 152 | 784 | 0 | 6 s |
+| 50 `EXISTS`, 130,000 uncached keys | 1,295 | 46 | 722 | 0 | 6 s |
+| 2,000 `COMMIT` of 200 deletes | 235 | 0 | 171 | 0 | 1 s |
+
+During the 2,000 pages, the slowest small `GET` of another client took 8.6 s before, and 11 and 531 ms
+in two runs after. The `SCAN`s were probably quicker before because a page ends after 1 s, so the crowd got
+short ones. That was not checked.
+
+The machine was too busy to time a point read, so Cachegrind counted the whole process's instructions
+for each cached `GET`: 11,611 before and 11,653 after, or 5,352 and 5,354 in pipelines of 16. Two runs of
+the old build differed by 49.
+
+## Wrong guesses
+
+- **That the budget would be enough.** The `MGET`s still peaked at 2,680 MiB. With `dirty_decay_ms:0` it was
+  637, in over twice the time, and with `narenas:1` it was 802. So each of jemalloc's four arenas kept what its
+  threads' huge reads had freed. Those settings serve the main job, so a read that held over 160 MiB now
+  purges the arenas as it ends.
+- **That values were the measure of a read's time.** Three of the 50 large `EXISTS` still timed out, since
+  they move no values. Each key now counts as 128 bytes of them.
+
+## Not charged
+
+The lookups of writes with up to eight conditions are bounded only by a connection's 4,096 writes in flight.
+100 connections with 4,000 each, on a store 20 ms away, peaked at 154 MiB before and 224 after. The leader's own
+lookups are not charged either.

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <concepts>
+#include <list>
+#include <mutex>
+
+#include "base/async.h"
+#include "base/memory_budget.h"
+
+namespace varve {
+
+// The memory that all of a node's reads may hold together. A read is charged before it allocates.
+// If there is no room it fails, drops all that it has, and waits in line to start again. So one
+// that waits holds nothing that others wait for, and each gets its turn. Any thread may use it.
+class ReadBudget {
+  struct Line;
+
+ public:
+  // A read that needs no more than this never waits, and touches nothing that threads share.
+  static constexpr size_t kFreeBytes = MemoryBudget::kSmallBytes;
+  // Keys and values are held twice: as stored or as found, and in the reply.
+  static constexpr size_t kCopies = 2;
+  // What each row of a result costs beside those,
+  static constexpr size_t kRowBytes = 128;
+  // and each lookup while it is under way: its tasks, and a block.
+  static constexpr size_t kLookupBytes = 8 * kKiB;
+
+  // The room for one read at a time. Use it on one thread.
+  class Reservation {
+   public:
+    explicit Reservation(ReadBudget& budget) : budget_(budget) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { Release(); }
+
+    // What the read has been charged, and what is set aside for it.
+    size_t used() const { return used_; }
+    size_t held() const { return held_; }
+
+    // Fails with kOverloaded if there is no room now, or the read is too large to wait for it.
+    Status Charge(size_t bytes) {
+      used_ += bytes;
+      return used_ <= std::max(held_, kFreeBytes) ? kOk : Grow();
+    }
+    // For memory that the read has freed. The room stays set aside.
+    void Refund(size_t bytes) { used_ -= std::min(bytes, used_); }
+    // Ends the read, and gives back the room, except for `kept` bytes that its reply still holds.
+    void Release(size_t kept = 0) {
+      used_ = wanted_ = 0;
+      if (held_ > kept) Shrink(kept);
+    }
+
+    // Whether that is the failure of a read that would succeed after a wait.
+    template <typename T>
+    bool MustWait(const Result<T>& result) const {
+      return wanted_ > 0 && result.Is(ErrorCode::kOverloaded);
+    }
+
+    // The result of the task that `read` gives, which is started again after each wait for room.
+    // It is kOverloaded if no room comes by `deadline`, or the line has stopped moving.
+    template <std::invocable Function>
+    std::invoke_result_t<Function> Run(Function read, Instant deadline = Instant::max()) {
+      for (;;) {
+        used_ = wanted_ = 0;
+        auto result = co_await read();
+        if (!MustWait(result)) co_return result;
+        CO_RETURN_IF_ERROR(co_await Wait(deadline));
+      }
+    }
+
+   private:
+    Status Grow();
+    void Shrink(size_t kept);
+    Task<Status> Wait(Instant deadline);
+    // Needs the budget's mutex.
+    void GiveBack(size_t bytes);
+
+    ReadBudget& budget_;
+    Line* line_ = nullptr;  // The one that `held_` counts in.
+    size_t held_ = 0;
+    size_t used_ = 0;
+    size_t wanted_ = 0;  // What to wait for, after a charge that failed.
+    bool huge_ = false;
+  };
+
+  // Reads get the part of `buffers` that is never given to large requests. One that needs more
+  // runs alone, if `buffers` has room for its reply.
+  explicit ReadBudget(const MemoryBudget& buffers);
+
+  size_t held() const;
+  size_t waiting() const;
+
+ private:
+  struct Waiter {
+    size_t bytes = 0;
+    bool admitted = false;
+    Promise<Unit> wake;
+  };
+
+  // Reads of one range of sizes, which share some room and are admitted in order.
+  struct Line {
+    void Admit();
+
+    size_t capacity = 0;
+    size_t held = 0;
+    uint64_t admissions = 0;
+    std::list<Waiter*> waiters;
+  };
+
+  Line& LineFor(size_t bytes) { return bytes <= most_modest_bytes_ ? modest_ : large_; }
+  // `bytes` and up to `extra` more, within what one read may have from the same line.
+  size_t Padded(size_t bytes, size_t extra) const;
+
+  const MemoryBudget& buffers_;
+  mutable std::mutex mutex_;
+  // A document or a short page does not wait behind thousands of large reads.
+  Line modest_;
+  Line large_;
+  const size_t most_modest_bytes_;
+};
+
+}  // namespace varve

@@ -1,0 +1,134 @@
+#include "base/read_budget.h"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "tests/base/manual_executor.h"
+
+namespace varve {
+namespace {
+
+// Large reads share 12 MiB, and modest ones 4.
+class ReadBudgetTest : public testing::Test {
+ protected:
+  static constexpr size_t kStep = 128 * kKiB;
+
+  // A read that finds its bytes `step` at a time, and ends `length` after it has them all.
+  struct Read {
+    size_t bytes = 0;
+    Duration length = 1s;
+    size_t step = bytes;
+    Instant deadline = Instant::max();
+
+    int starts = 0;
+    std::optional<Status> outcome;
+    Instant ended;
+  };
+
+  const Read& Begin(Read read) {
+    scope_.Spawn(Run(reads_.emplace_back(std::move(read))));
+    return reads_.back();
+  }
+
+  Task<> Run(Read& read) {
+    ReadBudget::Reservation reservation(budget_);
+    const auto start = [&] { return Try(read, reservation); };
+    read.outcome.emplace(co_await reservation.Run(start, read.deadline));
+    read.ended = Now();
+  }
+
+  Task<Status> Try(Read& read, ReadBudget::Reservation& reservation) {
+    ++read.starts;
+    while (reservation.used() < read.bytes) {
+      CO_RETURN_IF_ERROR(reservation.Charge(read.step));
+      most_held_ = std::max(most_held_, budget_.held());
+      co_await Yield();
+    }
+    co_await Sleep(read.length);
+    co_return kOk;
+  }
+
+  static bool Served(const Read& read) { return read.outcome && read.outcome->ok(); }
+  static bool Refused(const Read& read) {
+    return read.outcome && read.outcome->Is(ErrorCode::kOverloaded);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(budget_.held(), 0);
+    EXPECT_EQ(budget_.waiting(), 0);
+  }
+
+  ManualExecutor executor_;
+  Executor::Enter enter_{executor_};
+  MemoryBudget buffers_{64 * kMiB};
+  ReadBudget budget_{buffers_};
+  std::deque<Read> reads_;
+  size_t most_held_ = 0;
+  TaskScope scope_;
+};
+
+TEST_F(ReadBudgetTest, ReadsThatGrowSideBySideAllEndWithinTheBudget) {
+  for (int i = 0; i < 200; ++i) Begin({.bytes = 10 * kMiB, .step = kStep});
+  executor_.RunAll();
+  for (const Read& read : reads_) {
+    EXPECT_TRUE(Served(read));
+    EXPECT_LE(read.starts, 6);
+  }
+  EXPECT_LE(most_held_, buffers_.spare());
+}
+
+TEST_F(ReadBudgetTest, LaterReadsDoNotPassOneThatNeedsAllTheRoom) {
+  Begin({.bytes = 2 * kMiB});
+  const Read& huge = Begin({.bytes = 40 * kMiB});
+  const Read& later = Begin({.bytes = 2 * kMiB});
+  executor_.RunAll();
+  EXPECT_TRUE(Served(huge));
+  EXPECT_EQ(huge.ended, Instant{} + 2s);
+  EXPECT_EQ(later.ended, Instant{} + 3s);
+}
+
+TEST_F(ReadBudgetTest, SmallerReadsDoNotWaitBehindLargeOnes) {
+  for (int i = 0; i < 10; ++i) Begin({.bytes = 10 * kMiB});
+  const Read& modest = Begin({.bytes = kMiB, .step = kStep});
+  for (int i = 0; i < 10; ++i) Begin({.bytes = kMiB / 2});
+  const Read& small = Begin({.bytes = ReadBudget::kFreeBytes});
+  executor_.RunAll();
+  EXPECT_LE(modest.ended, Instant{} + 2s);
+  EXPECT_EQ(small.ended, Instant{} + 1s);
+}
+
+TEST_F(ReadBudgetTest, ReadWhoseReplyCannotFitIsRefused) {
+  const Read& read = Begin({.bytes = 100 * kMiB, .step = kMiB});
+  executor_.RunAll();
+  EXPECT_TRUE(Refused(read));
+  EXPECT_EQ(read.starts, 1);
+}
+
+TEST_F(ReadBudgetTest, ReadThatLeavesTheLineLetsTheNextIn) {
+  Begin({.bytes = 4 * kMiB, .length = 10s});
+  const Read& impatient = Begin({.bytes = 12 * kMiB, .deadline = Now() + 2s});
+  const Read& next = Begin({.bytes = 4 * kMiB});
+  executor_.RunAll();
+  EXPECT_TRUE(Refused(impatient));
+  EXPECT_EQ(next.ended, Instant{} + 3s);
+}
+
+TEST_F(ReadBudgetTest, CancelledReadsHoldNothing) {
+  for (int i = 0; i < 3; ++i) Begin({.bytes = 10 * kMiB});
+  EXPECT_EQ(budget_.waiting(), 2);
+  scope_.Cancel();
+}
+
+TEST_F(ReadBudgetTest, ReadIsRefusedOnlyIfItsLineStandsStill) {
+  for (int i = 0; i < 5; ++i) Begin({.bytes = 10 * kMiB, .length = 30s});
+  const Read& holder = Begin({.bytes = 10 * kMiB, .length = 1h});
+  const Read& last = Begin({.bytes = 10 * kMiB});
+  executor_.RunAll();
+  EXPECT_TRUE(Served(holder));
+  EXPECT_TRUE(Refused(last));
+  EXPECT_EQ(last.ended, Instant{} + 200s);
+}
+
+}  // namespace
+}  // namespace varve
