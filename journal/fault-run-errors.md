@@ -62,7 +62,7 @@ row is the fault `pause-and-wipe`, which a test runs with the bug on, in 20 s.
   one could wait 19 s. This came from reading the code to learn the limit, and a scenario confirmed it.
 - **A read gave up on a late pickup after 1 s,** with 2.5 s left. Also found by reading, and confirmed by a scenario.
 - **Uploads failed with "No such file or directory"** as a stall ended, in two runs with wrong clocks. That fits
-  temporary files being swept by the wall clock. The checker cannot tell it from the stall.
+  temporary files being swept by the wall clock. The checker tells it from the stall by its text.
 
 ## Wrong guesses
 

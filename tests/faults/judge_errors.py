@@ -181,6 +181,8 @@ def _leaves_unavailable(trouble: Trouble, event: Exchange) -> bool:
     interrupted = bool(own and own.kind in PAUSES and call.sent <= own.effective)
     # A store that is silent says nothing, so the node must have waited for it.
     waited = call.done - call.sent >= _LEAST_PATIENCE
+    if "No such file" in call.message:
+        return False  # Nothing may remove the temporary file of an upload that is under way.
     if "missing" in call.message:
         # No fault loses an object. One that was collected fails a read only if the others went on
         # while this node alone was held up, for all the time that it had to try again.

@@ -310,6 +310,8 @@ LIES = [
       for word in ("UNAVAILABLE", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL", "CONFLICT")),
     case("read trips over collection in a stall", "errors", STALL,
          failed_read(40, "UNAVAILABLE", message=MISSING)),
+    case("an upload's file is swept in a stall", "errors", STALL,
+         failed_write(40, "UNAVAILABLE", moved=MIB, message="cannot open .tmp/7: No such file")),
     case("read fails at once in a stall", "errors", STALL,
          failed_read(40, "UNAVAILABLE", takes=0.01)),
     case("read trips as its node wakes", "errors", fault("pause-follower-long", 40, 51),
