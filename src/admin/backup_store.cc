@@ -50,6 +50,11 @@ Task<Result<ClusterId>> LoadBackupId(Store& store) {
 
 Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
   const Result<ClusterId> found = co_await LoadBackupId(store);
+  if (found.ok()) {
+    // It may have changed since the last backup. If it is full, this backup's sweep may free room.
+    const Status probed = co_await ProbeStore(store);
+    if (!probed.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(probed);
+  }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
   const Result<Identity> cluster = co_await LoadIdentity(store);
   if (cluster.ok() || cluster.Is(ErrorCode::kInvalid)) {

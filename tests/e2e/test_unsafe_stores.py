@@ -46,6 +46,7 @@ def test_minio_with_two_pools_is_refused(grown_minio, free_port, tmp_path):
         ["init", "--store", f"{STORE}/new"],
         [*serve, "--store", f"{STORE}/cluster"],
         ["backup", "--node", grown_minio.address, "--to", f"{STORE}/new"],
+        ["backup", "--node", grown_minio.address, "--to", f"{STORE}/backups"],
         ["restore", "--from", f"{STORE}/backups", "--store", f"{STORE}/new"],
     ):
         result = varve(*command, check=False, timeout=PATIENCE)
