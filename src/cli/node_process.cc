@@ -129,6 +129,10 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                                                .host_clock = OpenHostClock()},
                                ports.self, tuning);
   });
+  ServerOptions server = options_.server;
+  CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
+                        return LoadOrigin(*store_, identity.id);
+                      }));
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Unit>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   co_await AwaitReplay(*node_);
@@ -137,7 +141,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   // After a pause, this may come before that task's next turn.
   if (Now() >= began + kRequestTimeout) ports.client->DropBacklog();
   server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),
-                                     std::move(ports.client), options_.server);
+                                     std::move(ports.client), std::move(server));
   spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,
                identity.id.value, ports.self.client_address, ports.self.peer_address);
   co_return kOk;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/types.h"
+#include "log/identity.h"
 #include "net/tls.h"
 
 namespace varve {
@@ -13,6 +15,8 @@ struct ServerOptions {
   size_t max_connections = 30'000;
   // Bounds what all connections together hold in requests, queued commands and unread replies.
   size_t buffer_bytes = 1 * kGiB;
+  // For INFO, from which `varve backup` learns that this cluster may take over a backup store.
+  std::optional<Origin> origin;
 };
 
 }  // namespace varve

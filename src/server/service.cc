@@ -100,6 +100,11 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_version", VARVE_VERSION, "Varve's release");
   varve.Add("varve_cluster_id", fmt::format("{:016x}", view->checkpoint->storage().cluster.value),
             "The id that the cluster drew when it was made");
+  if (const std::optional<Origin>& origin = service.options.origin) {
+    varve.Add("varve_restored_from", fmt::format("{:016x}", origin->backup_store.value),
+              "The id of the backup store that the cluster was restored from");
+    varve.Add("varve_restored_ts", origin->ts.value, "The timestamp of that backup");
+  }
   varve.Add("varve_name", node.self().name, "This node's name");
   varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");

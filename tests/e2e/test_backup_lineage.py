@@ -104,6 +104,25 @@ def test_cluster_restored_from_an_older_backup_is_refused(source, backups, resto
     expect_refused(node, backups, "another cluster")
 
 
+def test_restored_cluster_needs_no_row_in_common(source, backups, restore):
+    node = restore(backups)
+    assert node.info()["varve_restored_ts"] == timestamps(backups)[-1]
+    rewrite_every_row(node)
+    forget_history(node)
+    back_up(node, backups)
+
+
+def test_cluster_restored_from_a_different_store_is_refused(source, backups, restore, tmp_path):
+    back_up(source, tmp_path / "others")
+    expect_refused(restore(tmp_path / "others"), backups, "a different backup store")
+
+
+def test_origin_tells_an_older_backup_where_rows_cannot(release, restore):
+    node = restore(release / "backups", "--at", release.expected["backups"][1])
+    forget_history(node)
+    expect_refused(node, release / "backups", "another cluster")
+
+
 @pytest.mark.parametrize("store", ["store", "restored"])
 @pytest.mark.parametrize("change", [forget_history, rewrite_every_row])
 def test_unnamed_backups_take_a_cluster_that_its_rows_prove(release, serve, store, change):
