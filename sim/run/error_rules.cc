@@ -51,6 +51,7 @@ std::vector<ErrorRule> MakeRules() {
        0s,
        0s,
        {kUnsureOfTime}},
+      {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}, 0s, 0s, {kUnsureOfTime}},
       {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
       {Code::kOverloaded, "too busy", kWriter, {kUnsureOfTime}, 0s, 0s, {kUnsureOfTime}},
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},

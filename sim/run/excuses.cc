@@ -250,8 +250,9 @@ void Excuses::AddRecoveries(const std::string& node, const Plan& plan) {
   const Spans warming =
       At(node, kOutdated) & Extended(Prolonged(behind, reading, kRedialTime), kLongestWarming);
   At(node, kCatchingUp) = Prolonged(behind, reading + warming, kRedialTime) - setbacks;
+  // Until it has been current with a leader, a log that had stood still can look like a freeze.
   At(node, kUnsureOfTime) = Prolonged(
-      At(node, kDown), reading + warming + During(node, {kFrozen, kAskingPeers}), kRedialTime);
+      At(node, kDown), setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
       Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);
