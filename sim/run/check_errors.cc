@@ -89,11 +89,13 @@ class ErrorChecker {
     return backlog.began;
   }
 
-  // How long a read may have had to wait for its timestamp to come.
+  // How long a read may have had to wait for its timestamp to come, and a record to close it.
   Duration Ahead(const Operation& operation) const {
     const When when = operation.when().value_or(When::Latest());
-    if (when.kind != When::Kind::kAt) return 0s;
-    return std::clamp<Duration>(when.ts - truth_.NewestAnswer(operation.sent), 0s, kMaxFuture);
+    if (when.kind == When::Kind::kAgo) return std::max<Duration>(kLongestHeartbeat - when.ago, 0s);
+    const Duration ahead = when.ts - truth_.NewestAnswer(operation.sent);
+    if (when.kind != When::Kind::kAt || ahead <= 0s) return 0s;
+    return std::min(ahead, kMaxFuture) + kLongestHeartbeat;
   }
 
   // The excuse that held longest, if together they are enough.

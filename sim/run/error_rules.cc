@@ -15,8 +15,6 @@ using List = std::vector<Excuse>;
 
 // A write that cannot be judged by then is refused.
 constexpr Duration kJudgeTimeout = 2900ms;
-// Lag runs from the last record, which an idle leader wrote up to this long before its trouble.
-constexpr Duration kLongestHeartbeat = 500ms;
 
 List operator+(List a, const List& b) {
   a.insert(a.end(), b.begin(), b.end());

@@ -83,6 +83,9 @@ inline constexpr auto kExcuseNames = std::to_array<std::string_view>({
 inline constexpr size_t kExcuses = kExcuseNames.size();
 static_assert(kExcuses == static_cast<size_t>(Excuse::kLast) + 1);
 
+// An idle leader's last record can be this old, so lag can begin this long before its cause.
+inline constexpr Duration kLongestHeartbeat = 500ms;
+
 enum class Asker : uint8_t { kAny, kReader, kWriter };
 
 struct ErrorRule {
