@@ -28,8 +28,8 @@ void CheckCollection(History& history, const Plan& plan, const Excuses& excuses)
     const WorldTime replaced = FirstSaved(history, checkpoint + 1);
     // The fastest clock gains 1%.
     if (seen - replaced >= patience * 98 / 100) continue;
-    const std::vector unheard = {kDown,      kFrozen,     kCutOff,     kLinksNarrow,
-                                 kLogFaulty, kCatchingUp, kLeaderUnfit};
+    const std::vector unheard = {kDown,       kFrozen,    kCutOff,     kLinksNarrow,
+                                 kIngestFull, kLogFaulty, kCatchingUp, kLeaderUnfit};
     if (!excuses.During(node, unheard, replaced, seen).empty()) continue;
     history.Violate(
         "collection waits for nodes that hold a checkpoint: {} lost checkpoint {} by {} ns, only "

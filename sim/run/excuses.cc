@@ -119,7 +119,11 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
   };
   const std::string& subject = trouble.subject;
   switch (trouble.harm) {
+    case Harm::kAlarmed:
+      return add(kUnsureOfTime);
     case Harm::kDown:
+      // It may have been alarmed since the last look.
+      At(node, kUnsureOfTime) += Between(trouble.from - kLongestLook, trouble.from);
       return add(kDown, usual_time_);
     case Harm::kFrozen:
       return add(kFrozen, usual_time_);
@@ -250,9 +254,10 @@ void Excuses::AddRecoveries(const std::string& node, const Plan& plan) {
   const Spans warming =
       At(node, kOutdated) & Extended(Prolonged(behind, reading, kRedialTime), kLongestWarming);
   At(node, kCatchingUp) = Prolonged(behind, reading + warming, kRedialTime) - setbacks;
-  // Until it has been current with a leader, a log that had stood still can look like a freeze.
-  At(node, kUnsureOfTime) = Prolonged(
-      At(node, kDown), setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
+  // Until it is current with a leader again, a log that has stalled can look like a freeze.
+  At(node, kUnsureOfTime) &=
+      Prolonged(During(node, {kDown, kLeaderUnfit}),
+                setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
       Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);

@@ -1,12 +1,6 @@
 #include "sim/run/stage.h"
 
 namespace varve::sim {
-namespace {
-
-// The longest time between two looks at the nodes.
-constexpr Duration kLongestLook = 50ms;
-
-}  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
   history.first_settings = plan.settings;
@@ -66,6 +60,11 @@ void Stage::Inspect(Machine& machine) {
   };
   if (view->damage && std::ranges::none_of(history.troubles, garbled)) {
     history.Violate("{} sees damage: {}", machine.name(), *view->damage);
+  }
+  if (const Instant alarm = machine.node().freezes().long_noticed_at();
+      alarm != kLongAgo && alarm != std::exchange(alarms_[&machine.process()], alarm)) {
+    history.troubles.push_back(
+        {Harm::kAlarmed, machine.name(), "", world().now() - kLongestLook, world().now()});
   }
   // From here a leader slows writes.
   if (const Tuning& tuning = machine.options().tuning;

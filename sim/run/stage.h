@@ -36,6 +36,7 @@ class Stage : public Deployment {
   void Inspect(Machine& machine);
 
   std::map<const Process*, Timestamp> horizons_;
+  std::map<const Process*, Instant> alarms_;
 };
 
 }  // namespace varve::sim

@@ -11,6 +11,9 @@ namespace varve::sim {
 // Later than any run ends.
 inline constexpr WorldTime kForever = 24h;
 
+// The longest time between two looks at the nodes, for the troubles that only they show.
+inline constexpr Duration kLongestLook = 50ms;
+
 // A fault, named by what it does to a node. excuses.cc says what each can explain.
 enum class Harm : uint8_t {
   kDown,         // No process runs, or it is stopping.
@@ -21,6 +24,7 @@ enum class Harm : uint8_t {
   kIngestFull,   // Writes have outrun its checkpoints.
   kOutdated,     // No fault: some node has a newer checkpoint.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
+  kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
   kHungUp,       // A client closed its connections.
   // The subject of these is an object's name.
   kStoreSlow,    // A request took longer than a sound store takes.

@@ -1,0 +1,68 @@
+# An excuse for every error in the simulator
+
+## The problem
+
+With G2's wait and V6's retry both removed, reads tripped over collected objects and all 3,000 seeds
+passed. The simulator judged every answer, but took any known error for an answer.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Accept an error if any fault was in force | Not built. Faults overlap by design, and a stall of 1 ms would excuse a timeout of 3.5 s. |
+| Take store faults from the nemesis | Not built. Half of the seeds have a background fault rate, which would excuse everything. The nemesis also does not know which requests a trap caught. |
+| Note each request that really met a fault, and make the excuses cover the error's whole wait | Chosen. It needs no knowledge of how a fault is made, so a new fault of the store is seen with no change. |
+
+The price is that a rule names its error by part of the message, and repeats the product's wait. A new
+or reworded error fails the sweep until it has a rule, which is intended.
+
+## Teeth
+
+Of seeds 1 to 300:
+
+| Planted bug | Seeds that fail | The first | Caught by |
+| --- | --- | --- | --- |
+| `read_trips_over_collection`, the pair | 51, and none before | 10 | Both checks; by its errors in 18 |
+| `collection_waits_for_nobody`, G2 | 34 | 10 | `check_collection.cc` |
+| `read_not_tried_again`, V6 | 8 | 35 | `check_errors.cc` |
+
+V6 hides the loss of G2 from clients, so G2 needed a check of its own. The loss of V6 shows because
+half of the seeds give collection a short patience.
+
+Over 20,000 seeds, `--excuses` gave these figures. The last column is the share of sampled moments at
+which that error, after its full wait, would have failed the seed. An early one fails at any moment.
+
+| Error | Count | Longest excuse | No excuse |
+| --- | --- | --- | --- |
+| `CORRUPT` | 5,751 | A garbled get, 100% | Over 99% |
+| `UNAVAILABLE`, from the store | 12,717 | A failed request, 100% | 97 to 98% |
+| `UNAVAILABLE`, a read's timeout | 2,141 | Slow gets 63%, narrow links 23% | 71% |
+| `UNAVAILABLE`, a missing object | 514 | Narrow links 66%, an old checkpoint 8%, cut off 7% | 33% |
+| `UNAVAILABLE`, a closed ticket | 13,535 | Narrow links 85%, cut off 6% | 21% |
+| `OVERLOADED`, a full queue | 289,558 | Enough bytes under way, 100% | 87 to 93% |
+| `OVERLOADED`, shed | 45,593 | Narrow links 98% | 36% |
+| `NOLEADER` | 153,757 | Narrow links 79%, cut off 8%, an election 5% | 52% |
+| `UNKNOWN`, no verdict | 19,808 | Narrow links 64%, an election 10% | 57% |
+| `LAGGING`, not caught up | 3,583 | Narrow links 29%, cut off 17%, an election 16% | 59% |
+| `LAGGING`, past the limit | 26,293 | An election 27%, narrow links 21%, a pause 15% | 35% |
+
+Narrow links are the loosest excuse: in a seed with an overload, they excuse every timeout.
+
+## What it found
+
+- A read that missed an object gave up 1 s after it began, though a pickup may warm for 4 s. Seed 5603
+  showed it with no fault at all.
+- A new leader that had yet to pick up the newest checkpoint refused conditional writes at once (seed 1956).
+- A node that starts while the log stands still can take the next stamp for a freeze of its own, and
+  give up its writes early (seed 102543). So can all followers when records take seconds to write (seed
+  207106). That is safe. It is excused only where the node raised the alarm after such trouble.
+- A leader with one hung create goes on sending records until all its places are taken, and followers
+  may take half a lease to find the last. Both lengthen a failover, and both are excused.
+
+## Wrong guesses
+
+- That a follower needs the store only after a fault. With a backlog of a few bytes, any burst sends it there.
+- That a slow request can be noted when it ends. A run can end first.
+- That a read that takes seconds on a sound store was stuck behind paced copies. Its blocks spanned
+  dozens of tiny units, which are asked of peers one by one, so that traffic is noted too.
+- That one vacancy is one failover. Back-to-back elections each need their own.
