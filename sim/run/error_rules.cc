@@ -39,7 +39,8 @@ std::vector<ErrorRule> MakeRules() {
       {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
       {Code::kLagging, "long pause", kWriter, write + fetch, kLongPause},
       {Code::kLagging, "not been current", kReader, read, kMaxLag - kLongestHeartbeat, kMaxLag},
-      {Code::kLagging, "could not catch up", kReader, read, kRequestTimeout},
+      // Also for a read that caught up, but too late to fetch what it needed.
+      {Code::kLagging, "could not catch up", kReader, read + fetch, kRequestTimeout},
       {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
       {Code::kNoLeader, "could not reach a leader", kWriter, {kUnsureOfTime}},

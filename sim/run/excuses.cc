@@ -270,8 +270,8 @@ void Excuses::AddQueues(const History& history, const Plan& plan) {
   for (const Operation& operation : history.operations) {
     const auto bytes = static_cast<int64_t>(QueuedBytes(operation));
     // Its client may not have waited for the node, nor the node for the leader.
-    const WorldTime left =
-        operation.answered + (operation.Is(ErrorCode::kUnknown) ? kRequestTimeout : 0s);
+    const WorldTime left = operation.answered +
+                           (operation.Is(ErrorCode::kUnknown) ? kRequestTimeout + usual_time_ : 0s);
     for (auto* changes : {&own[operation.node], &all}) {
       (*changes)[operation.sent] += bytes;
       (*changes)[left] -= bytes;
