@@ -170,6 +170,11 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
   // A follower may take half a lease to find the last record in the store. Then comes F2's wait, on
   // a clock that may be slow.
   const Duration failover = lease / 2 + lease * 107 / 100 + usual_time_;
+  const Duration heartbeat = std::min(lease / 4, kLongestHeartbeat);
+  int64_t places = 0;
+  for (const NodeOptions& node : plan.nodes) {
+    places = std::max(places, static_cast<int64_t>(node.tuning.records_in_flight));
+  }
   Spans none_fit = Between(0s, kForever);
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (!plan.nodes[i].may_lead) continue;
@@ -189,6 +194,9 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     reigns_[winner->node] += Between(began, ended);
     const Spans unfit = During(winner->node, {kDown, kFrozen, kLogFaulty}, began, ended);
     AddToAll(kLeaderUnfit, inevitable(unfit));
+    // One that cannot confirm its records holds off the others until it has no place for another.
+    const Spans unconfirmed = During(winner->node, {kLogFaulty}, began, ended);
+    AddToAll(kLeaderUnfit, Beginnings(unconfirmed, failover + places * heartbeat));
     AddToAll(kElection, Between(winner->tries.back(), winner->tries.back() + usual_time_));
     if (next == winners.end()) continue;
     const Candidacy& successor = *next->second;
