@@ -48,15 +48,6 @@ def random_command(draw, key):
     return [draw.choice(blanks.get(word, [word])) for word in template]
 
 
-def with_misplaced_watches_fatal(commands, in_multi):
-    """Only Varve aborts a transaction for a WATCH inside it. Both do for a GET with no key."""
-    result = []
-    for words in commands:
-        result += [words, ["GET"]] if in_multi and words[0] == "WATCH" else [words]
-        in_multi = words[0] == "MULTI" or (in_multi and words[0] not in ("EXEC", "DISCARD"))
-    return result, in_multi
-
-
 def scan(db, *options):
     cursor, keys = 0, []
     while cursor != b"0":
@@ -74,11 +65,9 @@ def test_random_commands_get_the_same_bytes_as_from_redis(
     pairs = [(connect(node), connect(redis_port)) for node in shared_cluster.nodes]
     for wire in itertools.chain(*pairs):
         wire("HELLO", protocol)
-    in_multi = {ours: False for ours, _ in pairs}
     for _ in range(400):
         ours, theirs = draw.choice(pairs)
         commands = [random_command(draw, key) for _ in range(draw.randint(1, 6))]
-        commands, in_multi[ours] = with_misplaced_watches_fatal(commands, in_multi[ours])
         ours.transcript, theirs.transcript = bytearray(), bytearray()
         assert ours.pipeline(*commands) == theirs.pipeline(*commands), commands
         assert ours.transcript == theirs.transcript, commands

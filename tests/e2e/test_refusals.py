@@ -79,9 +79,8 @@ def test_redis_py_is_told_that_the_watch_broke(node, key):
     assert node.call("GET", key) is None
 
 
-@pytest.mark.parametrize("opening", [["MULTI", "WATCH k"], ["MULTI now"]], ids=str)
-def test_a_transaction_that_opens_with_an_error_applies_nothing(db, key, opening):
-    *_, refusal, queued, outcome = db.pipeline(*map(str.split, opening), ("SET", key, 1), ["EXEC"])
+def test_a_transaction_that_opens_with_an_error_applies_nothing(db, key):
+    refusal, queued, outcome = db.pipeline(["MULTI", "now"], ("SET", key, 1), ["EXEC"])
     assert db("GET", key) is None
     assert (refusal.word, queued, outcome.word) == ("ERR", "QUEUED", "EXECABORT")
 

@@ -243,7 +243,9 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   };
   // Only a read may be run again from its start. Transact has its own way to wait for room.
   const Status status = co_await (spec.changes() ? run() : reservation().Run(run));
-  if (!status.ok()) Refuse(request, status.error());
+  // As in Redis, a WATCH inside MULTI is only a mistake, and leaves the transaction alone.
+  if (!status.ok())
+    client_.multi ? client_.reply.Fail(status.error()) : Refuse(request, status.error());
   request.Clear();
   running_ = false;
   client_.on_progress();
