@@ -45,7 +45,7 @@ void CheckPinList(History& history, const Operation& listing,
                   const std::map<int64_t, GrantedPin>& pins) {
   const std::vector<PinStatus>& listed = listing.As<PinsCall>()->answer;
   for (const auto& [id, pin] : pins) {
-    if (pin.grant->answered > listing.sent || pin.until < listing.answered) continue;
+    if (pin.grant->answered > history.FreshAsOf(listing) || pin.until < listing.answered) continue;
     const auto found = std::ranges::find(listed, id, &PinStatus::id);
     history.Expect(found != listed.end() && found->ts == pin.ts, listing, "PINS lists live pins");
   }

@@ -50,7 +50,7 @@ enum class Excuse : uint8_t {
 // "Data" is tables and blobs, and "log" all else in the store: records, roots and manifests.
 inline constexpr auto kExcuseNames = std::to_array<std::string_view>({
     "down or starting",
-    "took a stalled log for a freeze",
+    "noticed a freeze, or took a stalled log for one",
     "frozen",
     "a client hung up",
     "a read held",

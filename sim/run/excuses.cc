@@ -99,7 +99,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
   AddLinks(history);
   AddPeers(plan);
   AddLeaders();
-  for (const auto& [node, spans] : spans_) AddRecoveries(node, plan);
+  for (const auto& [node, spans] : spans_) AddRecoveries(node, history, plan);
   AddQueues(history, plan);
 }
 
@@ -248,7 +248,7 @@ void Excuses::AddLeaders() {
   }
 }
 
-void Excuses::AddRecoveries(const std::string& node, const Plan& plan) {
+void Excuses::AddRecoveries(const std::string& node, const History& history, const Plan& plan) {
   const Spans setbacks =
       During(node, {kDown, kFrozen, kCutOff, kLinksNarrow, kIngestFull, kElection, kLeaderUnfit});
   // A follower is pushed the log, and needs the store only once something has put it behind. Unless
@@ -263,8 +263,13 @@ void Excuses::AddRecoveries(const std::string& node, const Plan& plan) {
       At(node, kOutdated) & Extended(Prolonged(behind, reading, kRedialTime), kLongestWarming);
   At(node, kCatchingUp) = Prolonged(behind, reading + warming, kRedialTime) - setbacks;
   // Until it is current with a leader again, a log that has stalled can look like a freeze.
+  // So can the stamps that follow those of a leader that has thawed.
+  Spans stalls = During(node, {kDown, kLeaderUnfit});
+  for (const StoppedClock& freeze : history.stopped_clocks) {
+    if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
+  }
   At(node, kUnsureOfTime) &=
-      Prolonged(During(node, {kDown, kLeaderUnfit}),
+      Prolonged(stalls,
                 setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =

@@ -42,7 +42,7 @@ class Excuses {
   void AddLinks(const History& history);
   void AddPeers(const Plan& plan);
   void AddLeaders();
-  void AddRecoveries(const std::string& node, const Plan& plan);
+  void AddRecoveries(const std::string& node, const History& history, const Plan& plan);
   void AddQueues(const History& history, const Plan& plan);
   void AddToAll(Excuse excuse, const Spans& spans);
 

@@ -1,5 +1,7 @@
 #include "sim/run/history.h"
 
+#include <ranges>
+
 namespace varve::sim {
 namespace {
 
@@ -95,6 +97,17 @@ std::optional<Timestamp> Operation::ts() const {
         return std::nullopt;
       },
       call);
+}
+
+WorldTime History::FreshAsOf(const Operation& read) const {
+  WorldTime moment = read.sent;
+  for (const StoppedClock& freeze : stopped_clocks | std::views::reverse) {
+    if (freeze.blind && (freeze.led || freeze.node == read.node) &&
+        moment <= freeze.trusted_until()) {
+      moment = std::min(moment, freeze.from);
+    }
+  }
+  return moment;
 }
 
 void History::Expect(bool holds, const Operation& operation, std::string_view promise) {

@@ -125,6 +125,7 @@ struct History {
   std::deque<Operation> operations;
   std::deque<Write> writes;
   std::list<Trouble> troubles;
+  std::vector<StoppedClock> stopped_clocks;
   std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
   std::map<CheckpointId, Timestamp> cuts;
@@ -139,6 +140,9 @@ struct History {
   void Violate(fmt::format_string<Args...> format, Args&&... args) {
     violations.push_back(fmt::format(format, std::forward<Args>(args)...));
   }
+  // The moment as of which a read must be fresh: when it was sent, or the start of a freeze that
+  // its node, or that node's leader, cannot be sure to have noticed.
+  WorldTime FreshAsOf(const Operation& read) const;
   // Records a violation unless `holds`.
   void Expect(bool holds, const Operation& operation, std::string_view promise);
 };

@@ -16,10 +16,11 @@ Nemesis::Nemesis(Stage& stage)
       random_(stage.random()),
       kinds_(Skewed<Fault>(random_,
                            {&Nemesis::Kill, &Nemesis::Terminate, &Nemesis::Freeze, &Nemesis::Freeze,
-                            &Nemesis::Isolate, &Nemesis::SplitNetwork, &Nemesis::BreakLinks,
-                            &Nemesis::SlowNetwork, &Nemesis::StepClocks, &Nemesis::CutOffFromStore,
-                            &Nemesis::StallStore, &Nemesis::DegradeStore, &Nemesis::TrapRequests,
-                            &Nemesis::TrapRequests, &Nemesis::GarbleReads, &Nemesis::CutPower})) {
+                            &Nemesis::FreezeWithClock, &Nemesis::Isolate, &Nemesis::SplitNetwork,
+                            &Nemesis::BreakLinks, &Nemesis::SlowNetwork, &Nemesis::StepClocks,
+                            &Nemesis::CutOffFromStore, &Nemesis::StallStore, &Nemesis::DegradeStore,
+                            &Nemesis::TrapRequests, &Nemesis::TrapRequests, &Nemesis::GarbleReads,
+                            &Nemesis::CutPower})) {
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   if (striking_) scope_.Spawn(Run());
 }
@@ -75,6 +76,23 @@ Task<> Nemesis::Freeze(Machine& victim, Duration length) {
   Process& process = victim.process();
   stage_.Note(Harm::kFrozen, victim.name(), length);
   process.Pause();
+  co_await Sleep(length);
+  process.Resume();
+}
+
+Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
+  if (!victim.serving() || victim.process().paused()) co_return;
+  // A node cannot tell a shorter freeze from drift, or with no host clock from a slow link. The
+  // longest outlast a token.
+  const bool blind = !victim.options().host_clock;
+  length = std::max<Duration>(length * 3 / 2, blind ? 3s : 2ms);
+  Announce("freeze with its clock", victim, length);
+  Process& process = victim.process();
+  const WorldTime now = stage_.world().now();
+  stage_.Note(Harm::kFrozen, victim.name(), length);
+  stage_.history.stopped_clocks.push_back(
+      {victim.name(), now, now + length, blind, victim.view()->leading});
+  process.PauseWithClock();
   co_await Sleep(length);
   process.Resume();
 }

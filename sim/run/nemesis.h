@@ -28,6 +28,7 @@ class Nemesis {
   Task<> Kill(Machine& victim, Duration length);
   Task<> Terminate(Machine& victim, Duration length);
   Task<> Freeze(Machine& victim, Duration length);
+  Task<> FreezeWithClock(Machine& victim, Duration length);
   Task<> Isolate(Machine& victim, Duration length);
   Task<> SplitNetwork(Machine& victim, Duration length);
   Task<> BreakLinks(Machine& victim, Duration length);

@@ -71,6 +71,7 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
     node.may_lead = &node == &nodes.front() || random.Chance(0.9);
     node.separate_threads = random.Chance(0.8);
     node.clock = DrawClockError(random);
+    node.host_clock = random.Chance(0.5);
   }
   return nodes;
 }

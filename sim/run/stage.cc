@@ -44,7 +44,14 @@ Task<> Stage::Watch() {
     for (Machine& machine : machines) {
       if (!machine.serving()) continue;
       Inspect(machine);
-      if (machine.view()->freshness.lease_until > machine.process().Now()) ++leases;
+      // Only the reads that it answers can show whether it has noticed a freeze.
+      const auto thawing = [&](const StoppedClock& freeze) {
+        return freeze.led && freeze.node == machine.name() &&
+               world().now() <= freeze.trusted_until();
+      };
+      if (machine.view()->freshness.lease_until > machine.process().Now() &&
+          std::ranges::none_of(history.stopped_clocks, thawing))
+        ++leases;
     }
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());

@@ -42,6 +42,18 @@ struct Trouble {
   WorldTime to;
 };
 
+// A freeze of a machine together with its monotonic clock (F10).
+struct StoppedClock {
+  // When the last of the freshness and lease that it had before has run out on that clock.
+  WorldTime trusted_until() const { return to + 5100ms + (led ? 3100ms : 0ms); }
+
+  std::string node;
+  WorldTime from;
+  WorldTime to;
+  bool blind = false;  // It has no host clock.
+  bool led = false;
+};
+
 // An epoch that a node tried to begin.
 struct Candidacy {
   int64_t epoch = 0;
