@@ -53,8 +53,11 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   const Instant turn_deadline = unanswered_.size() > 1
                                     ? std::max(last_deadline_, now + kRequestTimeout)
                                     : now + kRequestTimeout;
-  submission.deadline = last_deadline_ =
-      std::min(turn_deadline + TransferTime(proposal.bytes()), now + kTransferTimeout);
+  const Duration transfer = TransferTime(proposal.bytes());
+  submission.deadline = turn.latest = last_deadline_ =
+      std::min(turn_deadline + transfer, now + kTransferTimeout);
+  turn.allowed = kRequestTimeout + transfer;
+  if (turns_.size() == 1) turn.began = now;
 
   std::optional<OpenTickets::Hold> ticket;
   Status prepared = kOk;
@@ -67,7 +70,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
                             [&](const Op& op) { return op.value.size() >= threshold; })) {
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
       prepared = co_await Within(
-          submission.deadline,
+          [&turn] { return turn.Deadline(); },
           Separate(proposal, threshold, submission.deadline - kUploadAndCommitTime));
       PAUSE_POINT("write.uploaded");
     }
@@ -117,9 +120,11 @@ Task<Result<Evidence>> WritePipeline::LookUp(const Commit& commit,
 void WritePipeline::Release() {
   while (!turns_.empty() && turns_.front().prepared) {
     if (std::optional<Submission>& submission = turns_.front().submission) {
+      submission->deadline = turns_.front().Deadline();
       gateway_.Submit(*std::move(submission));
     }
     turns_.pop_front();
+    if (!turns_.empty()) turns_.front().began = Now();
   }
 }
 

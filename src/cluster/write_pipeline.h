@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <optional>
 
@@ -28,6 +29,12 @@ class WritePipeline {
 
  private:
   struct Turn {
+    // The writes before it may use less time than they were allowed, and it does not get the rest.
+    Instant Deadline() const { return std::min(latest, std::min(began, Now()) + allowed); }
+
+    Instant latest;
+    Duration allowed{};
+    Instant began = Instant::max();  // When the writes before it had been let go.
     bool prepared = false;
     std::optional<Submission> submission;  // Unset if preparing it failed.
   };
