@@ -43,10 +43,8 @@ std::vector<ErrorRule> MakeRules() {
       {Code::kLagging, "could not catch up", kReader, read + fetch, kRequestTimeout},
       {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
-      {Code::kNoLeader, "could not reach a leader", kWriter, {kUnsureOfTime}},
       {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}},
       {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
-      {Code::kOverloaded, "too busy", kWriter, {kUnsureOfTime}},
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
       {Code::kOverloaded, "offered more writes", kWriter, write, 2s, 2s},

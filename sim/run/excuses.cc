@@ -269,8 +269,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }
   At(node, kUnsureOfTime) &=
-      Prolonged(stalls,
-                setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
+      Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
       Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);

@@ -239,6 +239,11 @@ void Forwarder::Refuse(const Pending& held, Error error) {
 }
 
 Error Forwarder::TooLate(const Pending& unsent) const {
+  if (unsent.submission.arrived <= freezes_.long_noticed_at()) {
+    return {ErrorCode::kLagging,
+            "the write may have waited through a long pause of this machine; nothing was applied, "
+            "so send it again"};
+  }
   const ViewPtr view = views_.Load();
   // A link can stay up though the leader cannot hear this node, or has lost the store.
   const bool in_touch = Now() < view->freshness.vouched_at + kOutOfTouchTime;

@@ -5,36 +5,33 @@
 #include "base/limits.h"
 
 namespace varve {
-namespace {
 
-ViewPtr Aged(ViewPtr view, Instant noticed_at, Duration lost) {
-  if (lost == 0s || view->freshness.vouched_at > noticed_at) return view;
+ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
+  if (freezes.empty() || view->freshness.vouched_at > freezes.back().noticed_at) return view;
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
   freshness.lease_until = freshness.lull_until = kLongAgo;
-  freshness.vouched_at = std::max(freshness.vouched_at - lost, kLongAgo);
-  if (freshness.fresh_at <= noticed_at) {
-    freshness.fresh_at = std::max(freshness.fresh_at - lost, kLongAgo);
+  for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at}) {
+    Duration lost{};
+    for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
+    *moment = std::max(*moment - lost, kLongAgo);
   }
   return aged;
 }
 
-}  // namespace
-
 void ViewCell::Publish(ViewPtr view) {
   std::unique_lock lock(mutex_);
-  view = Aged(std::move(view), freeze_noticed_at_, lost_);
+  view = Aged(std::move(view), freezes_);
   Replace(std::move(view), std::move(lock));
 }
 
 void ViewCell::Age(Instant noticed_at, Duration lost) {
   std::unique_lock lock(mutex_);
-  lost = std::min<Duration>(lost, 24h);
-  // Anything older is past the limit on lag as it is.
-  lost_ = noticed_at < freeze_noticed_at_ + kMaxLag ? lost_ + lost : lost;
-  freeze_noticed_at_ = noticed_at;
+  // Whatever predates those is past the limit on lag as it is.
+  std::erase_if(freezes_, [&](const Freeze& old) { return old.noticed_at + kMaxLag < noticed_at; });
+  freezes_.push_back({noticed_at, std::min<Duration>(lost, 24h)});
   if (!view_) return;
-  ViewPtr view = Aged(view_, noticed_at, lost);
+  ViewPtr view = Aged(view_, std::span(freezes_).last(1));
   Replace(std::move(view), std::move(lock));
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/future.h"
@@ -26,11 +27,16 @@ class ViewCell {
   Future<Unit> Changed(uint64_t seen);
 
  private:
+  struct Freeze {
+    Instant noticed_at;
+    Duration lost{};
+  };
+
+  static ViewPtr Aged(ViewPtr view, std::span<const Freeze> freezes);
   void Replace(ViewPtr view, std::unique_lock<std::mutex> lock);
 
   mutable std::mutex mutex_;
-  Instant freeze_noticed_at_ = kLongAgo;
-  Duration lost_{};  // In the freezes that recent freshness may predate.
+  std::vector<Freeze> freezes_;  // Oldest first.
   ViewPtr view_;
   std::vector<Promise<Unit>> watchers_;
   alignas(64) std::atomic<uint64_t> version_ = 0;
