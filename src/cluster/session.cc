@@ -18,8 +18,6 @@ constexpr size_t kGetsInFlight = 64;
 // Limits on the reads of a pipeline that are fetched side by side.
 constexpr uint64_t kTogetherBytes = 1 * kMiB;
 constexpr Duration kTogetherPatience = 1s;
-// How long a read that met a missing object waits for the pickup that would explain it.
-constexpr Duration kPickupPatience = 1s;
 constexpr Duration kCheckpointPatience = 10min;
 constexpr Duration kHandoverPatience = 15s;
 
@@ -224,11 +222,12 @@ Task<Result<T>> Session::Read(When when, Function read, size_t overhead_bytes) {
     const auto moved_on = [tried](const View& next, Instant /*now*/ = {}) {
       return next.checkpoint->id() > tried;
     };
+    const Instant give_up_at = std::min(*opened + patience, began + kRequestTimeout);
     if (error.code == ErrorCode::kNotFound) {
       error.code = ErrorCode::kUnavailable;
-      co_await gateway_.WaitForView(moved_on, began + kPickupPatience);
+      co_await gateway_.WaitForView(moved_on, give_up_at);
     }
-    if (!moved_on(*gateway_.TakeView()) || Now() >= began + 2 * kPickupPatience) co_return error;
+    if (!moved_on(*gateway_.TakeView()) || Now() >= give_up_at) co_return error;
   }
 }
 

@@ -51,11 +51,17 @@ Task<> Admission::LookAgain(Connection connection) {
     Proposal& proposal = parked[i];
     if (!Judge::CanDecide(proposal, *views_.Load())) {
       const CheckpointId tried = views_.Load()->checkpoint->id();
-      Result<Evidence> evidence = co_await Within(
-          Now() + kRequestTimeout / 2, Gather(views_.Load(), std::get<Commit>(proposal.command)));
+      const Instant deadline = Now() + kRequestTimeout / 2;
+      Result<Evidence> evidence =
+          co_await Within(deadline, Gather(views_.Load(), std::get<Commit>(proposal.command)));
       if (evidence.Is(ErrorCode::kNotFound)) {
-        // V6: the lookup may have outlasted its checkpoint.
-        if (views_.Load()->checkpoint->id() > tried) continue;
+        // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
+        // newest.
+        const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
+        while (!moved_on() && views_.Load()->committed_checkpoint.id > tried && Now() < deadline) {
+          co_await Sleep(10ms);
+        }
+        if (moved_on()) continue;
         evidence = Error{ErrorCode::kUnavailable, evidence.error().message};
       }
       if (!evidence.ok()) {

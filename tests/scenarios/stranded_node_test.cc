@@ -1,0 +1,48 @@
+// A node whose checkpoint was collected while its pickup was slow (V6).
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+class StrandedNode : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.Put("old", "v");
+    cluster_.Cycle();
+    const std::string table = cluster_.store().Names("tables/").front();
+    pickup_.emplace("pickup.loaded", node_.name());
+    for (int i = 0; cluster_.store().Read(table); ++i) {
+      ASSERT_LT(i, 100) << "compaction replaces the table";
+      cluster_.Put("old/" + std::to_string(i), "v");
+      cluster_.Put("a", "v");
+      cluster_.Checkpoint();
+      cluster_.RunFor(200ms);
+    }
+  }
+
+  void PickUpAfter(Duration delay) {
+    cluster_.RunFor(delay);
+    pickup_.reset();
+  }
+
+  TestCluster cluster_{{.node = {.tuning = {.retire_patience = 10ms}, .cache_bytes = 1}}};
+  TestNode& node_ = cluster_.follower();
+  std::optional<Pause> pickup_;
+};
+
+TEST_F(StrandedNode, HoldsAReadForAsLongAsItHasTime) {
+  auto read = node_.GetAsync("old");
+  PickUpAfter(3s);
+  EXPECT_EQ(read.get(), "v");
+  EXPECT_GT(cluster_.probe("read.object_missing"), 0);
+}
+
+TEST_F(StrandedNode, ThatLeadsHoldsAConditionalWriteUntilItsPickup) {
+  ASSERT_TRUE(cluster_.leader().StepDown(node_.name()).ok());
+  auto insert = node_.SubmitAsync(Write(OpKind::kInsert, "old", "again"));
+  PickUpAfter(1s);
+  EXPECT_EQ(Outcome(insert.get()), "CONFLICT");
+}
+
+}  // namespace
+}  // namespace varve::sim
