@@ -127,14 +127,19 @@ class ErrorChecker {
     });
     const std::string& successor = operation.As<StepDownCall>()->successor;
     size_t fit = 0;
+    size_t asked = 0;
     for (size_t i = 0; i < plan_.nodes.size(); ++i) {
       const Spans unfit = excuses_.During(NodeName(i),
                                           {kDown, kFrozen, kCutOff, kLinksNarrow, kIngestFull,
                                            kLogFaulty, kCatchingUp, kLeaderUnfit},
                                           from, operation.answered);
       const bool asked_for = successor.empty() || successor == NodeName(i);
-      if (asked_for && plan_.nodes[i].may_lead && unfit.empty()) ++fit;
+      if (!asked_for || !plan_.nodes[i].may_lead) continue;
+      ++asked;
+      if (unfit.empty()) ++fit;
     }
+    // The leader chose a node that then failed, and after its lease any node could win.
+    if (fit < asked && operation.error->message.starts_with("no other node took over")) return;
     // If any node was asked for, one of them is the leader.
     history_.Expect(raced || fit <= (successor.empty() ? 1 : 0), operation,
                     "a fit successor takes over");
