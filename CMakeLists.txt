@@ -8,10 +8,14 @@ set(VARVE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize"
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 
-# One library for each folder. A folder may use only those that it names here.
-function(varve_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+# One library for each folder, with those of its subfolders that are not named before it. A folder
+# may use only the libraries that it names here, and theirs. scripts/check_layers.py enforces that.
+set(taken ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+function(varve_library folder)
+  string(REPLACE / _ name ${folder})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${folder}/*.cc)
+  list(REMOVE_ITEM sources ${taken})
+  set(taken ${taken} ${sources} PARENT_SCOPE)
   if(sources)
     add_library(varve_${name} STATIC ${sources})
     target_link_libraries(varve_${name} PUBLIC ${ARGN})
@@ -26,8 +30,14 @@ varve_library(base Boost::headers fmt::fmt spdlog::spdlog absl::any_invocable ab
               absl::flat_hash_set absl::btree absl::strings absl::time absl::cleanup
               PkgConfig::xxhash Threads::Threads)
 varve_library(net varve_base OpenSSL::SSL)
-varve_library(store varve_base CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
-varve_library(cache varve_store)
+varve_library(flow varve_base)
+varve_library(store varve_flow CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
+varve_library(cache/pieces varve_store)
+varve_library(cache/memory varve_cache_pieces)
+varve_library(cache/disk varve_cache_pieces)
+varve_library(cache/peers varve_cache_memory)
+varve_library(cache/copies varve_cache_peers)
+varve_library(cache varve_cache_copies varve_cache_disk)
 varve_library(table varve_cache PkgConfig::lz4)
 varve_library(layers varve_table)
 varve_library(log varve_layers PkgConfig::zstd)

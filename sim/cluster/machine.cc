@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cache/unit_guard.h"
+#include "cache/pieces/unit_guard.h"
 
 namespace varve::sim {
 

@@ -4,8 +4,8 @@
 #include <list>
 #include <vector>
 
-#include "cache/piece_key.h"
-#include "cache/unit_store.h"
+#include "cache/pieces/piece_key.h"
+#include "cache/pieces/unit_store.h"
 
 namespace varve::sim {
 

@@ -4,14 +4,14 @@
 #include <atomic>
 
 #include "base/counter.h"
+#include "cache/copies/unit_tier.h"
 #include "cache/disk/disk_cache.h"
-#include "cache/fetch.h"
-#include "cache/flights.h"
-#include "cache/memory_cache.h"
-#include "cache/shared/piece_server.h"
-#include "cache/shared/record_cache.h"
-#include "cache/unit_guard.h"
-#include "cache/unit_tier.h"
+#include "cache/memory/memory_cache.h"
+#include "cache/peers/piece_server.h"
+#include "cache/peers/record_cache.h"
+#include "cache/pieces/fetch.h"
+#include "cache/pieces/flights.h"
+#include "cache/pieces/unit_guard.h"
 
 namespace varve {
 namespace {

@@ -7,42 +7,15 @@
 
 #include "base/bytes.h"
 #include "base/task.h"
-#include "base/transport.h"
+#include "cache/pieces/options.h"
+#include "cache/pieces/piece.h"
 #include "store/object_id.h"
 #include "store/store.h"
 
 namespace varve {
 
-// A range of a table or a blob.
-struct Piece {
-  ObjectKind kind = ObjectKind::kTable;
-  ObjectId object;
-  uint64_t object_size = 0;
-  uint64_t offset = 0;
-  uint64_t size = 0;
-};
-
-// Checks a piece's stored bytes and turns them into the form that readers use. Fails with kCorrupt.
-using PieceDecoder = Result<Bytes> (*)(ClusterId cluster, const Piece& piece, const Bytes& stored);
-
 class MemoryCache;
 class UnitStore;
-
-// How a cache reaches those of other nodes. With no executor it does not.
-struct PeerAccess {
-  Transport* transport = nullptr;
-  Executor* executor = nullptr;  // The one that the transport's cache links belong to.
-  std::string address;           // This node's, as its peers know it.
-};
-
-struct CacheOptions {
-  size_t memory_bytes = 1 * kGiB;
-  uint64_t disk_bytes = 0;  // Zero for no disk cache.
-  std::string directory;
-  // How much of a table the disk cache fetches and keeps at a time.
-  uint64_t disk_unit_bytes = 1 * kMiB;
-  PeerAccess peers;
-};
 
 // Decoded pieces in memory, over stored bytes on the local disk, over the disks of peers, over the
 // store. Entries are keyed by object, so a pickup keeps them. Any executor may call, and no call

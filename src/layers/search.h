@@ -5,7 +5,7 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "cache/memory_cache.h"
+#include "cache/memory/memory_cache.h"
 #include "layers/view.h"
 #include "table/lookup.h"
 

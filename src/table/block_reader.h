@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/read_budget.h"
-#include "cache/memory_cache.h"
+#include "cache/memory/memory_cache.h"
 #include "table/block.h"
 #include "table/storage.h"
 

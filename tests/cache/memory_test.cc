@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cache/memory_cache.h"
+#include "cache/memory/memory_cache.h"
 #include "sim/world/sandbox.h"
 #include "tests/cache/pieces.h"
 

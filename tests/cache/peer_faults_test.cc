@@ -1,8 +1,8 @@
 // Peers that are silent, slow, damaged or malformed.
 #include "base/codec.h"
-#include "cache/copy_pace.h"
-#include "cache/shared/messages.h"
-#include "cache/shared/ring.h"
+#include "cache/copies/copy_pace.h"
+#include "cache/peers/messages.h"
+#include "cache/peers/ring.h"
 #include "tests/cache/shared_cache.h"
 
 namespace varve {

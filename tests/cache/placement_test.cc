@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cache/copy_window.h"
-#include "cache/shared/ring.h"
+#include "cache/copies/copy_window.h"
+#include "cache/peers/ring.h"
 #include "tests/cache/pieces.h"
 
 namespace varve {

@@ -1,6 +1,6 @@
 // What nodes that share their caches fetch, copy and keep.
-#include "cache/copy_pace.h"
-#include "cache/shared/ring.h"
+#include "cache/copies/copy_pace.h"
+#include "cache/peers/ring.h"
 #include "tests/cache/shared_cache.h"
 
 namespace varve {

@@ -2,7 +2,7 @@
 #include <functional>
 #include <map>
 
-#include "cache/shared/messages.h"
+#include "cache/peers/messages.h"
 #include "log/record.h"
 #include "sim/world/sandbox.h"
 #include "sim/world/sim_disk.h"

@@ -8,8 +8,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include "cache/disk/unit_directory.h"
-#include "cache/piece_key.h"
-#include "cache/s3_fifo.h"
+#include "cache/pieces/options.h"
+#include "cache/pieces/piece_key.h"
+#include "cache/pieces/s3_fifo.h"
 #include "store/workers.h"
 
 namespace varve {

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "cache/unit_store.h"
+#include "cache/pieces/unit_store.h"
 
 namespace varve {
 

@@ -1,0 +1,167 @@
+#include "cache/copies/copier.h"
+
+#include <algorithm>
+
+namespace varve {
+namespace {
+
+// With its frame, a slice is one packet where packets are largest.
+constexpr uint64_t kSliceBytes = 56 * kKiB;
+constexpr size_t kMostFills = 4;
+// Bounds the search for a unit whose home is not busy.
+constexpr size_t kMostPassedOver = 256;
+// A home with more than this to fetch is cold, and takes whole units as fast as they come.
+constexpr uint64_t kColdHomeBytes = 32 * kMiB;
+constexpr uint64_t kCongestingBytes = 1 * kGiB;
+constexpr Duration kDiskPatience = 1s;
+
+}  // namespace
+
+void Copier::Add(const std::vector<Piece>& units, Need need) {
+  std::unique_lock lock(mutex_);
+  const uint64_t batch = ++batches_;
+  lock.unlock();
+  for (const Piece& unit : units) {
+    if (units_.Contains(unit)) continue;
+    const Placement placement = peers_.Place(unit);
+    const std::lock_guard held(mutex_);
+    const auto [found, added] = jobs_.try_emplace(PieceKey(unit));
+    Job& job = found->second;
+    if (!added && (!job.queued || (*job.queued)->first.need <= need)) continue;
+    Dequeue(job);
+    const bool only_data = unit.offset + unit.size + unit.size / 2 < unit.object_size;
+    job.queued =
+        queue_.emplace(Rank{!placement.home, need, batch, only_data, placement.affinity}, unit);
+    queued_bytes_ += unit.size;
+    queued_home_bytes_ += placement.home ? unit.size : 0;
+  }
+  lock.lock();
+  StartJobs();
+}
+
+Task<> Copier::BringAll(std::vector<Piece> units) {
+  Add(units, Need::kPickup);
+  for (const Piece& unit : units) {
+    std::unique_lock lock(mutex_);
+    const auto found = jobs_.find(PieceKey(unit));
+    if (found == jobs_.end()) continue;
+    const Future<Unit> done = found->second.waiters.emplace_back().future();
+    lock.unlock();
+    co_await done;
+  }
+}
+
+void Copier::Forget(const Piece& unit) {
+  const std::lock_guard lock(mutex_);
+  const auto found = jobs_.find(PieceKey(unit));
+  if (found == jobs_.end() || !found->second.queued) return;
+  Dequeue(found->second);
+  Finish(unit);
+}
+
+uint64_t Copier::backlog_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return queued_bytes_;
+}
+
+void Copier::Dequeue(Job& job) {
+  if (!job.queued) return;
+  const auto& [rank, unit] = **job.queued;
+  queued_bytes_ -= unit.size;
+  queued_home_bytes_ -= rank.elsewhere ? 0 : unit.size;
+  queue_.erase(*job.queued);
+  job.queued.reset();
+}
+
+void Copier::Finish(const Piece& unit) {
+  const auto job = jobs_.extract(PieceKey(unit));
+  for (const Promise<Unit>& waiter : job.mapped().waiters) waiter.Set({});
+}
+
+void Copier::StartJobs() {
+  if (queued_home_bytes_ > kColdHomeBytes) home_.SetCold(true);
+  if (queued_home_bytes_ == 0) home_.SetCold(false);
+  pace_.SetBacklog(queued_bytes_);
+  peers_.SetCongested(home_.cold() || queued_bytes_ > kCongestingBytes);
+  if (jobs_.empty()) window_.ForgetPeers();
+  size_t passed_over = 0;
+  for (auto next = queue_.begin(); next != queue_.end() && MayStart(next->first);) {
+    const auto [rank, unit] = *next++;
+    // Otherwise all places would gather at a home that is slow, and copies from the rest stop.
+    std::string home = rank.elsewhere ? peers_.Place(unit).peer.value_or("") : "";
+    if (rank.elsewhere && copying_from_.count(home) >= MostFromOneHome()) {
+      if (++passed_over == kMostPassedOver) return;
+      continue;
+    }
+    Dequeue(jobs_.at(PieceKey(unit)));
+    if (rank.elsewhere) {
+      peers_.Spawn(Run(unit, copying_from_.insert(std::move(home))));
+    } else {
+      ++filling_;
+      peers_.Spawn(Run(unit, std::nullopt));
+    }
+  }
+}
+
+size_t Copier::MostCopies() const {
+  return window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
+}
+
+// Twice its share, rounded up.
+size_t Copier::MostFromOneHome() const {
+  const size_t others = std::max<size_t>(peers_.ring().homes(), 2) - 1;
+  return (2 * MostCopies() + others - 1) / others;
+}
+
+bool Copier::MayStart(const Rank& rank) const {
+  return rank.elsewhere ? copying_from_.size() < MostCopies() : filling_ < kMostFills;
+}
+
+Task<> Copier::Run(Piece unit, std::optional<Homes::iterator> home) {
+  if (!units_.Contains(unit) && co_await DiskAccepts(unit)) {
+    // Its home may have changed while it was queued.
+    if (peers_.Place(unit).home) {
+      std::ignore = co_await home_.Fill({unit, {}});
+    } else {
+      co_await Copy(unit);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (home) {
+    copying_from_.erase(*home);
+  } else {
+    --filling_;
+  }
+  Finish(unit);
+  StartJobs();
+}
+
+Task<> Copier::Copy(Piece unit) {
+  std::string bytes;
+  bytes.reserve(unit.size);
+  while (bytes.size() < unit.size) {
+    const UnitPart slice{unit, {bytes.size(), std::min(kSliceBytes, unit.size - bytes.size())}};
+    const Future<Unit> turn = pace_.Turn(slice.wanted.size);
+    const bool behind_pace = turn.ready();
+    co_await turn;
+    const Placement placement = peers_.Place(unit);
+    const Instant asked_at = Now();
+    const PeerAnswer answer = co_await peers_.Ask(placement, {Want::kUnit, slice.piece()});
+    if (!answer || !placement.peer) co_return;
+    bytes.append(answer->view());
+    const std::lock_guard lock(mutex_);
+    window_.Record(*placement.peer, Elapsed(asked_at, Now()), behind_pace);
+  }
+  if (co_await DiskAccepts(unit)) units_.Add(unit, Bytes(std::move(bytes)));
+}
+
+// A disk that is behind with its writes sets the pace.
+Task<bool> Copier::DiskAccepts(Piece unit) {
+  for (const Instant deadline = Now() + kDiskPatience; !units_.Accepts(unit);) {
+    if (Now() >= deadline || unit.size > units_.budget()) co_return false;
+    co_await Sleep(kDiskPatience / 20);
+  }
+  co_return true;
+}
+
+}  // namespace varve

@@ -1,0 +1,240 @@
+#include "cache/copies/unit_tier.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "cache/pieces/fetch.h"
+
+namespace varve {
+namespace {
+
+Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
+
+// A home whose disk has given nothing for this long leaves its askers to try the store.
+constexpr Duration kDiskPatience = 250ms;
+// Time for the nodes that start together to enter the roster.
+constexpr Duration kStockAfter = 1s;
+// As long as the leader waits for nodes that still read an older checkpoint (G2).
+constexpr Duration kDropAfter = 10s;
+constexpr Duration kCopyDelayWhileCold = 1s;
+constexpr uint64_t kLargestAnnounced = 1 * kGiB;
+
+Task<> Pass(Future<PeerAnswer> answer, Promise<PeerAnswer> first) { first.Set(co_await answer); }
+
+}  // namespace
+
+UnitTier::UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes,
+                   Peers& peers)
+    : store_(store), units_(std::move(units)), table_unit_bytes_(table_unit_bytes), peers_(peers) {}
+
+Task<Result<Bytes>> UnitTier::Read(Piece piece) {
+  std::vector<Bytes> found;
+  bool missed = false;
+  for (const UnitPart& part : PartsOf(piece, table_unit_bytes_)) {
+    std::optional<Bytes> bytes = co_await units_->Read(part.unit, part.wanted, true);
+    if (!bytes) {
+      missed = true;
+      CO_ASSIGN_OR_RETURN(bytes, co_await Fetch(part));
+    }
+    found.push_back(*std::move(bytes));
+  }
+  if (found.empty()) co_return co_await FetchPiece(store_, piece, Lane::kClient);
+  if (!missed) disk_hits.Add();
+  co_return Joined(found, piece.size);
+}
+
+// The reader waits only for its own bytes. A copy of the unit follows.
+Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
+  const bool table = part.unit.kind == ObjectKind::kTable;
+  Placement placement = peers_.Place(part.unit);
+  const Want want = table && settled() ? Want::kPieceSoon : Want::kPiece;
+  // A home that fails leaves the ring, and the next one is asked. But not a third.
+  for (int homes = 0; homes < 2 && !placement.home; ++homes) {
+    Future<PeerAnswer> answer = AskHome(placement, {want, part.piece()});
+    if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
+    const PeerAnswer bytes =
+        co_await RaceHome(placement, std::move(answer), part.piece(), Lane::kClient);
+    if (bytes) {
+      KeepIfHot(part.unit, *bytes);
+      co_return *bytes;
+    }
+    const Placement asked = std::exchange(placement, peers_.Place(part.unit));
+    if (!placement.home && placement.peer == asked.peer) break;
+    PROBE("cache.next_home");
+  }
+  if (placement.home) co_return co_await home_.Fetch(part);
+  PROBE("cache.home_gave_nothing");
+  CO_ASSIGN_OR_RETURN(Bytes stored, co_await FetchPiece(store_, part.piece(), Lane::kClient));
+  KeepIfHot(part.unit, stored);
+  co_return stored;
+}
+
+// Large values never all fit, so only a hot one is worth a second place.
+void UnitTier::KeepIfHot(const Piece& unit, const Bytes& bytes) {
+  if (unit.kind == ObjectKind::kBlob && misses_.Repeats(unit)) units_->Add(unit, bytes);
+}
+
+// Answers that come too late still cross the asker's link, and the leader's carries the writes.
+Future<PeerAnswer> UnitTier::AskHome(const Placement& home, Question question) {
+  if (head_starts_.WasLate(home) && peers_.ring().spares_self()) {
+    return Future<PeerAnswer>::Ready(std::nullopt);
+  }
+  return peers_.Ask(home, std::move(question));
+}
+
+Task<PeerAnswer> UnitTier::RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece,
+                                    Lane lane) {
+  if (answer.ready()) co_return answer.Take();
+  const Promise<PeerAnswer> first;
+  const Instant began = Now();
+  TaskScope racers;
+  racers.Spawn(Pass(std::move(answer), first));
+  racers.Spawn(GetAfterHeadStart(home, piece, lane, first));
+  PeerAnswer bytes = co_await first.future();
+  if (!bytes) head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
+  co_return bytes;
+}
+
+Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
+                                   Promise<PeerAnswer> first) {
+  const Instant began = Now();
+  co_await Sleep(head_starts_.For(home, piece.size));
+  // When all are cold, a home may rightly take seconds, and more gets would only slow it.
+  if (!settled()) co_return;
+  PROBE("cache.store_raced_home");
+  if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane); bytes.ok()) {
+    head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
+    first.Set(*bytes);
+  }
+}
+
+Task<Result<Bytes>> UnitTier::Peek(Piece piece, Lane lane) {
+  const std::vector<UnitPart> parts = PartsOf(piece, table_unit_bytes_);
+  TaskScope scope;
+  std::vector<Future<PeerAnswer>> answers;
+  answers.reserve(parts.size());
+  for (const UnitPart& part : parts) answers.push_back(Start(scope, FindAnywhere(part, lane)));
+
+  std::vector<Bytes> found;
+  Piece rest = piece;
+  for (const Future<PeerAnswer>& answer : answers) {
+    const PeerAnswer bytes = co_await answer;
+    if (!bytes) break;
+    found.push_back(*bytes);
+    rest.offset += bytes->size();
+    rest.size -= bytes->size();
+  }
+  if (found.empty() || rest.size > 0) {
+    CO_ASSIGN_OR_RETURN(Bytes stored, co_await FetchPiece(store_, rest, lane));
+    found.push_back(std::move(stored));
+  }
+  co_return Joined(found, piece.size);
+}
+
+Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part, Lane lane) {
+  if (std::optional<Bytes> bytes = co_await units_->Read(part.unit, part.wanted, false)) {
+    disk_hits.Add();
+    co_return bytes;
+  }
+  // A compaction asks for megabytes at once, which forwarded writes and probes would queue behind.
+  if (lane == Lane::kBulk && peers_.ring().spares_self()) co_return std::nullopt;
+  const Placement placement = peers_.Place(part.unit);
+  Future<PeerAnswer> answer = AskHome(placement, {Want::kHeld, part.piece()});
+  co_return co_await RaceHome(placement, std::move(answer), part.piece(), lane);
+}
+
+void UnitTier::Discard(const Piece& piece) {
+  for (const UnitPart& part : PartsOf(piece, table_unit_bytes_)) {
+    units_->Discard(part.unit);
+    std::ignore = peers_.Ask(peers_.Place(part.unit), {Want::kDiscard, part.piece()});
+  }
+}
+
+Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
+  const bool fits = piece.kind == ObjectKind::kBlob || piece.size <= table_unit_bytes_;
+  const std::vector<UnitPart> parts = PartsOf(fits ? piece : Piece(), table_unit_bytes_);
+  if (parts.size() != 1) co_return Error{ErrorCode::kInvalid, "not within one unit"};
+  const UnitPart& part = parts.front();
+  const auto& [unit, wanted] = part;
+  const Error nothing{ErrorCode::kUnavailable, {}};
+  if (want == Want::kDiscard) {
+    // It is passed on only by a node that held the unit, so it comes to an end.
+    if (units_->Contains(unit)) Discard(part.piece());
+    co_return nothing;
+  }
+  // A cold home needs its link for the units that everyone waits for.
+  if (want == Want::kUnit && home_.cold()) co_await Sleep(kCopyDelayWhileCold);
+  const bool reader = want == Want::kPiece || want == Want::kPieceSoon;
+  const Instant deadline = Now() + kDiskPatience;
+  auto held = units_->Read(unit, wanted, reader).OrAt(deadline, std::nullopt);
+  if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
+  if (Now() >= deadline || (want == Want::kPieceSoon && home_.cold())) co_return nothing;
+  if (reader) co_return co_await home_.ForPeer(part.piece(), home_.Fetch(part));
+  if (want == Want::kUnit && unit.kind == ObjectKind::kTable) {
+    co_return co_await home_.ForPeer(part.piece(), home_.Fill(part));
+  }
+  co_return nothing;
+}
+
+void UnitTier::Keep(const Piece& table, const Bytes& bytes) {
+  for (const Piece& unit : UnitsToKeep({table})) {
+    // A slice would keep the whole table in memory until the disk had written it.
+    if (units_->Accepts(unit))
+      units_->Add(unit, Bytes::Copy(bytes.view().substr(unit.offset, unit.size)));
+  }
+}
+
+void UnitTier::PrefetchNew(ObjectId table, uint64_t size) {
+  // A node that is far behind leaves it to the pickup. That also bounds what a peer can queue.
+  if (size > kLargestAnnounced || copier_.backlog_bytes() > kLargestAnnounced) return;
+  copier_.Add(UnitsToKeep({{ObjectKind::kTable, table, size, 0, size}}), Copier::Need::kAnnounced);
+}
+
+Task<> UnitTier::Prefetch(std::vector<Piece> tables) {
+  return copier_.BringAll(UnitsToKeep(tables));
+}
+
+void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
+  uint64_t bytes = 0;
+  for (const Piece& table : tables) bytes += table.size;
+  share_.SetTableBytes(bytes);
+  std::vector<Piece> replaced;
+  for (const Piece& table : live_tables_.Replace(tables)) {
+    for (const UnitPart& part : PartsOf(table, table_unit_bytes_)) replaced.push_back(part.unit);
+  }
+  if (!replaced.empty()) peers_.Spawn(DropLater(std::move(replaced)));
+}
+
+Task<> UnitTier::Stock() {
+  co_await Sleep(kStockAfter);
+  copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
+  stocking_began_ = true;
+  co_await DropLater(std::move(inherited_));
+}
+
+// Replaced tables were read until just now, so eviction would keep them and drop their successors.
+Task<> UnitTier::DropLater(std::vector<Piece> units) {
+  co_await Sleep(kDropAfter);
+  for (const Piece& unit : units) {
+    if (unit.kind != ObjectKind::kTable || live_tables_.Contains(unit.object)) continue;
+    copier_.Forget(unit);
+    units_->Discard(unit);
+    co_await Yield();
+  }
+}
+
+std::vector<Piece> UnitTier::UnitsToKeep(const std::vector<Piece>& tables) const {
+  std::vector<Piece> units;
+  for (const Piece& table : tables) {
+    for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
+      const Placement placement = peers_.Place(unit);
+      if (share_.Includes(placement) || (placement.home && share_.HomeFits())) {
+        units.push_back(unit);
+      }
+    }
+  }
+  return units;
+}
+
+}  // namespace varve

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "cache/copies/copier.h"
+#include "cache/copies/live_tables.h"
+
+namespace varve {
+
+// Reads stored bytes through the disks of the whole cluster: this node's, then that of the unit's
+// home, then the store. A node also keeps copies of units that have their home elsewhere, as far as
+// its disk has room for them. Any executor may call. Cache has the methods' contracts.
+class UnitTier {
+ public:
+  UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes, Peers& peers);
+
+  // Fills the disks, and counts as a use of them.
+  Task<Result<Bytes>> Read(Piece piece);
+  // Uses what the disks hold, and leaves them as they were.
+  Task<Result<Bytes>> Peek(Piece piece, Lane lane);
+  // Drops the piece's units here, and at the peer that they may have come from.
+  void Discard(const Piece& piece);
+  // Answers a peer, whose piece may make no sense.
+  Task<Result<Bytes>> Serve(Want want, Piece piece);
+
+  void Keep(const Piece& table, const Bytes& bytes);
+  // For a table that a peer has announced.
+  void PrefetchNew(ObjectId table, uint64_t size);
+  Task<> Prefetch(std::vector<Piece> tables);
+  void ExpectTables(const std::vector<Piece>& tables);
+  // Once, when the node knows its peers: brings its share of the tables, with no time limit, and
+  // drops those that were replaced while it was away.
+  Task<> Stock();
+
+  void YieldToReplay() { pace_.YieldToReplay(); }
+
+  uint64_t bytes() const { return units_->bytes(); }
+
+ private:
+  // Once this node has its own units, most homes have theirs, and the store has room for blocks.
+  bool settled() const { return stocking_began_ && !home_.cold() && !home_.backlogged(); }
+
+  Task<Result<Bytes>> Fetch(UnitPart part);
+  // For a large value whose home is elsewhere.
+  void KeepIfHot(const Piece& unit, const Bytes& bytes);
+  Future<PeerAnswer> AskHome(const Placement& home, Question question);
+  // The home's answer, unless that is late and the store gives the piece sooner.
+  Task<PeerAnswer> RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece, Lane lane);
+  Task<> GetAfterHeadStart(Placement home, Piece piece, Lane lane, Promise<PeerAnswer> first);
+  Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
+  // Drops the units among these whose tables are not live by then.
+  Task<> DropLater(std::vector<Piece> units);
+  // Those that belong on this node's disk.
+  std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
+
+  Store& store_;
+  const std::unique_ptr<UnitStore> units_;
+  const uint64_t table_unit_bytes_;
+  Peers& peers_;
+  RecentMisses misses_{units_->budget() / table_unit_bytes_};
+  Share share_{peers_, *units_};
+  CopyPace pace_;
+  HeadStarts head_starts_;
+  Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_};
+  Copier copier_{*units_, peers_, home_, pace_};
+  std::atomic<bool> stocking_began_ = false;
+  LiveTables live_tables_;
+  std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.
+};
+
+}  // namespace varve

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "cache/pieces/piece_key.h"
+#include "cache/pieces/s3_fifo.h"
+
+namespace varve {
+
+// Pieces in memory, within a budget that covers the bookkeeping and the allocator's rounding too.
+// Any thread may call.
+//
+// Pieces hang in chains from a table of fixed size. A writer locks the chain's shard. A reader
+// locks only its own thread's gate, so a hit writes to no cache line that another thread uses. An
+// evicted piece is freed once every gate has been seen open.
+class MemoryCache {
+ public:
+  // Keeps all that it finds alive. It must not wait, and its thread may make no other call to the
+  // cache meanwhile.
+  class Reader {
+   public:
+    explicit Reader(MemoryCache& cache);
+    ~Reader();
+
+    // Null if the piece is not in memory.
+    const Bytes* Find(const PieceKey& key);
+    // A hint that the piece will be wanted. Give it for each hop in turn, with other work between.
+    void Prefetch(const PieceKey& key, int hop) const;
+    // The hint that follows the last hop. It fetches the start of the piece, and its count.
+    void PrefetchBytes(const PieceKey& key, size_t most) const;
+
+   private:
+    const MemoryCache& cache_;
+    const std::lock_guard<std::mutex> gate_;
+    uint64_t hits_ = 0;
+  };
+
+  // How many pointers lead to a piece, each of which may miss the processor's cache.
+  static constexpr int kHops = 2;
+
+  explicit MemoryCache(size_t budget_bytes);
+  ~MemoryCache();
+
+  std::optional<Bytes> Find(const PieceKey& key);
+  // `buffer_bytes` is the size of the allocation that `bytes` keeps alive.
+  void Add(const PieceKey& key, const Bytes& bytes, size_t buffer_bytes);
+
+  size_t bytes() const;
+
+ private:
+  static constexpr size_t kGates = 64;
+
+  struct Entry;
+  using Link = std::atomic<Entry*>;
+
+  struct Entry : S3Fifo::Item {
+    Entry(const PieceKey& piece, Bytes contents, Entry* successor)
+        : next(successor), key(piece), bytes(std::move(contents)) {}
+
+    Link next;
+    const PieceKey key;
+    const Bytes bytes;
+  };
+
+  struct alignas(64) Shard {
+    explicit Shard(size_t expected_pieces) : policy(expected_pieces) {}
+
+    mutable std::mutex mutex;  // Taken before a gate.
+    S3Fifo policy;
+    std::vector<std::unique_ptr<Entry>> evicted;  // Readers may still be in these.
+    size_t evicted_charge = 0;
+  };
+
+  struct alignas(64) Gate {
+    std::mutex mutex;
+  };
+
+  static size_t ThreadGate();
+
+  size_t ChainOf(const PieceKey& key) const { return key.Place(chains_.size()); }
+  Entry* EntryOf(const PieceKey& key) const;
+  void EvictOne(Shard& shard);
+  void FreeEvicted(Shard& shard);
+
+  size_t shard_budget_;
+  std::vector<Link> chains_;  // They own their entries.
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::array<Gate, kGates> gates_;
+};
+
+}  // namespace varve

@@ -1,0 +1,30 @@
+#include "cache/pieces/fetch.h"
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter fetched_bytes("cache_store_bytes", "Bytes of tables and blobs that came from the store.");
+
+}  // namespace
+
+Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
+  Result<Bytes> stored =
+      co_await store.Get(ObjectName(piece.kind, piece.object),
+                         {.lane = lane, .offset = piece.offset, .size = piece.size});
+  if (stored.Is(ErrorCode::kNotFound) &&
+      (PLANTED_BUG("read_not_tried_again") || PLANTED_BUG("read_trips_over_collection"))) {
+    // Only kNotFound makes a reader try a newer checkpoint (V6).
+    co_return Error{ErrorCode::kUnavailable, stored.error().message};
+  }
+  if (stored.ok() && stored->size() != piece.size) {
+    co_return MakeError(ErrorCode::kCorrupt, "{} is cut short: it ends before byte {}",
+                        ObjectName(piece.kind, piece.object), piece.offset + piece.size);
+  }
+  if (stored.ok()) fetched_bytes.Add(piece.size);
+  co_return stored;
+}
+
+}  // namespace varve

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/task.h"
+#include "cache/pieces/piece.h"
+#include "store/store.h"
+
+namespace varve {
+
+// A piece's stored bytes, straight from the store. Fails with kCorrupt if the object is too short.
+Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane);
+
+}  // namespace varve

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "base/executor.h"
+#include "base/transport.h"
+
+namespace varve {
+
+// How a cache reaches those of other nodes. With no executor it does not.
+struct PeerAccess {
+  Transport* transport = nullptr;
+  Executor* executor = nullptr;  // The one that the transport's cache links belong to.
+  std::string address;           // This node's, as its peers know it.
+};
+
+struct CacheOptions {
+  size_t memory_bytes = 1 * kGiB;
+  uint64_t disk_bytes = 0;  // Zero for no disk cache.
+  std::string directory;
+  // How much of a table the disk cache fetches and keeps at a time.
+  uint64_t disk_unit_bytes = 1 * kMiB;
+  PeerAccess peers;
+};
+
+}  // namespace varve

@@ -1,0 +1,45 @@
+// A unit is the range of an object that a node keeps, and fetches, as one.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/future.h"
+#include "cache/pieces/piece.h"
+
+namespace varve {
+
+inline constexpr uint64_t kMaxUnitBytes = 4 * kMiB;
+
+struct Span {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// Where a node keeps units, within a budget: its disk, or the simulator's stand-in. It may lose any
+// of them at any time. Any thread may call, and no call blocks.
+class UnitStore {
+ public:
+  virtual ~UnitStore() = default;
+
+  virtual bool Contains(const Piece& unit) const = 0;
+  // Nothing on a miss. With `reward`, the unit counts as used.
+  virtual Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) = 0;
+
+  // Whether Add would take the unit just now.
+  virtual bool Accepts(const Piece& unit) const = 0;
+  // A unit that it takes can be read at once.
+  virtual void Add(const Piece& unit, Bytes bytes) = 0;
+  // Ready once the units taken so far have reached the disk, or failed to.
+  virtual Future<Unit> Written() = 0;
+  virtual void Discard(const Piece& unit) = 0;
+
+  // Slow. The units have no object_size.
+  virtual std::vector<Piece> List() const = 0;
+
+  virtual uint64_t bytes() const = 0;
+  // It may change.
+  virtual uint64_t budget() const = 0;
+};
+
+}  // namespace varve
