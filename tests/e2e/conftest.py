@@ -11,8 +11,10 @@ import shutil
 import uuid
 
 import pytest
-from harness import Cluster, Ports, flags, varve
+from harness import Cluster, varve
 from minio_server import BUCKET, running_minio
+from rig.ports import Ports
+from rig.processes import flags
 from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")

@@ -1,25 +1,19 @@
 """Real clusters of `varve` processes on loopback, for the end-to-end tests."""
 
 import contextlib
-import fcntl
-import os
-import random
 import re
 import signal
 import socket
 import subprocess
-import tempfile
 import time
 import urllib.error
 import urllib.request
-from pathlib import Path
 
 import redis
+from rig.nodes import BINARY, LocalNode
+from rig.ports import Ports
+from rig.processes import pause, spawn
 
-ROOT = Path(__file__).resolve().parents[2]
-BINARY = Path(os.environ.get("VARVE_BINARY", ROOT / "build" / "varve")).resolve()
-PEER_OFFSET = 1000
-HTTP_OFFSET = 2000
 # Tests run under sanitizers on busy machines, so they wait for conditions, and for long.
 PATIENCE = 60
 FATAL_LINE = re.compile(r"^.*(Sanitizer|runtime error:|[Ii]nvariant).*$", re.MULTILINE)
@@ -53,18 +47,6 @@ def varve(*arguments, check=True, timeout=300, text=True, **options):
     return result
 
 
-def flags(options):
-    """{"cache_disk": 0, "never_lead": True} as ["--cache-disk=0", "--never-lead=True"]."""
-    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-
-
-def is_free(port):
-    with socket.socket() as probe, contextlib.suppress(OSError):
-        probe.bind(("127.0.0.1", port))
-        return True
-    return False
-
-
 def is_refused(port):
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) != 0
@@ -80,43 +62,6 @@ def fetch(url, method="GET"):
         return reply.status, reply.read().decode()
     except OSError as error:
         return None, str(error)
-
-
-class Ports:
-    """Ports that no other test takes until close(), even while nothing listens on them.
-
-    They lie below those that the kernel gives to outgoing connections.
-    """
-
-    def __init__(self):
-        self._locks = contextlib.ExitStack()
-        self._directory = Path(tempfile.gettempdir()) / f"varve-test-ports-{os.getuid()}"
-        self._directory.mkdir(exist_ok=True)
-
-    def take(self):
-        """The first of four ports in a row, each free along with its peer and HTTP ports."""
-        while True:
-            first = random.choice([21_000, 24_000, 27_000]) + 4 * random.randrange(250)
-            lock = self._locks.enter_context((self._directory / str(first)).open("w"))
-            with contextlib.suppress(BlockingIOError):
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                offsets = (0, PEER_OFFSET, HTTP_OFFSET)
-                if all(is_free(first + i + offset) for i in range(4) for offset in offsets):
-                    return first
-
-    def close(self):
-        self._locks.close()
-
-
-def spawn(command, log_file, **options):
-    """Starts a process that appends to `log_file`, and dies with the thread that starts it."""
-    with log_file.open("ab") as log:
-        return subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
-            stdout=log,
-            stderr=log,
-            **options,
-        )
 
 
 @contextlib.contextmanager
@@ -136,29 +81,19 @@ def running_up(directory, port, *arguments, program=BINARY):
         assert not FATAL_LINE.search(log.read_text()), log.read_text()
 
 
-class Node:
-    """One `varve serve`, run under `prefix`. `options` may be changed between runs."""
+class Node(LocalNode):
+    """A node with clients. The test fails if it ends in a way that was not asked for."""
 
     def __init__(self, cluster, name, options, prefix=()):
-        self._prefix = prefix
-        self.name = name
-        self.port = cluster.ports.take()
-        self.peer_port = self.port + PEER_OFFSET
-        self.address = f"127.0.0.1:{self.port}"
-        self.url = f"http://127.0.0.1:{self.port + HTTP_OFFSET}"
         self.cache_dir = cluster.directory / f"{name}-cache"
-        self.log_file = cluster.directory / f"{name}.log"
-        self.options = {
+        defaults = {
             "store": cluster.store,
-            "name": name,
-            "listen": self.address,
             "cache_dir": self.cache_dir,
             "cache_memory": "64MiB",
             "cache_disk": "256MiB",
             "threads": 2,
-            **options,
         }
-        self.process = None
+        super().__init__(cluster.directory, name, cluster.ports.take(), defaults | options, prefix)
         self._client_options = cluster.client_options
         self._clients = []
         self._admin = self.client()
@@ -176,15 +111,12 @@ class Node:
     def info(self):
         return self._admin.info()
 
-    def log(self):
-        return self.log_file.read_text(errors="replace")
-
     @property
     def running(self):
         return self.process is not None
 
     def start(self, wait=True):
-        self.process = spawn([*self._prefix, BINARY, "serve", *flags(self.options)], self.log_file)
+        self.launch()
         if wait:
             self.wait_until_ready()
 
@@ -211,8 +143,7 @@ class Node:
         self.start()
 
     def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        pause(self.process)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

@@ -3,8 +3,8 @@
 import json
 import shutil
 
-from harness import ROOT
 from make_release_data import fingerprint
+from rig.nodes import ROOT
 
 DATA = ROOT / "tests" / "data"
 

@@ -12,7 +12,9 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE, flags, spawn, varve, wait_until
+from harness import PATIENCE, varve, wait_until
+from rig.nodes import BINARY
+from rig.processes import flags, spawn
 
 LOAD = {
     "rows": 5000,

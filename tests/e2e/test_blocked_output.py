@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import BINARY, PATIENCE, flags, spawn, wait_until
+from harness import PATIENCE, wait_until
+from rig.nodes import BINARY, serve_command
+from rig.processes import flags, spawn
 
 
 class Pipe:
@@ -87,7 +89,7 @@ def ending_with(code, command, pipe):
 
 def test_a_node_that_cannot_start_exits(unread, tmp_path, free_port):
     options = {"store": tmp_path, "name": "n", "cache_disk": 0, "listen": f"127.0.0.1:{free_port}"}
-    with ending_with(1, [BINARY, "serve", *flags(options)], unread):
+    with ending_with(1, serve_command(BINARY, **options), unread):
         pass
 
 

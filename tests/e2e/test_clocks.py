@@ -7,7 +7,7 @@ import pytest
 from harness import wait_until
 from redis import ResponseError
 from rig.clocks import Clock
-from wire import Failure, frame
+from rig.resp import Failure, frame
 
 FIVE_MINUTES = 300
 

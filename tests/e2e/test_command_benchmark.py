@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from harness import ROOT
+from rig.nodes import ROOT
 
 GROUPS = "reads scans deletes chains cold writes admin few_rows many_rows large_rows python_client"
 

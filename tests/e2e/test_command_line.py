@@ -5,7 +5,10 @@ import socket
 from pathlib import Path
 
 import pytest
-from harness import BINARY, HTTP_OFFSET, PEER_OFFSET, spawn, varve, wait_until
+from harness import varve, wait_until
+from rig.nodes import BINARY
+from rig.ports import HTTP_OFFSET, PEER_OFFSET
+from rig.processes import spawn
 
 
 def refusal(*arguments, code=2, **options):

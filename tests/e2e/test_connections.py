@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import PATIENCE, wait_until
-from wire import Failure, Wire, frame
+from rig.resp import Failure, frame
+from wire import Wire
 
 MIB = 1 << 20
 PASSWORD = "correct horse"

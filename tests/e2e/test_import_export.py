@@ -8,7 +8,8 @@ import re
 import subprocess
 
 import pytest
-from harness import BINARY, PATIENCE, varve, wait_until
+from harness import PATIENCE, varve, wait_until
+from rig.nodes import BINARY
 
 CLEAN = 'id,status,note\n7,loaded,"fragile, ""glass"""\n8,booked,"Zoë\nrings first"\n9,lost,\n'
 CLEAN_ROWS = {

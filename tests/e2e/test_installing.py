@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 import redis
-from harness import BINARY, ROOT, running_up, spawn, varve, wait_until
+from harness import running_up, varve, wait_until
+from rig.nodes import BINARY, ROOT
+from rig.processes import spawn
 
 pytestmark = pytest.mark.skipif(
     BINARY.parent != ROOT / "build", reason="only the release build is installed"

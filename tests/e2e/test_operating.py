@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import HTTP_OFFSET, PATIENCE, fetch, varve, wait_until
+from harness import PATIENCE, fetch, varve, wait_until
 from prometheus_client.parser import text_string_to_metric_families
+from rig.ports import HTTP_OFFSET
 
 
 def status(node, *arguments):

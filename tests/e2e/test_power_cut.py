@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
-from harness import ROOT, varve, wait_until
+from harness import varve, wait_until
+from rig.nodes import ROOT
 
 WRITERS = 6
 

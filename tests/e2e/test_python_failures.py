@@ -12,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import varve
 from harness import PATIENCE, wait_until
+from rig.resp import frame
 from varve import ops
-from wire import frame
 
 
 def connect_to(cluster, node):

@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import ROOT, varve
+from harness import varve
+from rig.nodes import ROOT
 
 HERE = Path(__file__).parent
 

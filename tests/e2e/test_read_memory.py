@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from wire import frame
+from rig.resp import frame
 
 MIB = 1 << 20
 ROWS = {b"k%04d" % number: random.Random(number).randbytes(3000) for number in range(2000)}

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE
-from wire import frame
+from rig.resp import frame
 
 HERE = Path(__file__).parent
 

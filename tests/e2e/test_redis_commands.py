@@ -8,7 +8,9 @@ import random
 
 import pytest
 import redis
-from harness import Ports, spawn, wait_until
+from harness import wait_until
+from rig.ports import Ports
+from rig.processes import spawn
 
 VALUES = ["", "0", "7", "-7", "07", " 1", "text", "a\r\nb", 2**63 - 1, -(2**63), "9" * 5000]
 OFFSETS = [0, 1, 3, -1, -2, -9, 4999, 2**63 - 1, -(2**63), "x"]

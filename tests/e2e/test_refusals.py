@@ -4,7 +4,7 @@ import pytest
 import redis
 import varve
 from harness import wait_until
-from wire import Failure
+from rig.resp import Failure
 
 
 def set_in_transaction(db, key):

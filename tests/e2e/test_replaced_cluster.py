@@ -3,7 +3,8 @@
 import json
 import subprocess
 
-from harness import BINARY, PATIENCE, varve, wait_until
+from harness import PATIENCE, varve, wait_until
+from rig.nodes import BINARY
 
 
 def replace_cluster(node, store):

@@ -7,7 +7,7 @@ import re
 import subprocess
 
 import pytest
-from harness import ROOT
+from rig.nodes import ROOT
 
 
 @pytest.mark.parametrize("benchmark", ["steady", "bandwidth", "delay"])

@@ -8,7 +8,9 @@ import uuid
 from urllib.parse import urlsplit
 
 import pytest
-from harness import BINARY, PATIENCE, fetch, spawn, varve, wait_until
+from harness import PATIENCE, fetch, varve, wait_until
+from rig.nodes import BINARY
+from rig.processes import spawn
 
 
 def copy(source, sink):

@@ -3,7 +3,7 @@
 import random
 
 from harness import varve
-from wire import Failure
+from rig.resp import Failure
 
 
 def stored(cluster, rows):

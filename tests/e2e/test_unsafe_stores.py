@@ -14,9 +14,10 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from harness import BINARY, PATIENCE, varve, wait_until
+from harness import PATIENCE, varve, wait_until
 from minio_server import BUCKET, running_minio
 from rig.clocks import Clock
+from rig.nodes import BINARY
 
 STORE = f"s3://{BUCKET}"
 FUSE = Path("/dev/fuse")

@@ -1,1 +1,1 @@
-"""Plumbing that the tests and benchmarks share. It judges nothing."""
+"""Plumbing that the tests and benchmarks share. It judges nothing, and no checker imports it."""
