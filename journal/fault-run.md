@@ -51,7 +51,7 @@ delays no other.
 Wall clocks go wrong by 3 s, 90 s or 2 h, on one node or on all, while the other faults go on. So the
 run is no longer for it, and a node may start cold or take over with a wrong clock. libfaketime was
 tried first, and hung `varve --version` in a recursive `clock_gettime`, probably from jemalloc's
-start-up. `wall_clock.c` is preloaded instead. Pins, tokens and the retention are all judged in real
+start-up. A small shim is preloaded instead. Pins, tokens and the retention are all judged in real
 time, so a step that ages one of them shows.
 
 A step holds the horizon, and a client cannot see a small one. So the limit of two checkpoint intervals

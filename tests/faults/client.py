@@ -6,6 +6,9 @@ import random
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from rig.ports import PORT
+from rig.resp import Failure, await_reply, frame, frames
+
 from .history import (
     ABANDONED,
     LOST,
@@ -18,10 +21,11 @@ from .history import (
     now,
 )
 
-PORT = 7400
 PASSWORD = "only-in-this-network-namespace"
 # Longer than the longest pause and the time allowed for the largest value together.
 PATIENCE_SECONDS = 50
+# Keys are text in the history, with a character for each byte.
+_ENCODING = "latin-1"
 
 Word = str | bytes | int
 _connection_ids = itertools.count()
@@ -33,40 +37,10 @@ class Request(NamedTuple):
     event: Callable[[Call, Any], Exchange]
 
 
-class ErrorReply(NamedTuple):
-    word: str
-    message: str
-
-
-def _encode(words: list[Word]) -> bytes:
-    parts = [b"*%d\r\n" % len(words)]
-    for word in words:
-        data = word if isinstance(word, bytes) else str(word).encode("latin-1")
-        parts += (b"$%d\r\n" % len(data), data, b"\r\n")
-    return b"".join(parts)
-
-
 def _bytes_in(item: Any) -> int:
     if isinstance(item, list):
         return sum(map(_bytes_in, item))
     return len(item) if isinstance(item, bytes) else 0
-
-
-async def _read_reply(stream: asyncio.StreamReader) -> Any:
-    line = await stream.readuntil(b"\r\n")
-    kind, rest = line[:1], line[1:-2]
-    if kind == b":":
-        return int(rest)
-    if kind == b"$":
-        return None if rest == b"-1" else (await stream.readexactly(int(rest) + 2))[:-2]
-    if kind == b"*":
-        return [await _read_reply(stream) for _ in range(int(rest))]
-    if kind == b"-":
-        word, _, message = rest.decode("latin-1").partition(" ")
-        return ErrorReply(word, message)
-    if kind == b"+":
-        return rest
-    raise ValueError(f"not RESP2: {line!r}")
 
 
 class Client:
@@ -92,15 +66,15 @@ class Client:
         """Waits for a node that takes the connection. Returns the recorded events."""
         reader, writer = self._streams or await self._connect()
         sent = turn = now()
-        writer.write(b"".join(_encode(request.words) for request in requests))
+        writer.write(frames((request.words for request in requests), _ENCODING))
         events: list[Exchange] = []
 
         def record(reply: Any) -> None:
             nonlocal turn
             request = requests[len(events)]
             moved = _bytes_in([request.words, reply])
-            error = reply if isinstance(reply, ErrorReply) else ErrorReply("", "")
-            call = Call(self._node, self._id, self._opened, sent, turn, now(), moved, *error)
+            error, _, text = (reply.text if isinstance(reply, Failure) else "").partition(" ")
+            call = Call(self._node, self._id, self._opened, sent, turn, now(), moved, error, text)
             turn = call.done
             events.append(request.event(call, None if call.error else reply))
             self._recorder.add(events[-1])
@@ -117,15 +91,15 @@ class Client:
         finally:
             while len(events) < len(requests):
                 self.hang_up()
-                record(ErrorReply(failure, ""))
+                record(Failure(failure))
         return events
 
     async def _next_reply(self, reader: asyncio.StreamReader) -> Any:
         if self._login_pending:
             self._login_pending = False
-            if (reply := await _read_reply(reader)) != b"OK":
+            if (reply := await await_reply(reader, _ENCODING)) != "OK":
                 return reply
-        return await _read_reply(reader)
+        return await await_reply(reader, _ENCODING)
 
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         while True:
@@ -138,12 +112,13 @@ class Client:
                 continue
             self._id = next(_connection_ids)
             # Not awaited, so that a paused node wakes to find fresh requests in its sockets.
-            self._streams[1].write(_encode(["AUTH", PASSWORD]))
+            self._streams[1].write(frame("AUTH", PASSWORD))
             self._login_pending = True
             return self._streams
 
 
 async def record_stalls(recorder: Recorder) -> None:
+    """Records for ever when this process ran late, which is no fault of the node it asked."""
     beat = SECOND // 50
     while True:
         due = now() + beat

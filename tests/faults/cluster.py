@@ -10,8 +10,12 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
-from . import commands, network
-from .client import PASSWORD, PORT, Client, Request
+from rig.namespaces import inside
+from rig.nodes import serve_command
+from rig.ports import PORT
+
+from . import commands
+from .client import PASSWORD, Client, Request
 from .clocks import WallClocks
 from .history import Info, Mishap, Outage, Recorder, Recovered, now
 from .system import spawn
@@ -60,14 +64,19 @@ class Cluster:
             await asyncio.sleep(0.1)
 
     async def start(self, node: str) -> None:
-        self._running[node] = await spawn(
-            self._directory / f"{node}.log",
-            *(*network.inside(node), *self.clocks.of(node)),
-            *(self._varve, "serve", "--store", self._store, "--name", node),
-            *("--listen", f"{node}:{PORT}", "--password-file", self._password_file),
-            *("--cache-dir", self.cache(node), "--threads", 2),
-            *("--cache-memory", "16MiB", "--cache-disk", "64MiB"),
+        command = serve_command(
+            self._varve,
+            store=self._store,
+            name=node,
+            listen=f"{node}:{PORT}",
+            password_file=self._password_file,
+            cache_dir=self.cache(node),
+            cache_memory="16MiB",
+            cache_disk="64MiB",
+            threads=2,
         )
+        log = self._directory / f"{node}.log"
+        self._running[node] = await spawn(log, *inside(node), *self.clocks.of(node), *command)
         await self.insist(node, commands.info())
 
     async def stop(self, nodes: list[str], how: signal.Signals) -> None:

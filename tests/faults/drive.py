@@ -11,10 +11,25 @@ import sys
 import tempfile
 from pathlib import Path
 
+from rig.nodes import BINARY
+
 from . import commands, judge, load, network, worker
 from .client import Client, record_stalls
 from .cluster import RECOVERY_SECONDS, Cluster, StuckError
-from .history import DOCUMENTS, MIB, RECEIPTS, SECOND, Audit, Mishap, Recorder, Setup, Space, now
+from .history import (
+    DOCUMENTS,
+    MIB,
+    RECEIPTS,
+    ROWS,
+    SECOND,
+    Audit,
+    Mishap,
+    Recorder,
+    Setup,
+    Space,
+    bounds,
+    now,
+)
 from .nemesis import Nemesis
 from .stores import Disk, Minio, record_slow_disk, size_of_files
 from .system import CommandError, call, spawn
@@ -29,8 +44,7 @@ def _parse_options() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
-    binary = os.environ.get("VARVE_BINARY", Path(__file__).resolve().parents[2] / "build/varve")
-    add("--varve", type=Path, default=binary, help="the program")
+    add("--varve", type=Path, default=BINARY, help="the program")
     add("--store", choices=("directory", "minio"), default="directory", help="the kind of store")
     add("--nodes", type=int, choices=range(3, 17), default=3, metavar="N", help="3 to 16")
     add("--readers", type=int, default=200, help="reading connections")
@@ -71,8 +85,8 @@ async def _audit(cluster: Cluster) -> None:
     async def in_time() -> bool:
         return now() < deadline
 
-    for prefix in (RECEIPTS, load.ROWS, load.COLD, DOCUMENTS):
-        if not await load.scan(client, pin.ts, load.bounds(prefix), 2000, between_pages=in_time):
+    for prefix in (RECEIPTS, ROWS, load.COLD, DOCUMENTS):
+        if not await load.scan(client, pin.ts, bounds(prefix), 2000, between_pages=in_time):
             cluster.recorder.add(Mishap("durability", now(), f"cannot scan {prefix} at {pin.ts}"))
             return
     client.hang_up()
@@ -85,7 +99,8 @@ async def _strike_under_load(
 ) -> None:
     processes = -(-options.readers // _READERS_PER_PROCESS)
     shares = {f"readers{n}": len(range(n, options.readers, processes)) for n in range(processes)}
-    # A reader sends 1.5 reads at a time, and a quarter of them are slow.
+    # The mean pause that gives the rate: a reader sends 1.5 reads at a time, and a quarter of
+    # the readers pause eight times as long.
     gap = 1.17 * options.readers / options.rate
     workers = [
         await spawn(
@@ -113,7 +128,7 @@ async def _strike_under_load(
 
 
 async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
-    nodes = await network.create(options.nodes)
+    nodes = network.create(options.nodes)
     recorder.add(Setup(nodes, load.RETENTION, load.CHECKPOINT_INTERVAL))
     data = options.out / "store"
     data.mkdir()
@@ -134,7 +149,6 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
         ),
     )
     cluster = Cluster(recorder, options.varve, url, options.out, nodes)
-    await cluster.clocks.build()
     nemesis = Nemesis(cluster, disk, minio, options.seed)
     nemesis.kinds = [kind for kind in nemesis.kinds if kind.name in (options.only or [kind.name])]
     if not nemesis.kinds:

@@ -19,6 +19,7 @@ SUFFIX = ".jsonl.gz"
 # Each write also puts an empty value under this prefix and its token. The final audit reads those
 # receipts, and so learns whether and when each write committed, even one that got no answer.
 RECEIPTS = "receipt/"
+ROWS = "row/"
 # Values under this prefix are large.
 DOCUMENTS = "document/"
 
@@ -28,6 +29,11 @@ LOST, TIMEOUT, ABANDONED = "LOST", "TIMEOUT", "ABANDONED"
 When = str | int  # "LATEST", "RECENT" or a timestamp.
 Row = tuple[str, int | None, int]  # Key, checksum, version.
 Op = tuple[str, str, int | None]  # Verb, key, and a checksum or CHECK's version.
+
+
+def bounds(prefix: str) -> tuple[str, str]:
+    """Exclusive bounds around the keys with this prefix."""
+    return prefix, prefix + "\xff"
 
 
 def now() -> int:

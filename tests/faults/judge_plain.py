@@ -5,9 +5,19 @@ import collections
 from collections.abc import Iterable
 
 from .findings import Findings
-from .history import Balances, Checkpoint, Count, Digest, Event, Listing, Values, Versions
+from .history import (
+    ROWS,
+    Balances,
+    Checkpoint,
+    Count,
+    Digest,
+    Event,
+    Listing,
+    Values,
+    Versions,
+    bounds,
+)
 from .judge_writes import IN_DOUBT
-from .load import ROWS, bounds
 from .oracle import Oracle, Staircase
 from .timeline import Timeline
 

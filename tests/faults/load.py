@@ -9,22 +9,16 @@ from collections.abc import Awaitable, Callable
 from . import commands
 from .client import Client, Request
 from .commands import Change
-from .history import DOCUMENTS, RECEIPTS, SECOND, Page, Read, Recorder, When, now
+from .history import DOCUMENTS, RECEIPTS, ROWS, SECOND, Page, Read, Recorder, When, bounds, now
 
 RETENTION = 2 * SECOND
 CHECKPOINT_INTERVAL = SECOND // 2
-ROWS = "row/"
 # Rows that the load only writes, so that they are in no memory cache.
 COLD = "cold/"
 PIN_SECONDS = 15
 WRITERS = 48
 # A copy sent this long after the first is still well inside the token's 60 s.
 LAST_COPY = 35 * SECOND
-
-
-def bounds(prefix: str) -> tuple[str, str]:
-    """Exclusive bounds around the keys with this prefix."""
-    return prefix, prefix + "\xff"
 
 
 async def scan(

@@ -9,11 +9,13 @@ from functools import partial
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 from typing import NamedTuple
 
+from rig.ports import PORT
+
 from . import commands, network
-from .client import PORT, Client
+from .client import Client
 from .cluster import Cluster
-from .history import SECOND, Fault, now
-from .load import COLD, bounds
+from .history import SECOND, Fault, bounds, now
+from .load import COLD
 from .stores import Disk, Minio
 
 Effect = contextlib.AbstractAsyncContextManager[None]

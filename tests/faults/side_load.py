@@ -6,8 +6,8 @@ import random
 
 from . import commands, plain_commands
 from .client import Client
-from .history import DOCUMENTS, MIB, SECOND, now
-from .load import COLD, ROWS, Load, row_key
+from .history import DOCUMENTS, MIB, ROWS, SECOND, now
+from .load import COLD, Load, row_key
 
 ACCOUNTS = [f"account/{number}" for number in range(8)]
 _HUGE = DOCUMENTS + "huge"

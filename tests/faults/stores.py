@@ -11,6 +11,8 @@ from asyncio.subprocess import PIPE, Process
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from rig.minio import MinioServer
+
 from .history import SECOND, Recorder, SlowDisk, now
 from .network import HUB, STORE_PORT
 from .system import call, spawn
@@ -30,7 +32,7 @@ def size_of_files(directory: Path) -> int:
 
 
 async def record_slow_disk(recorder: Recorder, path: Path) -> None:
-    """Runs for ever. `path` is beside the store's filesystem, where no dealt fault reaches it."""
+    """Records for ever when the machine's own disk was slow. No fault may reach `path`."""
 
     def sync() -> SlowDisk:
         start = now()
@@ -67,7 +69,7 @@ class Disk:
 
     @contextlib.asynccontextmanager
     async def frozen(self) -> AsyncIterator[None]:
-        """Blocks every change. The freezer outlives a killed run, in order to thaw."""
+        """Blocks every change. A separate process does it, and thaws even if the run is killed."""
         script = 'trap "" PIPE; fsfreeze -f "$0" || exit; echo; read -r _; fsfreeze -u "$0"'
         freezer = await asyncio.create_subprocess_exec(
             "sh", "-c", script, self._path, stdin=PIPE, stdout=PIPE, start_new_session=True
@@ -124,35 +126,12 @@ class Minio:
     @classmethod
     async def start(cls, data: Path, log: Path) -> "Minio":
         """Also points this process's environment, and so every node's, at the server."""
-        user, secret, endpoint = "varve", "only-for-tests", f"{HUB}:{STORE_PORT}"
+        server = MinioServer(HUB, STORE_PORT)
         os.environ.pop("AWS_SESSION_TOKEN", None)
-        os.environ.update(
-            AWS_ENDPOINT_URL=f"http://{endpoint}",
-            AWS_REGION="us-east-1",
-            AWS_ACCESS_KEY_ID=user,
-            AWS_SECRET_ACCESS_KEY=secret,
-            MINIO_ROOT_USER=user,
-            MINIO_ROOT_PASSWORD=secret,
-            MINIO_UPDATE="off",
-            MINIO_BROWSER="off",
-            MINIO_CALLHOME_ENABLE="off",
-            no_proxy=HUB,
-        )
-        process = await spawn(
-            log,
-            "minio",
-            "server",
-            "--certs-dir",
-            data / "certs",
-            "--address",
-            endpoint,
-            data / "s3",
-        )
-        await call(
-            *("curl", "-fsS", "--retry", 60, "--retry-delay", 1, "--retry-all-errors", "-XPUT"),
-            *("--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{user}:{secret}"),
-            *("-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", f"http://{endpoint}/varve"),
-        )
+        os.environ.update(server.client_environment(), AWS_REGION="us-east-1", no_proxy=HUB)
+        (data / "s3/varve").mkdir(parents=True)
+        process = await spawn(log, *server.command(data, "s3"))
+        await asyncio.to_thread(server.wait_until_ready)
         return cls(process)
 
     @contextlib.asynccontextmanager

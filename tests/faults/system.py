@@ -4,6 +4,8 @@ import asyncio
 from asyncio.subprocess import PIPE, STDOUT, Process
 from pathlib import Path
 
+from rig.processes import TIED
+
 
 class CommandError(Exception):
     pass
@@ -23,7 +25,7 @@ async def spawn(log: Path, *command: object) -> Process:
     """Starts a process that the kernel kills when this one ends, however it ends."""
     with log.open("ab") as output:
         return await asyncio.create_subprocess_exec(
-            *("setpriv", "--pdeathsig", "KILL", *map(str, command)),
+            *(*TIED, *map(str, command)),
             stdin=PIPE,
             stdout=output,
             stderr=output,
