@@ -12,13 +12,12 @@ import tempfile
 from dataclasses import asdict
 from pathlib import Path
 
+from rig.namespaces import ISOLATED
+
 from audit import record
 from audit.checker import report
 
 TESTS = Path(__file__).resolve().parents[1]
-# The recorder gets its own users, mounts, network and process ids. So it needs no privilege,
-# can reach nothing but the hosts that it makes, and leaves no process behind.
-ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 
 
 def parse_options() -> argparse.Namespace:

@@ -8,8 +8,9 @@ from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from typing import Any
 
+from rig.processes import wait_for
+
 from audit.record import CLOSED, Journal, Settings, error_word
-from audit.recorder.processes import wait_for
 from audit.recorder.wire import Argument, Command, Connection
 
 # Long enough to see a node miss its 4 s by a wide margin.

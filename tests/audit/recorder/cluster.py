@@ -3,11 +3,14 @@
 import subprocess
 from pathlib import Path
 
+from rig.nodes import serve_command
+from rig.ports import PORT
+
 from audit.record import Journal, Settings
 from audit.recorder.network import Network
 from audit.recorder.node import Node
 from audit.recorder.stores import Directory, Minio
-from audit.recorder.wire import PASSWORD, PORT
+from audit.recorder.wire import PASSWORD
 
 
 class Cluster:
@@ -18,10 +21,6 @@ class Cluster:
         self.data.mkdir()
         self._password = self.data / "password"
         self._password.write_text(PASSWORD)
-        shim = Path(__file__).with_name("wrong_clock.c")
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", shim, "-o", self.data / "wrong_clock.so"], check=True
-        )
 
         names = [f"n{number}" for number in range(settings.nodes)]
         self.network = Network(names)
@@ -43,8 +42,16 @@ class Cluster:
         ).check_returncode()
 
     def make_node(self, name: str, store_url: str, *options: str) -> Node:
-        command = [self.settings.binary, "serve", "--store", store_url, *options]
-        command += ["--password-file", str(self._password), *self.settings.serve_options]
+        command = serve_command(
+            self.settings.binary,
+            *options,
+            *self.settings.serve_options,
+            store=store_url,
+            password_file=self._password,
+            name=name,
+            listen=f"0.0.0.0:{PORT}",
+            threads=2,
+        )
         return Node(name, self.data, command, self.store.environment, self.journal)
 
     def reach(self) -> list[str]:

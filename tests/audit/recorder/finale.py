@@ -6,6 +6,8 @@ from dataclasses import replace
 from itertools import islice
 from signal import SIGKILL, SIGTERM
 
+from rig.processes import wait_for
+
 from audit import keys
 from audit.record import ASIDE, error_word
 from audit.recorder import examples
@@ -14,7 +16,6 @@ from audit.recorder.cluster import Cluster
 from audit.recorder.faults import Faults
 from audit.recorder.network import SPARE
 from audit.recorder.operator import Operator
-from audit.recorder.processes import wait_for
 from audit.recorder.readers import pages, some_keys
 from audit.recorder.tools import ToolUser
 from audit.recorder.watchers import Historian

@@ -4,12 +4,13 @@ import time
 from dataclasses import replace
 from signal import SIGTERM
 
+from rig.ports import HTTP_OFFSET, PORT
+from rig.processes import http_status, wait_for
+
 from audit import keys
 from audit.record import ASIDE, LATECOMER, error_word
 from audit.recorder.client import Client, World
 from audit.recorder.cluster import Cluster
-from audit.recorder.processes import http_status, wait_for
-from audit.recorder.wire import PORT
 
 
 class Latecomer:
@@ -46,4 +47,4 @@ class Latecomer:
         self._node.stop(SIGTERM)
 
     def _probe(self, path: str) -> int | None:
-        return http_status(self._address, PORT + 2000, path)
+        return http_status(self._address, PORT + HTTP_OFFSET, path)

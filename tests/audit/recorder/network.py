@@ -7,13 +7,15 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
+
+from rig.namespaces import inside, route_between
+from rig.ports import PEER_OFFSET, PORT
 
 from audit.record import LATECOMER
 
 STORE = "store"
 SPARE = "spare"
-PEER_PORT = 8400
+PEER_PORT = PORT + PEER_OFFSET
 
 
 class Network:
@@ -22,15 +24,7 @@ class Network:
         self.addresses = {name: f"10.214.{number}.2" for number, name in enumerate(names)}
         self._rules: list[str] = []
         self._lock = threading.Lock()
-        subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        for name, address in self.addresses.items():
-            _add_host(name, address)
-
-    @staticmethod
-    def enter(host: str) -> list[str]:
-        """The start of a command line that runs on that host."""
-        return ["nsenter", f"--net=/run/netns/{host}"]
+        route_between(self.addresses)
 
     @contextmanager
     def cut(self, host: str, others: list[str], way: str) -> Iterator[None]:
@@ -47,7 +41,7 @@ class Network:
     @contextmanager
     def narrow(self, host: str, way: str, megabits: int) -> Iterator[None]:
         """Limits its traffic with peers, going `in` or `both` ways. Clients and the store pass."""
-        ends = [([], f"to-{host}"), (self.enter(host), "eth0")][: 2 if way == "both" else 1]
+        ends = [([], f"to-{host}"), (inside(host), "eth0")][: 2 if way == "both" else 1]
         for enter, device in ends:
             peers = f"filter add dev {device} parent 1: protocol ip u32 match ip"
             script = f"""qdisc add dev {device} root handle 1: htb
@@ -68,17 +62,3 @@ class Network:
             chain = "\n".join(["type filter hook forward priority 0", *self._rules])
             script = f"flush ruleset\ntable ip audit {{\nchain cuts {{\n{chain}\n}}\n}}\n"
             subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
-
-
-def _add_host(name: str, address: str) -> None:
-    router = address.removesuffix("2") + "1"
-    outside = f"""netns add {name}
-        link add to-{name} type veth peer name eth0 netns {name}
-        address add {router}/24 dev to-{name}
-        link set to-{name} up"""
-    inside = f"""link set lo up
-        address add {address}/24 dev eth0
-        link set eth0 up
-        route add default via {router}"""
-    subprocess.run(["ip", "-batch", "-"], input=outside, text=True, check=True)
-    subprocess.run([*Network.enter(name), "ip", "-batch", "-"], input=inside, text=True, check=True)

@@ -10,10 +10,12 @@ import threading
 import time
 from pathlib import Path
 
+from rig.clocks import Clock
+from rig.processes import Process, flags
+
 from audit.record import Journal
-from audit.recorder.processes import PATIENCE, Process, launch
+from audit.recorder.processes import PATIENCE, launch
 from audit.recorder.stores import damage_file
-from audit.recorder.wire import PORT
 
 CACHE_FATES = ("kept", "old", "damaged", "empty")
 # The only variable that nodes inherit. It switches on a bug in a build for tests.
@@ -31,28 +33,26 @@ class Node:
         self._old_cache = data / f"{name}-old-cache"
         self._environment = environment
         self._journal = log
+        self._clock = Clock(data / f"{name}-clock")
         # The caches are far smaller than the data, so that reads go to disks, peers and the store.
-        self._command = [
-            *command,
-            *("--name", name, "--listen", f"0.0.0.0:{PORT}", "--threads", "2"),
-            *("--cache-dir", str(self._cache), "--cache-disk", "48MiB", "--cache-memory", "1MiB"),
-        ]
+        caches = {"cache_dir": self._cache, "cache_disk": "48MiB", "cache_memory": "1MiB"}
+        self._command = [*command, *flags(caches)]
 
     def start(self, clock_error: int = 0) -> None:
+        """Its wall clock is `clock_error` seconds ahead."""
         environment = dict(self._environment)
         environment[PLANTED_BUG] = os.environ.get(PLANTED_BUG, "")
-        if clock_error:
-            environment["LD_PRELOAD"] = str(self._data / "wrong_clock.so")
-            environment["AUDIT_CLOCK_ERROR"] = str(clock_error)
+        self._clock.set_wall_error(clock_error)
+        command = [*self._clock.prefix, *self._command] if clock_error else self._command
         self._journal.event("start", node=self.name, clock_error=clock_error)
         log = self._data.parent / f"{self.name}.log"
-        self.process = launch(self.name, self._command, environment, log)
+        self.process = launch(self.name, command, environment, log)
         self._signal: tuple[str, float] | None = None
         self._watcher = threading.Thread(target=self._note_exit, daemon=True)
         self._watcher.start()
 
     def revive(self) -> None:
-        """Starts it again if it has exited, as a service manager would. The exit is judged."""
+        """Starts it again if it has exited. The exit is in the record, for the checker to judge."""
         if not self._watcher.is_alive():
             self.start()
 

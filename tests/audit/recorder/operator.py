@@ -6,13 +6,15 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from rig.ports import HTTP_OFFSET, PORT
+from rig.processes import http_status, wait_for
+
 from audit import keys
 from audit.record import BACKLOG, error_word
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
-from audit.recorder.processes import http_status, wait_for
 from audit.recorder.readers import some_keys
-from audit.recorder.wire import PORT, Argument, Command, Connection
+from audit.recorder.wire import Argument, Command, Connection
 
 
 def _leave(connection: Connection | None, commands: Sequence[Command]) -> None:
@@ -103,7 +105,7 @@ class Operator(Client):
         self.world.journal.event("livez", node=node, since=since, status=status)
 
     def probe(self, node: str, path: str) -> int | None:
-        return http_status(self.world.hosts[node], PORT + 2000, path)
+        return http_status(self.world.hosts[node], PORT + HTTP_OFFSET, path)
 
     def probe_roles(self) -> None:
         """Asks each node for /readyz/follower, between two INFOs."""

@@ -7,6 +7,8 @@ from contextlib import ExitStack, nullcontext
 from functools import partial
 from signal import SIGINT, SIGKILL, SIGTERM
 
+from rig.processes import wait_for
+
 from audit.recorder.client import World
 from audit.recorder.cluster import Cluster
 from audit.recorder.faults import WAYS, Fault, Faults
@@ -14,7 +16,6 @@ from audit.recorder.flood import Flood
 from audit.recorder.latecomer import Latecomer
 from audit.recorder.node import CACHE_FATES
 from audit.recorder.operator import Operator
-from audit.recorder.processes import wait_for
 
 Scene = Callable[[], None]
 

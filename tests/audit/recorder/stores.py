@@ -7,8 +7,11 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
+from rig.minio import MinioServer
+from rig.processes import wait_for
+
 from audit.recorder.network import STORE, Network
-from audit.recorder.processes import http_status, launch, paused, wait_for
+from audit.recorder.processes import launch, paused
 
 
 def damage_file(path: Path, rng: random.Random) -> None:
@@ -78,14 +81,9 @@ class Minio:
 
     def __init__(self, data: Path, binary: str, network: Network) -> None:
         self._data = data
-        self._binary = binary
         self._network = network
-        self._address = network.addresses[STORE]
-        self.environment = {
-            "AWS_ENDPOINT_URL": f"http://{self._address}:9000",
-            "AWS_ACCESS_KEY_ID": "audit",
-            "AWS_SECRET_ACCESS_KEY": "audit-secret",
-        }
+        self._server = MinioServer(network.addresses[STORE], program=binary)
+        self.environment = self._server.client_environment()
         (data / "minio/audit").mkdir(parents=True)
         self._start()
 
@@ -112,15 +110,7 @@ class Minio:
         self._start()
 
     def _start(self) -> None:
-        environment = {
-            "HOME": str(self._data),
-            "MINIO_ROOT_USER": self.environment["AWS_ACCESS_KEY_ID"],
-            "MINIO_ROOT_PASSWORD": self.environment["AWS_SECRET_ACCESS_KEY"],
-            "MINIO_FS_OSYNC": "on",
-            "MINIO_BROWSER": "off",
-            "MINIO_UPDATE": "off",
-        }
-        command = [self._binary, "server", "--quiet", str(self._data / "minio")]
-        self._process = launch(STORE, command, environment, self._data.parent / "minio.log")
-        if not wait_for(lambda: http_status(self._address, 9000, "/minio/health/cluster") == 200):
-            raise TimeoutError("MinIO did not start")
+        command = self._server.command(self._data, "minio", MINIO_FS_OSYNC="on")
+        log = self._data.parent / "minio.log"
+        self._process = launch(STORE, command, {"HOME": str(self._data)}, log)
+        self._server.wait_until_ready()

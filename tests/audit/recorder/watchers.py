@@ -2,11 +2,12 @@
 
 import time
 
+from rig.ports import HTTP_OFFSET, PORT
+from rig.processes import http_status
+
 from audit import keys
 from audit.recorder.client import PATIENT, Client, World
-from audit.recorder.processes import http_status
 from audit.recorder.readers import some_keys
-from audit.recorder.wire import PORT
 
 
 class Sentry(Client):
@@ -39,7 +40,7 @@ class Sentry(Client):
     def _health(self) -> None:
         self.info()
         sent = time.monotonic()
-        ready = http_status(self.world.hosts[self._node], PORT + 2000, "/readyz")
+        ready = http_status(self.world.hosts[self._node], PORT + HTTP_OFFSET, "/readyz")
         self.world.journal.event("readyz", node=self._node, sent=sent, status=ready)
 
 

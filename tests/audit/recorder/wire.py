@@ -7,17 +7,21 @@ from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
+from rig.ports import PORT
+from rig.resp import Failure, frames, read_reply
+
 from audit.record import CLOSED, SILENCE, Journal, Request, abridge
 
-PORT = 7400
 PASSWORD = "audit"
+# Keys are text in the record, with a character for each byte.
+_ENCODING = "latin-1"
 
 Argument = str | bytes | int
 Command = Sequence[Argument]
 
 
 def as_bytes(argument: Argument) -> bytes:
-    return argument if isinstance(argument, bytes) else str(argument).encode("latin-1")
+    return argument if isinstance(argument, bytes) else str(argument).encode(_ENCODING)
 
 
 class Connection:
@@ -49,13 +53,10 @@ class Connection:
 
     def send(self, commands: Sequence[Command]) -> None:
         encoded = [[as_bytes(argument) for argument in command] for command in commands]
-        frames = b"".join(
-            b"*%d\r\n" % len(command) + b"".join(b"$%d\r\n%b\r\n" % (len(a), a) for a in command)
-            for command in encoded
-        )
+        data = frames(encoded)
         sent = time.monotonic()
         try:
-            self._socket.sendall(frames)
+            self._socket.sendall(data)
         except OSError as error:
             self._fail(error)
         written = time.monotonic()
@@ -87,32 +88,21 @@ class Connection:
     def _next_reply(self) -> Any:
         try:
             if not self.broken:
-                return self._parse()
+                return _as_recorded(read_reply(self._reader, _ENCODING))
         except OSError as error:
             self._fail(error)
         return {"error": self._failure}
 
-    def _parse(self) -> Any:
-        line = self._reader.readline()
-        if not line.endswith(b"\r\n"):
-            raise ConnectionResetError
-        kind, rest = line[:1], line[1:-2]
-        if kind == b"_" or (kind in b"$*" and rest == b"-1"):
-            return None
-        if kind in b"$=":
-            data = self._reader.read(int(rest) + 2)
-            if len(data) < int(rest) + 2:
-                raise ConnectionResetError
-            return parse_info(data) if b"\r\nvarve_role:" in data[:999] else abridge(data[:-2])
-        if kind == b":":
-            return int(rest)
-        if kind in b"*%":
-            return [self._parse() for _ in range(int(rest) * (2 if kind == b"%" else 1))]
-        if kind == b"+":
-            return rest.decode("latin-1")
-        if kind == b"-":
-            return {"error": rest.decode("latin-1")}
-        raise ValueError(f"{self.node} sent a reply that is not RESP: {line!r}")
+
+def _as_recorded(reply: Any) -> Any:
+    """A map becomes a flat list, so that RESP2 and RESP3 leave the same record."""
+    if isinstance(reply, bytes):
+        return parse_info(reply) if b"\r\nvarve_role:" in reply[:999] else abridge(reply)
+    if isinstance(reply, list):
+        return [_as_recorded(item) for item in reply]
+    if isinstance(reply, dict):
+        return [_as_recorded(item) for pair in reply.items() for item in pair]
+    return {"error": reply.text} if isinstance(reply, Failure) else reply
 
 
 def parse_info(text: bytes) -> list[tuple[str, str | int]]:
