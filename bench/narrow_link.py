@@ -18,16 +18,17 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+
+from rig.minio import MinioServer
+from rig.namespaces import ISOLATED, inside, route_between
+from rig.nodes import serve_command
+from rig.processes import spawn
+
 LEADER, OTHERS = "10.214.1.2", "10.214.2.2"
-ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 SECRET = "narrow-link"
-ENVIRONMENT = {
-    "AWS_ACCESS_KEY_ID": SECRET,
-    "AWS_SECRET_ACCESS_KEY": SECRET,
-    "AWS_ENDPOINT_URL": f"http://{OTHERS}:9000",
-    "VARVE_STORE": "s3://bucket/run",
-    "no_proxy": "*",
-}
+MINIO = MinioServer(OTHERS)
+ENVIRONMENT = {**MINIO.client_environment(), "VARVE_STORE": "s3://bucket/run", "no_proxy": "*"}
 JOB = {
     "--seed": 1,
     "--rows": 1_000_000,
@@ -44,22 +45,6 @@ def run(*words: object) -> str:
     return subprocess.run(
         [str(w) for w in words], check=True, capture_output=True, text=True
     ).stdout
-
-
-def add_host(address: str, link: str) -> list[str]:
-    """Joins a new namespace to this one, the router. Gives the words that run a program in it."""
-    holder = subprocess.Popen(["unshare", "--net", "sleep", "inf"])
-    while Path(f"/proc/{holder.pid}/ns/net").samefile("/proc/self/ns/net"):
-        time.sleep(0.01)
-    inside = ["nsenter", "--net", f"--target={holder.pid}"]
-    router = address.removesuffix("2") + "1"
-    run(*f"ip link add {link} mtu 60000 type veth peer eth0 mtu 60000 netns {holder.pid}".split())
-    for place, device, own in ((["env"], link, router), (inside, "eth0", address)):
-        run(*place, "ip", "address", "add", f"{own}/24", "dev", device)
-        run(*place, "ip", "link", "set", device, "up")
-    run(*inside, "ip", "link", "set", "lo", "up")
-    run(*inside, "ip", "route", "add", "default", "via", router)
-    return inside
 
 
 def until_it_works(*words: object) -> None:
@@ -79,7 +64,7 @@ def watch_queue(job: subprocess.Popen[bytes]) -> list[tuple[float, int, int]]:
         assert tc.stdin
         assert tc.stdout
         while job.poll() is None:
-            tc.stdin.write(b"qdisc show dev out\n")
+            tc.stdin.write(b"qdisc show dev to-others\n")
             [queue] = json.loads(tc.stdout.readline())
             samples.append((time.time(), queue["bytes"], queue["backlog"]))
             time.sleep(0.005)
@@ -104,31 +89,33 @@ def measure(options: argparse.Namespace, job_options: list[str], home: Path) -> 
     (home / "password").write_text(SECRET)
     (home / "store/bucket").mkdir(parents=True)
     os.environ.update(ENVIRONMENT, VARVE_PASSWORD_FILE=str(home / "password"))
-    leader, others = add_host(LEADER, "in"), add_host(OTHERS, "out")
-    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    # On the router, since a sender's own queue would hold its sockets back.
+    route_between({"leader": LEADER, "others": OTHERS}, mtu=60000)
+    leader, others = inside("leader"), inside("others")
+    # The queue is on the router. In the leader's own host, the kernel would slow its sockets
+    # before the queue grew deep.
     shape = f"tbf rate {options.link}mbps burst 128k limit {options.queue}k"
-    run(*f"tc qdisc add dev out root {shape}".split())
+    run(*f"tc qdisc add dev to-others root {shape}".split())
 
-    def start(name: str, *words: object) -> None:
-        with (home / f"{name}.log").open("w") as log:
-            subprocess.Popen([str(word) for word in words], stdout=log, stderr=log)
-
-    minio = [
-        f"MINIO_ROOT_USER={SECRET}",
-        f"MINIO_ROOT_PASSWORD={SECRET}",
-        f"MINIO_FS_OSYNC={'on' if options.sync else 'off'}",
-        "MINIO_IDLE_TIMEOUT=2s",
-        "MINIO_API_DELETE_CLEANUP_INTERVAL=5s",
-        "MINIO_UPDATE=off",
-    ]
-    start("minio", *others, "env", *minio, "minio", "server", "--quiet", home / "store")
+    minio = MINIO.command(
+        home,
+        "store",
+        MINIO_FS_OSYNC="on" if options.sync else "off",
+        MINIO_IDLE_TIMEOUT="2s",
+        MINIO_API_DELETE_CLEANUP_INTERVAL="5s",
+    )
+    spawn([*others, *minio], home / "minio.log")
     until_it_works(*others, options.varve, "init", "--retention=1m")
     # The follower has no clients and no disk cache, so it copies no tables from the leader.
     for name, host, address, disk in (("a", leader, LEADER, "2GiB"), ("b", others, OTHERS, "0")):
-        flags = [f"--name={name}", f"--listen={address}:7400", f"--cache-dir={home / name}"]
-        flags += [f"--cache-disk={disk}", f"--threads={2 if host is leader else 1}"]
-        start(name, *host, options.varve, "serve", *flags)
+        serve = serve_command(
+            options.varve,
+            name=name,
+            listen=f"{address}:7400",
+            cache_dir=home / name,
+            cache_disk=disk,
+            threads=2 if host is leader else 1,
+        )
+        spawn([*host, *serve], home / f"{name}.log")
         until_it_works(*others, options.varve, "status", f"--node={address}:7400")
         time.sleep(2)
 

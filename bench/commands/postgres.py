@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from .rig import Rig, free_port
+from .rig import Rig
 from .timing import Timing
 
 _USER = "nobody" if os.geteuid() == 0 else None  # It refuses to run as root.
@@ -16,7 +16,7 @@ class Postgres:
         self._rig = rig
         self._programs = programs
         self._home = rig.directory / "postgres"
-        self._port = free_port()
+        self._port = rig.ports.take()
         self._home.mkdir()
         if _USER:
             rig.setup.plan.directory.chmod(0o755)

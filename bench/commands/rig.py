@@ -1,7 +1,6 @@
 """Three nodes with a serving thread each, a Redis beside them, and ways to time and check both."""
 
 import contextlib
-import socket
 import statistics
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
@@ -10,7 +9,9 @@ from pathlib import Path
 from time import perf_counter
 from typing import Any
 
-from scale.cluster import Cluster, flags, new_cluster, wait_until
+from rig.ports import Ports
+from rig.processes import flags
+from scale.cluster import Cluster, new_cluster, wait_until
 from scale.plan import Plan
 
 from .data import Data, Rows, flat, pieces
@@ -37,13 +38,8 @@ def each(commands: Iterable[Command]) -> Pipelines:
     return [[command] for command in commands]
 
 
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
-
-
-def _start_redis(setup: Setup, directory: Path, cleanup: contextlib.ExitStack) -> Wire:
-    port, log = free_port(), directory / "redis.log"
+def _start_redis(setup: Setup, directory: Path, port: int, cleanup: contextlib.ExitStack) -> Wire:
+    log = directory / "redis.log"
     log.touch()
     options = f"--bind 127.0.0.1 --port {port} --appendonly yes --appendfsync always".split()
     options += ["--auto-aof-rewrite-percentage", "0", "--save", "", "--logfile", str(log)]
@@ -55,7 +51,7 @@ def _start_redis(setup: Setup, directory: Path, cleanup: contextlib.ExitStack) -
 
 
 class Rig:
-    """Requests go to a follower. Its plain reads are at RECENT, so that they show its own work."""
+    """Requests go to a follower. Its plain reads are at RECENT, so they never ask the leader."""
 
     def __init__(self, setup: Setup, cluster: Cluster, cleanup: contextlib.ExitStack) -> None:
         self.setup = setup
@@ -65,7 +61,8 @@ class Rig:
         self.data = Data(setup.seed)
         self.size = setup.plan.keys
         self.stopwatch = Stopwatch(cluster.follower.address, cleanup)
-        self.redis = _start_redis(setup, self.directory, cleanup)
+        self.ports = cleanup.enter_context(contextlib.closing(Ports()))
+        self.redis = _start_redis(setup, self.directory, self.ports.take(), cleanup)
         self.varve = Wire(cluster.follower.address)
         self.varve("READONLY")
         self._started_ts = self.varve("NOW")
@@ -86,7 +83,7 @@ class Rig:
         wait_until(lambda: all(node.has_adopted(number) for node in nodes), "the pickups")
 
     def layers(self) -> Iterator[str]:
-        """Moves what is loaded from one layer to the next."""
+        """Yields while the loaded rows are in memory, and again once they are in a checkpoint."""
         cut = self.cluster.follower.info()["varve_checkpoint_ts"]
         check("whether the rows are all in ingest", cut <= self._started_ts, True)
         yield "ingest"

@@ -8,8 +8,8 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
+from rig.nodes import BINARY
 from scale.cluster import Node
-from scale.plan import BINARY
 
 from .data import Rows, pieces
 from .postgres import Postgres

@@ -1,4 +1,4 @@
-"""A connection that does no work for each word while it is timed: that comes before and after."""
+"""A connection for timing. Requests are framed before the clock runs, and replies parsed after."""
 
 import select
 import socket
@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import hiredis
+from rig import resp
 
 Command = Sequence[object]
 
@@ -15,13 +16,7 @@ _PATIENCE_S = 120
 
 def frames(commands: Iterable[Command]) -> bytes:
     """A pipeline. It ends with an ECHO, so that the end of the replies shows without parsing."""
-    parts = []
-    for command in commands:
-        parts.append(b"*%d\r\n" % len(command))
-        for word in command:
-            data = word if isinstance(word, bytes) else str(word).encode()
-            parts.append(b"$%d\r\n%b\r\n" % (len(data), data))
-    return b"".join([*parts, b"*2\r\n$4\r\nECHO\r\n", _MARK])
+    return resp.frames(commands) + b"*2\r\n$4\r\nECHO\r\n" + _MARK
 
 
 def parse(received: list[bytes]) -> list[Any]:

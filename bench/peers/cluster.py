@@ -1,10 +1,7 @@
 """What the three nodes of any system have in common: cores, ports, files and processes."""
 
-import contextlib
 import os
-import random
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -12,11 +9,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, ClassVar
 
-ROOT = Path(__file__).resolve().parents[2]
+from rig.nodes import ROOT
+from rig.ports import LOOPBACK, Ports
+from rig.processes import Process, spawn
+
 BUILD = ROOT / "build"
 NODES = range(3)
 CORES_PER_NODE = 4
-HOST = "127.0.0.1"
+HOST = LOOPBACK
 
 
 @dataclass(frozen=True)
@@ -39,14 +39,6 @@ class Setup:
 
 def on_cores(cores: list[int], *command: object) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)]
-
-
-def free_port() -> int:
-    """Below the range that outgoing connections draw from, so that none takes it meanwhile."""
-    while True:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind((HOST, port := random.randrange(10_000, 32_000)))
-            return port
 
 
 def wait_until(what: str, condition: Callable[[], object]) -> None:
@@ -79,8 +71,9 @@ class Cluster:
         self.setup = setup
         self.directory = directory
         self.programs = setup.programs / self.name / "bin"
-        self.ports = [free_port() for _ in NODES]
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._reserved = Ports()
+        self.ports = [self._reserved.take() for _ in NODES]
+        self._processes: list[Process] = []
 
     def start(self) -> None:
         raise NotImplementedError
@@ -99,17 +92,11 @@ class Cluster:
         return home
 
     def spawn(self, node: int, *command: object) -> None:
-        with (self.directory / f"node{node}.log").open("a") as log:
-            self._processes.append(
-                subprocess.Popen(
-                    on_cores(self.setup.node_cores(node), *command),
-                    cwd=self.directory,
-                    stdout=log,
-                    stderr=log,
-                    user=self.user,
-                    process_group=0,
-                )
-            )
+        pinned = on_cores(self.setup.node_cores(node), *command)
+        log = self.directory / f"node{node}.log"
+        self._processes.append(
+            spawn(pinned, log, tied=False, cwd=self.directory, user=self.user, process_group=0)
+        )
 
     def run(self, *command: object) -> str:
         words = list(map(str, command))

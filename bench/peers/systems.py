@@ -8,13 +8,16 @@ from typing import Any
 
 import pymongo
 import redis
+from rig.nodes import serve_command
+from rig.ports import PEER_OFFSET
 
-from cluster import BUILD, CORES_PER_NODE, HOST, NODES, Cluster, free_port, wait_until
+from cluster import BUILD, CORES_PER_NODE, HOST, NODES, Cluster, wait_until
 
 CACHE_GIB = 4
 
 
 def flags(settings: dict[str, object]) -> list[str]:
+    """Keeps the names as they are, since some peers want underscores."""
     return [f"--{name}={value}" for name, value in settings.items()]
 
 
@@ -35,13 +38,11 @@ class Varve(Cluster):
                 "store": store,
                 "name": f"node{node}",
                 "listen": f"{HOST}:{self.ports[node]}",
-                "peer-listen": f"{HOST}:{free_port()}",
-                "http-listen": f"{HOST}:{free_port()}",
                 "threads": CORES_PER_NODE,
                 "cache-memory": f"{CACHE_GIB}GiB",
                 "cache-disk": 0,
             }
-            self.spawn(node, self.setup.varve, "serve", *flags(settings))
+            self.spawn(node, *serve_command(self.setup.varve, **settings))
         wait_until("the nodes", lambda: all(ask(port, "NOW") for port in self.ports))
         self.find_leader(lambda port: ask(port, "INFO")["varve_role"] == "leader")
 
@@ -235,7 +236,7 @@ class Etcd(Cluster):
     reads_the_past = True
 
     def start(self) -> None:
-        self.members = [(port, f"http://{HOST}:{free_port()}") for port in self.ports]
+        self.members = [(port, f"http://{HOST}:{port + PEER_OFFSET}") for port in self.ports]
         self.serve()
 
     def settle(self) -> None:

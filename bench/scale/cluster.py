@@ -1,10 +1,8 @@
 """Nodes on loopback over a directory store, which a benchmark may watch, kill and restart."""
 
 import contextlib
-import random
 import re
 import shutil
-import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -12,62 +10,42 @@ from pathlib import Path
 from typing import Any
 
 import redis
+from rig.nodes import BINARY, LocalNode
+from rig.ports import LOOPBACK, Ports
+from rig.processes import flags, wait_for
 
-from .plan import BINARY, Plan
+from .plan import Plan
 
 Options = Mapping[str, object]
 
 PATIENCE_S = 120
-# A loopback address of this run's own, so that no other run takes a port that it found free.
-HOST = "127.{}.{}.{}".format(*random.sample(range(1, 255), 3))
-
-
-def flags(options: Options) -> list[str]:
-    return [f"--{name}={value}" for name, value in options.items()]
 
 
 def wait_until(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"gave up waiting for {what}")
-        time.sleep(0.001)
+    if not wait_for(condition, PATIENCE_S, every=0.001):
+        raise TimeoutError(f"gave up waiting for {what}")
 
 
-def _free_port() -> int:
-    """With its peer and HTTP ports, and below those that outgoing connections take."""
-    while True:
-        port = random.randrange(16_000, 17_000)
-        with contextlib.suppress(OSError):
-            for offset in (0, 1000, 2000):
-                socket.create_server((HOST, port + offset)).close()
-            return port
-
-
-class Node:
+class Node(LocalNode):
     def __init__(self, directory: Path, name: str, options: Options) -> None:
-        self._port = _free_port()
-        self.address = f"{HOST}:{self._port}"
-        self._log = directory / f"{name}.log"
-        self._flags = flags(
-            {"store": directory / "store", "name": name, "listen": self.address, **options}
-        )
-        self._client: Any = redis.Redis(HOST, self._port, socket_timeout=PATIENCE_S)
-        self._process: subprocess.Popen[bytes] | None = None
+        self._ports = Ports()
+        port = self._ports.take()
+        super().__init__(directory, name, port, {"store": directory / "store", **options})
+        self._client: Any = redis.Redis(LOOPBACK, port, socket_timeout=PATIENCE_S)
 
     def start(self) -> float:
         """Gives the seconds until the node answered a LATEST read."""
         began = time.monotonic()
-        with self._log.open("wb") as log:
-            self._process = subprocess.Popen([BINARY, "serve", *self._flags], stderr=log)
+        self.log_file.unlink(missing_ok=True)
+        self.launch()
         wait_until(self._listens, f"{self.address} to listen")
         wait_until(self._answers, f"{self.address} to answer")
         return time.monotonic() - began
 
     def kill(self) -> None:
-        if self._process:
-            self._process.kill()
-            self._process.wait()
+        if self.process:
+            self.process.kill()
+            self.process.wait()
         self._client.connection_pool.disconnect()
 
     def call(self, *words: object) -> Any:
@@ -81,17 +59,17 @@ class Node:
 
     def take_peak_memory(self) -> int:
         """The most bytes that were resident since the last call, by the kernel's count."""
-        assert self._process
-        process = Path("/proc") / str(self._process.pid)
+        assert self.process
+        process = Path("/proc") / str(self.process.pid)
         kibibytes = re.findall(r"VmHWM:\s*(\d+)", (process / "status").read_text())[0]
         (process / "clear_refs").write_text("5")
         return int(kibibytes) * 1024
 
     def _listens(self) -> bool:
-        assert self._process
-        if self._process.poll() is not None:
-            raise RuntimeError(f"a node exited:\n{self._log.read_text()}")
-        return f"to clients at {self.address}" in self._log.read_text()
+        assert self.process
+        if self.process.poll() is not None:
+            raise RuntimeError(f"a node exited:\n{self.log()}")
+        return f"to clients at {self.address}" in self.log()
 
     def _answers(self) -> bool:
         with contextlib.suppress(redis.ResponseError):

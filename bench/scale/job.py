@@ -9,9 +9,11 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from .cluster import Cluster, Options, flags
+from rig.nodes import BINARY
+from rig.processes import flags
+
+from .cluster import Cluster, Options
 from .figures import Figure
-from .plan import BINARY
 
 Report = dict[str, Any]
 

@@ -8,10 +8,12 @@ import subprocess
 import time
 from dataclasses import dataclass
 
+from rig.nodes import BINARY
+
 from .cluster import Cluster, new_cluster, wait_until
 from .figures import Figure, Figures
 from .job import Job, Report, start_job, wrong_answers
-from .plan import BINARY, GIB, MIB, Plan
+from .plan import GIB, MIB, Plan
 
 ROWS = 40_000_000
 ROWS_FOR_EACH_DOCUMENT = 1000

@@ -1,10 +1,7 @@
 """Where a benchmark runs, and at what part of its full size."""
 
-import os
 from dataclasses import dataclass
 from pathlib import Path
-
-BINARY = Path(os.environ.get("VARVE_BINARY", Path(__file__).parents[2] / "build" / "varve"))
 
 MIB = 2**20
 GIB = 2**30

@@ -3,8 +3,10 @@
 import shutil
 import subprocess
 
+from rig.nodes import BINARY
+
 from .figures import Figure, Figures
-from .plan import BINARY, Plan
+from .plan import Plan
 
 AT_MOST = {
     "wrong answers": 0,
