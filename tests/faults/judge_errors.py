@@ -153,10 +153,12 @@ class ErrorJudge:
             return _may_write(event) and Need.ROOM in lacks
         if isinstance(event, Info) or call.done - min(call.sent, trouble.start) < _LEAST_PATIENCE:
             return False
-        if call.error == "LAGGING":
-            return bool(lacks & self._needs_to_be_fresh(event))
         if call.error == "UNAVAILABLE":
             return _leaves_unavailable(trouble, event)
+        if "missing" in call.message:
+            return False  # No fault loses an object.
+        if call.error == "LAGGING":
+            return bool(lacks & self._needs_to_be_fresh(event))
         refusals = ("NOLEADER", "OVERLOADED", "UNKNOWN")
         return call.error in refusals and _may_write(event) and Need.LEADER in lacks
 
