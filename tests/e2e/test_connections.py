@@ -212,12 +212,17 @@ def test_values_are_not_fetched_until_there_is_room(start_node, connect):
     for key, reader in readers.items():
         assert reader("SET", key, values[key]) == "OK"
     before = node.info()["varve_store_read_bytes"]
+    began = time.monotonic()
     for key, reader in readers.items():
         reader.send(frame("GET", key))
     wait_until(lambda: node.info()["varve_waiting_reads"] > 0)
+    # Until the store first answers, no bytes would have been read in any case.
+    assert select.select([reader.socket for reader in readers.values()], [], [], PATIENCE)[0]
     assert node.info()["varve_store_read_bytes"] - before < len(values) * 5 * MIB
     with ThreadPoolExecutor(len(readers)) as pool:
         assert list(pool.map(Wire.read, readers.values())) == list(values.values())
+    # At most three values fit at once, so the twelve wait for the store four times over.
+    assert time.monotonic() - began >= 4 * 0.3
     assert node.info()["varve_store_read_bytes"] - before < (len(values) + 1) * 5 * MIB
     wait_until(lambda: node.info()["varve_buffer_bytes"] == 0)
 
