@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace varve {
+
+struct HedgeTuning {
+  // What a request is taken to need until some have been timed.
+  Duration first_guess = 100ms;
+  // No hedge goes sooner than this, however quick the answers are.
+  Duration least_patience = 20ms;
+  // Each hedge is paid for by this many answers, which bounds the load that hedges add.
+  int answers_per_hedge = 20;
+  // How many unused hedges may be saved up.
+  int most_saved = 10;
+};
+
+// Decides when a request is slow enough to hedge, which is to send a second copy and take the first
+// answer. It learns the usual time as TCP does for a resend (RFC 6298). Not thread-safe.
+class HedgeTimer {
+ public:
+  explicit HedgeTimer(HedgeTuning tuning = {}) : tuning_(tuning) {}
+
+  // How long to wait for the first copy.
+  Duration patience() const { return std::max(mean_ + 4 * deviation_, tuning_.least_patience); }
+
+  void Record(Duration took) {
+    deviation_ += (std::chrono::abs(took - mean_) - deviation_) / 4;
+    mean_ += (took - mean_) / 8;
+    credit_ = std::min(credit_ + 1, most_credit());
+  }
+
+  // Pays for one hedge. False if there have been too many, as when every request is slow.
+  bool Spend() {
+    if (credit_ < tuning_.answers_per_hedge) return false;
+    credit_ -= tuning_.answers_per_hedge;
+    return true;
+  }
+
+ private:
+  int most_credit() const { return tuning_.most_saved * tuning_.answers_per_hedge; }
+
+  HedgeTuning tuning_;
+  Duration mean_ = tuning_.first_guess;
+  Duration deviation_ = tuning_.first_guess / 4;
+  int credit_ = most_credit();  // In answers.
+};
+
+}  // namespace varve
