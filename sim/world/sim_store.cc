@@ -12,6 +12,11 @@ constexpr Duration kDeleteSyncDelay = 30s;
 
 Error Unavailable() { return {ErrorCode::kUnavailable, "the simulated store did not answer"}; }
 
+uint64_t Footprint(const Bytes& object) {
+  constexpr uint64_t kBlockBytes = 4 * kKiB;
+  return (object.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
 Bytes Flipped(const Bytes& bytes, size_t offset) {
   std::string flipped(bytes.view());
   flipped.at(offset) ^= 1;
@@ -136,6 +141,10 @@ Future<Unit> SimStore::Travel(size_t bytes) {
 
 Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes) {
   if (conditions_.full) co_return Error{ErrorCode::kUnavailable, "the simulated store is full"};
+  if (capacity_ != UINT64_MAX && UsedBytes() + Footprint(bytes) > capacity_) {
+    co_await Travel();
+    co_return Error{ErrorCode::kFull, "the simulated store has no room"};
+  }
   if (!objects_.try_emplace(name, Object{bytes}).second) {
     co_await Travel();
     co_return MakeError(ErrorCode::kExists, "{} exists", name);
@@ -232,6 +241,12 @@ void SimStore::Write(const std::string& name, Bytes bytes) {
 
 void SimStore::FlipBit(const std::string& name, size_t offset) {
   Write(name, Flipped(objects_.at(name).bytes, offset));
+}
+
+uint64_t SimStore::UsedBytes() const {
+  uint64_t used = 0;
+  for (const auto& [name, object] : objects_) used += Footprint(object.bytes);
+  return used;
 }
 
 uint64_t SimStore::TotalBytes(std::string_view prefix) const {

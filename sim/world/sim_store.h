@@ -85,6 +85,10 @@ class SimStore {
   std::unique_ptr<Store> Connect(Process& client);
 
   StoreConditions& conditions() { return conditions_; }
+  // A create fails with kFull if it would bring UsedBytes over this.
+  void SetCapacity(uint64_t bytes) { capacity_ = bytes; }
+  // As on a file system, each object takes whole blocks of 4 KiB.
+  uint64_t UsedBytes() const;
   // While stalled, the store holds every request.
   void SetStalled(bool stalled);
   // The requests of processes with this name fail.
@@ -142,6 +146,7 @@ class SimStore {
   std::list<Deleted> deleted_;  // Oldest first.
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
+  uint64_t capacity_ = UINT64_MAX;
   bool stalled_ = false;
   Signal resumed_;
   uint64_t power_cuts_ = 0;
