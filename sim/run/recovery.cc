@@ -71,7 +71,8 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   }
   std::set<std::string> fenced;
   std::erase_if(names, [&](const std::string& name) {
-    if (needed.contains(name) || name.starts_with("roots/") || !stage.store().Read(name)) {
+    if (needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||
+        !stage.store().Read(name)) {
       return true;
     }
     // Each epoch keeps its fence.

@@ -23,8 +23,10 @@ _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 def size_of_files(directory: Path) -> int:
+    """Leaves out the reserve, which is room held free and no garbage."""
     total = 0
-    for parent, _, names in os.walk(directory):
+    for parent, folders, names in os.walk(directory):
+        folders[:] = set(folders) - {"reserve"}
         for name in names:
             with contextlib.suppress(FileNotFoundError):
                 total += Path(parent, name).stat().st_size
