@@ -23,9 +23,13 @@ bool AsksToSlowDown(const S3Answer& answer) {
                                "TooManyRequestsException"});
 }
 
-// A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403.
+// A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403. When MinIO's disk fills part
+// way through an upload, it blames the body, or passes on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
   return answer.http.status == 507 ||
+         (answer.http.server.starts_with("MinIO") &&
+          (answer.code == "IncompleteBody" ||
+           absl::StrContains(answer.message, "no space left on device"))) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
 }
 
