@@ -303,6 +303,7 @@ Holds Downstream::holds() const {
         std::min(oldest.oldest_checkpoint, peer.report->holds.oldest_checkpoint);
     oldest.oldest_blob_ticket =
         std::min(oldest.oldest_blob_ticket, peer.report->holds.oldest_blob_ticket);
+    oldest.uploads_fail |= peer.report->holds.uploads_fail;
   }
   return oldest;
 }

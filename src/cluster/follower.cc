@@ -8,6 +8,7 @@
 #include "base/hooks.h"
 #include "cluster/complaints.h"
 #include "cluster/leader_clock.h"
+#include "leader/filler.h"
 
 namespace varve {
 namespace {
@@ -195,6 +196,10 @@ Task<Status> Follower::Campaign() {
   const Status created = co_await storage.store->Create(
       RecordName(position), SealRecord(storage.cluster, *fence_), Lane::kLog);
   PAUSE_POINT("election.fenced");
+  if (created.Is(ErrorCode::kFull)) {
+    PROBE("election.made_room");
+    co_await Filler(*storage.store).Release(0);
+  }
   // Whatever the store said, only reading the slot back, under L5, tells who won.
   if (created.Is(ErrorCode::kExists)) PROBE("election.slot_taken");
   co_return created.Is(ErrorCode::kExists) ? kOk : created;

@@ -23,8 +23,10 @@ Leader::Leader(NodeContext& node)
       downstream_(
           node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
                  .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); }}),
+      reserve_(node.shared.views, downstream_, node.shared.tuning,
+               *node.shared.environment.background, [this] { OnLayersChanged(); }),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
-                 node.shared.views, downstream_, node.shared.tuning,
+                 node.shared.views, downstream_, reserve_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1},
                  {.on_confirmed = [this](const Confirmation& confirmation,
                                          ClusterTime closed) { OnConfirmed(confirmation, closed); },
@@ -35,12 +37,13 @@ Leader::Leader(NodeContext& node)
                         }
                       }}),
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
-      collector_(node.roots, downstream_, *node.shared.environment.flush, epoch_,
+      collector_(node.roots, downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
       checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
                                         .compaction = node.shared.environment.compaction,
                                         .compressors = node.shared.environment.compressors,
                                         .tuning = &node.shared.tuning,
+                                        .reserve = &reserve_,
                                         .announce =
                                             [this](const CheckpointPtr& checkpoint) {
                                               node_.replica.Prepare(checkpoint);

@@ -39,6 +39,7 @@ class Leader : public Role {
   // The last sequence taken from each origin.
   std::map<uint64_t, uint64_t> sequences_;
   Downstream downstream_;
+  Reserve reserve_;
   Sequencer sequencer_;
   Lulls lulls_;
   Collector collector_;

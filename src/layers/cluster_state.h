@@ -57,6 +57,8 @@ struct TimeSpan {
 struct AddedState {
   // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
   TimeSpan doubtful_dates;
+  // The leader takes no write that adds a row.
+  bool store_full = false;
 };
 
 struct ClusterState {

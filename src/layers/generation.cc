@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/prefetch.h"
+#include "table/blob_format.h"
 #include "table/filter.h"
 
 namespace varve {
@@ -81,6 +82,14 @@ void PrefetchChains(const KeyIndex& index, std::span<const uint64_t> hashes) {
 size_t Generation::bytes() const { return sizeof(*this) + key_arena_.bytes() + row_arena_.bytes(); }
 
 void Generation::Add(Space space, std::span<const RowView> rows) {
+  for (const RowView& row : rows) {
+    sizes_.flushed += FlushedBytes(row);
+    if (row.kind != RowKind::kPointer) continue;
+    if (const Result<BlobPointer> pointer = DecodeBlobPointer(row.payload); pointer.ok()) {
+      sizes_.in_blobs += pointer->value_size;
+      sizes_.largest_blob = std::max(sizes_.largest_blob, pointer->blob_size);
+    }
+  }
   for (size_t first = 0; first < rows.size(); first += KeyTree::kGroupKeys) {
     AddGroup(spaces_[static_cast<size_t>(space)],
              rows.subspan(first, std::min(KeyTree::kGroupKeys, rows.size() - first)));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <optional>
@@ -16,16 +17,34 @@
 
 namespace varve {
 
+// About the most that a row takes in a table, with its share of the filter and the index.
+inline size_t FlushedBytes(const RowView& row) {
+  constexpr size_t kOverheadBytes = 16;
+  // The index repeats a key for each block, and a row of this size may fill one.
+  constexpr size_t kHalfBlockBytes = 2 * kKiB;
+  const size_t bytes = row.key.size() + row.payload.size() + kOverheadBytes;
+  return bytes + row.key.size() * std::min(bytes, kHalfBlockBytes) / kHalfBlockBytes;
+}
+
 // The committed rows between two cuts, in memory. One thread adds while any number read, without
 // locks. A row never moves or changes while its generation lives.
 class Generation {
  public:
+  // What its rows will take in the store.
+  struct Sizes {
+    uint64_t flushed = 0;  // The sum of their FlushedBytes.
+    uint64_t in_blobs = 0;
+    uint64_t largest_blob = 0;
+  };
+
   explicit Generation(Timestamp after_ts) : after_ts_(after_ts) {}
 
   // Every row is later than this.
   Timestamp after_ts() const { return after_ts_; }
   // The memory held. Any thread may call.
   size_t bytes() const;
+  // Only the thread that adds may call, until no more are added.
+  const Sizes& sizes() const { return sizes_; }
 
   // Copies the rows. Each must be newer than its key's other rows. Many at once cost less each,
   // because their misses of the processor's cache overlap.
@@ -61,6 +80,7 @@ class Generation {
   Arena row_arena_;
   std::array<Keys, 2> spaces_ = {Keys(key_arena_), Keys(key_arena_)};
   Timestamp after_ts_;
+  Sizes sizes_;
 };
 
 }  // namespace varve

@@ -12,6 +12,8 @@ namespace varve {
 struct Holds {
   CheckpointId oldest_checkpoint;
   Timestamp oldest_blob_ticket;
+  // Its large values have lately found no room, which the leader may not notice by itself.
+  bool uploads_fail = false;
 };
 
 // Bounds on how far a wall clock is ahead of the cluster's.

@@ -18,6 +18,7 @@ Counter failures("checkpoint_failures",
 constexpr Duration kPaceInterval = 100ms;
 
 Backoff RetryPauses() { return {50ms, 5s}; }
+Backoff FullPauses() { return {50ms, 5min}; }
 
 double FillBytesPerSecond(const Generation& generation, Timestamp until) {
   return static_cast<double>(generation.bytes()) / ((until - generation.after_ts()) / 1.0s);
@@ -85,8 +86,9 @@ Task<> Checkpointer::FlushLoop() {
 }
 
 Task<> Checkpointer::CompactLoop() {
+  Backoff full_backoff = FullPauses();
   for (Backoff backoff = RetryPauses();;) {
-    while (!NeedsCompaction(*base_)) {
+    while (!NeedsCompaction(*base_, options_.reserve->room())) {
       compacting_since_.reset();
       co_await changed_.Wait();
     }
@@ -95,18 +97,23 @@ Task<> Checkpointer::CompactLoop() {
     // A damaged table may stop compaction for good, but must not stop writes.
     compaction_failing_ = !done.ok();
     if (done.ok()) {
+      full_backoff = FullPauses();
       backoff = RetryPauses();
     } else {
       Report("a compaction", done.error());
       changed_.Notify();
-      co_await backoff.Wait();
+      // Each try in a full store leaves a root.
+      co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
     }
   }
 }
 
 Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
-  const auto ticket = open_tickets_.insert(views_.Load()->applied_ts());
-  Job job{base_, *ticket, cancelled_};
+  Reserve& reserve = *options_.reserve;
+  co_await reserve.BeginJob(/*flush=*/cut != nullptr);
+  const Timestamp began = views_.Load()->applied_ts();
+  const auto ticket = open_tickets_.insert(began);
+  Job job{.base = base_, .ticket = began, .cancelled = cancelled_, .room = reserve.room()};
   if (!cut) job.upload_lane = Lane::kCompaction;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
     PROBE("checkpoint.job_hurried");
@@ -121,14 +128,31 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
     while (publishing_) co_await changed_.Wait();
   }
   open_tickets_.erase(ticket);
+  if (edit.ok()) {
+    if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
+    co_await Commit(*edit, cut.get());
+  } else if (edit.Is(ErrorCode::kFull)) {
+    reserve.SetFull(true);
+    co_await Abandon(began);
+  }
+  reserve.EndJob(base_->id());
   CO_RETURN_IF_ERROR(edit);
-  if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
+  co_return kOk;
+}
 
+Task<> Checkpointer::Abandon(Timestamp ticket) {
+  PROBE("checkpoint.job_abandoned");
+  // A manifest closes only the tickets before the applied timestamp.
+  while (views_.Load()->applied_ts() == ticket) co_await Sleep(kPaceInterval);
+  while (publishing_) co_await changed_.Wait();
+  co_await Commit({}, nullptr);
+}
+
+Task<> Checkpointer::Commit(const TreeEdit& edit, const Cut* cut) {
   publishing_ = true;
-  co_await Publish(NextManifest(*edit, cut.get()));
+  co_await Publish(NextManifest(edit, cut));
   publishing_ = false;
   changed_.Notify();
-  co_return kOk;
 }
 
 Task<> Checkpointer::PaceUploads() {
@@ -171,7 +195,11 @@ Task<> Checkpointer::Publish(Manifest manifest) {
       return SaveManifest(checkpoint->storage(), checkpoint->manifest());
     });
     if (saved.ok()) break;
-    Report("saving a manifest", saved.error());
+    if (saved.Is(ErrorCode::kFull)) {
+      co_await options_.reserve->MakeRoom(Extent::Of(checkpoint->manifest().tree).manifest);
+    } else {
+      Report("saving a manifest", saved.error());
+    }
   }
   PAUSE_POINT("checkpoint.manifest_saved");
   options_.announce(checkpoint);

@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "layers/view_cell.h"
 #include "leader/jobs.h"
+#include "leader/reserve.h"
 #include "leader/tuning.h"
 
 namespace varve {
@@ -23,6 +24,7 @@ class Checkpointer {
     // Jobs use these too while generations fill faster than `hurry_bytes_per_second`.
     std::vector<Executor*> compressors;
     const Tuning* tuning = nullptr;
+    Reserve* reserve = nullptr;
     // Has the log commit a checkpoint whose manifest is durable.
     std::function<void(CheckpointPtr)> announce;
     // Told of the checkpoint that the epoch began with, and of each later one once it is committed.
@@ -32,7 +34,7 @@ class Checkpointer {
   Checkpointer(const ViewCell& views, Options options);
   ~Checkpointer();
 
-  // Call after each cut and each pickup.
+  // Call after each cut and each pickup, and when the reserve changes.
   void Wake() { changed_.Notify(); }
 
  private:
@@ -43,6 +45,9 @@ class Checkpointer {
   Task<> CompactLoop();
   // Runs a job and commits its result, with a new cut if one is given.
   Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
+  // Commits a checkpoint that condemns what a failed job has uploaded.
+  Task<> Abandon(Timestamp ticket);
+  Task<> Commit(const TreeEdit& edit, const Cut* cut);
   // Keeps telling the store how fast the running jobs need to upload, until it is cancelled.
   Task<> PaceUploads();
   Manifest NextManifest(const TreeEdit& edit, const Cut* cut) const;

@@ -24,9 +24,14 @@ Task<Status> Collect(CheckpointPtr oldest_kept, Epoch epoch, Slot floor) {
 
 }  // namespace
 
-Collector::Collector(Roots& roots, const Census& census, Executor& executor, Epoch epoch,
-                     Duration patience)
-    : roots_(roots), census_(census), executor_(executor), epoch_(epoch), patience_(patience) {
+Collector::Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor,
+                     Epoch epoch, Duration patience)
+    : roots_(roots),
+      census_(census),
+      reserve_(reserve),
+      executor_(executor),
+      epoch_(epoch),
+      patience_(patience) {
   tasks_.Spawn(RootLoop());
   tasks_.Spawn(SweepLoop());
 }
@@ -42,16 +47,24 @@ void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
 Task<> Collector::RootLoop() {
   for (;;) {
     while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
+    // A root's floor is behind its own cut unless it waits for the nodes. A full store cannot leave
+    // that much of the log until the next root.
+    while (reserve_.full() && !Reached(kept_.back())) co_await Sleep(kRetireCheckInterval);
     Retire();
     const Manifest& newest = kept_.back().checkpoint->manifest();
-    const Root root{
-        .checkpoint = newest.ref,
-        .cut_slot = newest.cut.slot,
-        .confirmed = kept_.back().confirmed,
-        .floor = inherited_retired_ ? kept_.front().checkpoint->manifest().cut.slot : Slot{}};
+    const Slot oldest_needed =
+        (reserve_.full() ? newest : kept_.front().checkpoint->manifest()).cut.slot;
+    const Root root{.checkpoint = newest.ref,
+                    .cut_slot = newest.cut.slot,
+                    .confirmed = kept_.back().confirmed,
+                    .floor = inherited_retired_ ? oldest_needed : Slot{}};
     const Result<Root> standing = co_await roots_.Publish(root);
     if (!standing.ok()) {
-      spdlog::warn("writing a root failed, and will be tried again: {}", standing.error());
+      if (standing.Is(ErrorCode::kFull)) {
+        co_await reserve_.MakeRoom(0);
+      } else {
+        spdlog::warn("writing a root failed, and will be tried again: {}", standing.error());
+      }
       co_await Sleep(kRetryPause);
       continue;
     }
@@ -79,6 +92,7 @@ Task<> Collector::SweepLoop() {
                                    floor = floor_] { return Collect(oldest, epoch, floor); });
     if (done.ok()) {
       swept = goal;
+      reserve_.OnSwept(goal.first);
     } else {
       spdlog::warn("collection failed, and will be tried again: {}", done.error());
       co_await Sleep(kRetryPause);
@@ -86,16 +100,16 @@ Task<> Collector::SweepLoop() {
   }
 }
 
+bool Collector::Reached(const Committed& committed) const {
+  if (census_.holds().oldest_checkpoint >= committed.checkpoint->id()) return true;
+  if (Now() < committed.at + patience_) return false;
+  PROBE("collect.slow_node_left_behind");
+  return true;
+}
+
 void Collector::Retire() {
-  const CheckpointId held = census_.holds().oldest_checkpoint;
-  const auto reached = [&](const Committed& committed) {
-    if (held >= committed.checkpoint->id()) return true;
-    if (Now() < committed.at + patience_) return false;
-    PROBE("collect.slow_node_left_behind");
-    return true;
-  };
-  inherited_retired_ = inherited_retired_ || reached(kept_.front());
-  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ && reached(kept_[1])) {
+  inherited_retired_ = inherited_retired_ || Reached(kept_.front());
+  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ && Reached(kept_[1])) {
     kept_.pop_front();
   }
 }

@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "layers/checkpoint.h"
 #include "leader/census.h"
+#include "leader/reserve.h"
 #include "log/roots.h"
 
 namespace varve {
@@ -16,7 +17,8 @@ namespace varve {
 class Collector {
  public:
   // Sweeps run on `executor`.
-  Collector(Roots& roots, const Census& census, Executor& executor, Epoch epoch, Duration patience);
+  Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor, Epoch epoch,
+            Duration patience);
 
   // Takes each committed checkpoint in turn, and a confirmed slot at or after the one that
   // committed it.
@@ -31,11 +33,14 @@ class Collector {
 
   Task<> RootLoop();
   Task<> SweepLoop();
+  // Whether nobody is waited for any more on account of the checkpoints before this one.
+  bool Reached(const Committed& committed) const;
   // Forgets the checkpoints that nobody is waited for any more, as far as a root allows.
   void Retire();
 
   Roots& roots_;
   const Census& census_;
+  Reserve& reserve_;
   Executor& executor_;
   Epoch epoch_;
   Duration patience_;

@@ -1,5 +1,6 @@
 #include "leader/command.h"
 
+#include <algorithm>
 #include <charconv>
 #include <ranges>
 
@@ -56,6 +57,18 @@ Status Validate(const Command& command) {
     return ChangeSetting(scratch, setting->name, setting->value);
   }
   return kOk;
+}
+
+bool WritesValues(const Commit& commit) {
+  return std::ranges::any_of(commit.ops, [](const Op& op) {
+    return op.kind != OpKind::kDelete && op.kind != OpKind::kDel && op.kind != OpKind::kCheck;
+  });
+}
+
+Error StoreIsFull() {
+  return {ErrorCode::kFull,
+          "the store is full; nothing was applied. UNPIN, delete keys, lower the retention or give "
+          "the store more room"};
 }
 
 std::optional<int64_t> ParseInteger(std::string_view text) {

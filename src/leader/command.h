@@ -74,6 +74,10 @@ using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, SetSetting, Cu
 // Fails with kInvalid if the command breaks a limit, or writes a key twice.
 Status Validate(const Command& command);
 
+// Whether the commit may write a value. A full store refuses such a commit with the error below.
+bool WritesValues(const Commit& commit);
+Error StoreIsFull();
+
 // A decimal integer as Redis reads one: no spaces, plus sign or leading zeros.
 std::optional<int64_t> ParseInteger(std::string_view text);
 

@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "layers/checkpoint.h"
 #include "layers/generation.h"
+#include "leader/jobs/room.h"
 #include "leader/tree_edit.h"
 
 namespace varve {
@@ -25,6 +26,7 @@ struct Job {
   // Other executors, to share the compression of its tables.
   std::vector<Executor*> compressors;
   Lane upload_lane = Lane::kBulk;
+  Room room = Room::kAmple;
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.
@@ -35,7 +37,7 @@ Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut);
 
 // Whether Compact has something to do: runs to merge, or much history below the horizons to drop.
-bool NeedsCompaction(const Checkpoint& checkpoint);
+bool NeedsCompaction(const Checkpoint& checkpoint, Room room = Room::kAmple);
 // Whether flushes should wait, because reads already cross too many runs. Implies NeedsCompaction.
 bool CompactionIsBehind(const Checkpoint& checkpoint);
 // One bounded step of compaction, at the horizons of the base's cut.

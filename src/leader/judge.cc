@@ -139,7 +139,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
     verdict.mutations.push_back(
         {Space::kTokens, commit.token, RowKind::kInline, kept.token_use.view()});
   }
-  return kOk;
+  return verdict.mutations.empty() ? kOk : admit_(verdict);
 }
 
 std::optional<TokenUse> Judge::FindToken(const Proposal& proposal, const View& view) const {

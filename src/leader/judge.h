@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -15,7 +16,9 @@ namespace varve {
 class Judge {
  public:
   // Every earlier commit is at or before `start`. Up to about `rows_in_flight` are found quickly.
-  Judge(Timestamp start, size_t rows_in_flight) : recent_(start, rows_in_flight) {}
+  // `admit` is shown each verdict that writes something, and may refuse it.
+  Judge(Timestamp start, size_t rows_in_flight, std::function<Status(const Verdict&)> admit)
+      : recent_(start, rows_in_flight), admit_(std::move(admit)) {}
 
   // Whether `view` holds in ingest all that was written after the proposal's evidence.
   static bool CanDecide(const Proposal& proposal, const View& view);
@@ -41,6 +44,7 @@ class Judge {
 
   std::deque<Kept> kept_;
   RecentWrites recent_;
+  std::function<Status(const Verdict&)> admit_;
 };
 
 }  // namespace varve

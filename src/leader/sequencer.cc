@@ -20,6 +20,8 @@ constexpr Duration kLongestHeartbeat = 500ms;
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
 constexpr Duration kClockCheckInterval = 250ms;
+// While the store is full, garbage is looked for this often.
+constexpr Duration kFullHorizonInterval = 2s;
 // Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
 constexpr size_t kMaxGenerations = 8;
 // Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
@@ -31,17 +33,19 @@ constexpr size_t kRecordBytesPerBucket = 48;
 }  // namespace
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
-                     const Census& census, const Tuning& tuning, LogPosition first,
-                     Handlers handlers)
+                     const Census& census, Reserve& reserve, const Tuning& tuning,
+                     LogPosition first, Handlers handlers)
     : store_(*storage.store),
       views_(views),
       census_(census),
+      reserve_(reserve),
       tuning_(tuning),
       epoch_(first.epoch),
       handlers_(std::move(handlers)),
       clock_(*views.Load()),
       state_(*views.Load()->state),
-      judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket)),
+      judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
+             [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
       throttle_(tuning),
       admission_(
           views, tuning.queue_bytes,
@@ -55,6 +59,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .compress = tuning.compress_records,
            .background = &background,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
+           .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed =
                [this](const Error& error) {
                  ending_ =
@@ -165,6 +170,8 @@ Instant Sequencer::Admit() {
     PROBE("sequencer.ingest_full");
     return Instant::max();
   }
+  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  if (!reserve_.Covers()) return Instant::max();
   if (Now() < throttle_.open_at()) return throttle_.open_at();
   const size_t bytes_before = open_bytes_;
   while (open_bytes_ < tuning_.record_bytes) {
@@ -194,7 +201,11 @@ Instant Sequencer::SealTime() const {
   }
   if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
   const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
-  if (!open_.verdicts.empty() || open_.checkpoint) {
+  // In a full store, a log that has nearly used its share grows no faster than it must.
+  const bool sparing =
+      reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) > 0.75;
+  if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint ||
+      reserve_.full() != state_.added->store_full) {
     const Duration spacing =
         std::min(heartbeat, tuning_.record_spacing *
                                 std::clamp<int64_t>(nodes_ / kNodesPerSpacing, 1, kMostSpacings));
@@ -202,18 +213,34 @@ Instant Sequencer::SealTime() const {
     const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
     return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
   }
-  return std::min(sealed_at_ + heartbeat, horizons_moved_at_ + state_.settings.checkpoint_interval);
+  return std::min(sealed_at_ + heartbeat, horizons_moved_at_ + horizon_interval());
+}
+
+double Sequencer::LogShareUsed(const Cut& since) const {
+  return reserve_.LogShareUsed(writer_.next_slot().value - since.slot.value);
+}
+
+Duration Sequencer::horizon_interval() const {
+  const Duration interval = state_.settings.checkpoint_interval;
+  return reserve_.full() ? std::min(interval, kFullHorizonInterval) : interval;
 }
 
 void Sequencer::Seal() {
   sealed_at_ = Now();
   FollowWallClocks();
   open_.closed = clock_.Next();
+  if (state_.added->store_full != reserve_.full()) {
+    state_.added->store_full = reserve_.full();
+    state_changed_ = true;
+    cuts_since_full_ = 0;
+    cut_wanted_ |= reserve_.full();
+  }
   MarkCut(*views_.Load());
   if (std::exchange(state_changed_, false)) open_.state = state_;
 
   const Bytes encoded = Encode(open_);
   in_flight_.push_back(std::exchange(open_, {}));
+  in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
   if (successor_) {
     sealed_last_ = true;
@@ -240,8 +267,7 @@ void Sequencer::FollowWallClocks() {
 void Sequencer::MarkCut(const View& view) {
   const bool overfull = cuts_in_flight_ == 0 && !open_.verdicts.empty() &&
                         view.generations.back()->bytes() >= tuning_.generation_bytes;
-  if (sealed_at_ >= horizons_moved_at_ + state_.settings.checkpoint_interval || overfull ||
-      cut_wanted_) {
+  if (sealed_at_ >= horizons_moved_at_ + horizon_interval() || overfull || cut_wanted_) {
     horizons_moved_at_ = sealed_at_;
     AdvanceHorizons(open_.closed, state_);
     Timestamp oldest_open = census_.holds().oldest_blob_ticket;
@@ -250,17 +276,34 @@ void Sequencer::MarkCut(const View& view) {
     if (overdue >= state_.last_step_ts) oldest_open = std::max(oldest_open, overdue);
     state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
     state_changed_ = true;
+    if (!overfull && !cut_wanted_ && !IsWorthCutting(view)) return;
+    ++cuts_since_full_;
     open_.cut = view.generations.size() + cuts_in_flight_ < kMaxGenerations;
     cut_wanted_ = !open_.cut;
     cuts_in_flight_ += open_.cut ? 1 : 0;
   }
 }
 
+// Each checkpoint leaves a root for ever, so a full store gets only those that free something.
+bool Sequencer::IsWorthCutting(const View& view) const {
+  // The second condemns the blobs of the writes that were refused at first.
+  if (!reserve_.full() || cuts_since_full_ < 2) return true;
+  if (view.generations.size() > 1 || cuts_in_flight_ > 0) return false;
+  const Cut& last = *view.last_cut;
+  const Tree& tree = view.checkpoint->manifest().tree;
+  return LogShareUsed(last) > 0.5 ||
+         (view.generations.back()->sizes().flushed > 0 && state_.horizon > last.time.ts) ||
+         GarbageBytes(tree, state_) > GarbageBytes(tree, last.state);
+}
+
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
   const Batch& batch = in_flight_.front();
   handlers_.on_confirmed(confirmation, batch.closed);
-  if (std::get<BatchPart>(confirmation.record.body).last) {
+  const auto& part = std::get<BatchPart>(confirmation.record.body);
+  in_flight_bytes_ -= part.bytes.size();
+  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  if (part.last) {
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
     cuts_in_flight_ -= batch.cut ? 1 : 0;
     in_flight_.pop_front();

@@ -11,6 +11,7 @@
 #include "leader/census.h"
 #include "leader/cluster_clock.h"
 #include "leader/judge.h"
+#include "leader/reserve.h"
 #include "leader/throttle.h"
 #include "leader/tuning.h"
 #include "log/log_writer.h"
@@ -30,7 +31,8 @@ class Sequencer {
 
   // The newest View must have applied the fence just before `first`.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
-            const Census& census, const Tuning& tuning, LogPosition first, Handlers handlers);
+            const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
+            Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();
@@ -46,7 +48,7 @@ class Sequencer {
   void Release();
   // Whether no verdict awaits its confirmation.
   bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
-  // Call after a pickup, which may have made room in ingest.
+  // Call after a pickup, which may have made room in ingest, and when the reserve changes.
   void OnLayersChanged();
 
  private:
@@ -58,12 +60,17 @@ class Sequencer {
   Instant SealTime() const;
   void Seal();
   void FollowWallClocks();
+  double LogShareUsed(const Cut& since) const;
+  // How often the horizons move.
+  Duration horizon_interval() const;
   void MarkCut(const View& view);
+  bool IsWorthCutting(const View& view) const;
   void OnConfirmed(const Confirmation& confirmation);
 
   const Store& store_;
   const ViewCell& views_;
   const Census& census_;
+  Reserve& reserve_;
   const Tuning& tuning_;
   const Epoch epoch_;
   Handlers handlers_;
@@ -77,6 +84,7 @@ class Sequencer {
   Batch open_;
   size_t open_bytes_ = 0;
   std::deque<Batch> in_flight_;
+  size_t in_flight_bytes_ = 0;
   Instant sealed_at_ = kLongAgo;
   int64_t nodes_ = 1;
   Duration create_time_{};  // A moving average.
@@ -84,6 +92,7 @@ class Sequencer {
   Instant horizons_moved_at_ = kLongAgo;
   bool cut_wanted_ = false;
   size_t cuts_in_flight_ = 0;
+  int64_t cuts_since_full_ = 0;
 
   std::optional<std::string> successor_;
   bool sealed_last_ = false;

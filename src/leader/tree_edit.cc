@@ -59,6 +59,9 @@ std::vector<BlobInfo> EditBlobs(const TreeEdit& edit, const std::vector<BlobInfo
   }
   after.insert(after.end(), next, before.end());
 
+  if (edit.stop_draining) {
+    for (BlobInfo& blob : after) blob.draining = false;
+  }
   for (const ObjectId id : edit.start_draining) {
     const auto blob = std::ranges::lower_bound(after, id, {}, &BlobInfo::id);
     if (blob != after.end() && blob->id == id) blob->draining = true;

@@ -27,6 +27,8 @@ struct TreeEdit {
   RunsEdit rows;
   RunsEdit tokens;
   std::vector<BlobEdit> blobs;  // In order of id.
+  // Of all blobs, before those below start.
+  bool stop_draining = false;
   std::vector<ObjectId> start_draining;
   // When the flush first wrote each key that the base has a sample of, by the key's hash.
   absl::flat_hash_map<uint64_t, Timestamp> overwritten;

@@ -41,6 +41,9 @@ struct Tuning {
   // A commit with more inline bytes than this sends its values by way of a blob.
   size_t inline_commit_bytes = 1 * kMiB;
 
+  // The least room that the leader holds in the store for its log, against the store filling.
+  size_t reserve_bytes = 4 * kMiB;
+
   // How long collection waits for a node that still holds an old checkpoint, or an open ticket.
   Duration retire_patience = 10s;
   Duration ticket_patience = 2min;

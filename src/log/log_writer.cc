@@ -88,11 +88,19 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
   });
 }
 
+Task<Status> LogWriter::Write(std::string name, Bytes object) {
+  for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
+    const Status created =
+        co_await CreateExactly(store_, name, object, Lane::kLog, kCreatePatience);
+    if (!created.Is(ErrorCode::kFull) || !options_.make_room) co_return created;
+    co_await options_.make_room(object.size());
+  }
+}
+
 Task<> LogWriter::Create(Attempt& attempt) {
   attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
-  auto creation =
-      Start(tasks_, CreateExactly(store_, RecordName(attempt.confirmation.record.position),
-                                  attempt.confirmation.object, Lane::kLog, kCreatePatience));
+  auto creation = Start(
+      tasks_, Write(RecordName(attempt.confirmation.record.position), attempt.confirmation.object));
   // A confirmation must not run inside Append.
   co_await Yield();
   const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;

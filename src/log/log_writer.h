@@ -32,6 +32,8 @@ class LogWriter {
     Executor* background = nullptr;
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
+    // If set, a create of this size that found the store full awaits it, and is sent again.
+    std::function<Task<>(uint64_t bytes)> make_room;
     // The epoch is over: nothing more will be confirmed.
     std::function<void(const Error&)> on_deposed;
   };
@@ -42,6 +44,7 @@ class LogWriter {
   bool has_room() const {
     return waiting_.empty() && in_flight_.size() < options_.records_in_flight;
   }
+  Slot next_slot() const { return next_.slot; }
   size_t in_flight() const { return in_flight_.size(); }
   // When the oldest unconfirmed record was first sent.
   std::optional<Instant> oldest_attempt() const;
@@ -66,6 +69,7 @@ class LogWriter {
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
+  Task<Status> Write(std::string name, Bytes object);
   Task<> Create(Attempt& attempt);
 
   Store& store_;

@@ -30,6 +30,8 @@ class BlobPacker {
   // uploaded, so that a backlog does not spend the store's time on writes that have given up. Any
   // thread may call.
   virtual Future<Result<BlobPointer>> Add(Bytes value, Instant start_by) = 0;
+  // Whether an upload has failed with kFull in the last minute. Any thread may call.
+  virtual bool short_of_room() const = 0;
 };
 
 }  // namespace varve

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <deque>
 #include <vector>
 
@@ -38,6 +39,8 @@ class Packer final : public BlobPacker {
     });
     return stored.future();
   }
+
+  bool short_of_room() const override { return Now() < short_until_.load(); }
 
  private:
   struct Waiter {
@@ -108,6 +111,7 @@ class Packer final : public BlobPacker {
     const Status created =
         co_await CreateExactly(*storage_.store, ObjectName(ObjectKind::kBlob, id),
                                std::move(builder).Finish(), Lane::kClient, kRequestTimeout / 2);
+    if (created.Is(ErrorCode::kFull)) short_until_ = Now() + 1min;
     if (created.ok()) written_bytes.Add(size);
     for (size_t i = 0; i < batch.size(); ++i) {
       batch[i].stored.Set(created.ok() ? Result<BlobPointer>(pointers[i])
@@ -121,6 +125,7 @@ class Packer final : public BlobPacker {
   std::deque<Waiter> waiting_;
   size_t waiting_bytes_ = 0;
   size_t uploaders_ = 0;
+  std::atomic<Instant> short_until_ = kLongAgo;
 };
 
 }  // namespace

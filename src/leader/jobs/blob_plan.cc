@@ -25,7 +25,7 @@ double DeadShare(const BlobInfo* blob) {
   return static_cast<double>(DeadBytes(*blob)) / static_cast<double>(blob->size);
 }
 
-void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& chosen) {
+void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
   uint64_t dead = 0;
   uint64_t cheap = 0;
   for (const BlobInfo* blob : candidates) {
@@ -46,7 +46,7 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& c
     if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare) {
       break;
     }
-    chosen.push_back(blob->id);
+    chosen.push_back(blob);
     dead -= DeadBytes(*blob);
     stored -= DeadBytes(*blob);
   }
@@ -54,21 +54,20 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, std::vector<ObjectId>& c
 
 // Every blob that goes shortens the manifest as much, so those with the least to copy go first. The
 // young count as larger, since a value that dies in a blob of its own is never copied.
-void ChooseCheapestSmall(Blobs candidates, const StorageTuning& tuning,
-                         std::vector<ObjectId>& chosen) {
+void ChooseCheapestSmall(Blobs candidates, const StorageTuning& tuning, Blobs& chosen) {
   std::erase_if(candidates, [&](const BlobInfo* blob) {
     return blob->repacked || !IsSmallBlob(blob->size, tuning);
   });
   if (candidates.size() <= tuning.small_blobs) return;
-  std::vector<std::pair<double, ObjectId>> by_cost;
+  std::vector<std::pair<double, const BlobInfo*>> by_cost;
   by_cost.reserve(candidates.size());
   for (const BlobInfo* blob : candidates) {
     const auto age = static_cast<double>(candidates.size() - by_cost.size());
-    by_cost.emplace_back(static_cast<double>(blob->live_bytes) / age, blob->id);
+    by_cost.emplace_back(static_cast<double>(blob->live_bytes) / age, blob);
   }
   std::ranges::sort(by_cost);
   by_cost.resize(by_cost.size() - tuning.small_blobs * 3 / 4);
-  for (const auto& [cost, id] : by_cost) chosen.push_back(id);
+  for (const auto& [cost, blob] : by_cost) chosen.push_back(blob);
 }
 
 }  // namespace
@@ -77,17 +76,39 @@ uint64_t DeadBytes(const BlobInfo& blob) {
   return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
 }
 
-std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning) {
+std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
+                                   Room room) {
   Blobs candidates;
   for (const BlobInfo& blob : manifest.tree.blobs) {
     if (!blob.draining && blob.id.ticket <= manifest.cut.state.closed_blob_ticket) {
       candidates.push_back(&blob);
     }
   }
-  std::vector<ObjectId> chosen;
-  ChooseEmptiest(candidates, manifest.tree, chosen);
-  ChooseCheapestSmall(std::move(candidates), tuning, chosen);
-  return chosen;
+  Blobs chosen;
+  if (room == Room::kShort) {
+    std::ranges::copy_if(candidates, std::back_inserter(chosen),
+                         [](const BlobInfo* blob) { return DeadBytes(*blob) > 0; });
+    std::ranges::sort(chosen, std::greater(), DeadShare);
+  } else {
+    ChooseEmptiest(candidates, manifest.tree, chosen);
+    ChooseCheapestSmall(std::move(candidates), tuning, chosen);
+  }
+  uint64_t left = room == Room::kAmple ? UINT64_MAX : DrainBytes(Extent::Of(manifest.tree), tuning);
+  std::vector<ObjectId> fitting;
+  for (const BlobInfo* blob : chosen) {
+    if (blob->live_bytes > left) continue;
+    left -= blob->live_bytes;
+    fitting.push_back(blob->id);
+  }
+  return fitting;
+}
+
+bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
+  uint64_t left = 0;
+  for (const BlobInfo& blob : tree.blobs) left += blob.draining ? blob.live_bytes : 0;
+  if (left <= DrainBytes(Extent::Of(tree), tuning)) return false;
+  for (BlobInfo& blob : tree.blobs) blob.draining = false;
+  return true;
 }
 
 void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree) {

@@ -24,9 +24,13 @@ auto IsExpired(const ClusterState& state) {
 }
 
 // One pass over the due tables ends before the next begins.
-std::vector<ObjectId> BlobsToDrainNow(const Checkpoint& checkpoint) {
+std::vector<ObjectId> BlobsToDrainNow(const Checkpoint& checkpoint, Room room) {
   if (AnyTableIsDue(checkpoint.manifest().tree.row_runs)) return {};
-  return BlobsToDrain(checkpoint.manifest(), checkpoint.storage().tuning);
+  return BlobsToDrain(checkpoint.manifest(), checkpoint.storage().tuning, room);
+}
+
+StorageTuning TuningFor(const Checkpoint& checkpoint, Room room) {
+  return Scaled(checkpoint.storage().tuning, Extent::Of(checkpoint.manifest().tree), room);
 }
 
 auto Overlapping(Tables& tables, const Slice& slice) {
@@ -38,9 +42,10 @@ auto Overlapping(Tables& tables, const Slice& slice) {
 // Takes the next step of one merge.
 class MergeStep {
  public:
-  MergeStep(const Checkpoint& base, Rewriter& rewriter, Space space, std::vector<Run>& runs,
-            Merge merge)
+  MergeStep(const Checkpoint& base, const StorageTuning& tuning, Rewriter& rewriter, Space space,
+            std::vector<Run>& runs, Merge merge)
       : storage_(base.storage()),
+        tuning_(tuning),
         state_(base.manifest().cut.state),
         rewriter_(rewriter),
         space_(space),
@@ -49,8 +54,8 @@ class MergeStep {
 
   Task<Status> Take() {
     for (Run& run : runs_) run.merging = &run != &runs_.back();
-    MoveLoneTables(runs_, storage_.tuning);
-    const std::optional<Slice> slice = NextSlice(runs_, storage_.tuning);
+    MoveLoneTables(runs_, tuning_);
+    const std::optional<Slice> slice = NextSlice(runs_, tuning_);
     if (!slice) co_return kOk;
 
     CO_ASSIGN_OR_RETURN(const Tables merged, co_await WriteMerged(*slice));
@@ -86,6 +91,7 @@ class MergeStep {
   }
 
   const Storage& storage_;
+  const StorageTuning& tuning_;
   const ClusterState& state_;
   Rewriter& rewriter_;
   Space space_;
@@ -95,7 +101,7 @@ class MergeStep {
 
 }  // namespace
 
-bool NeedsCompaction(const Checkpoint& checkpoint) {
+bool NeedsCompaction(const Checkpoint& checkpoint, Room room) {
   const Tree& tree = checkpoint.manifest().tree;
   const ClusterState& state = checkpoint.manifest().cut.state;
   const StorageTuning& tuning = checkpoint.storage().tuning;
@@ -103,8 +109,8 @@ bool NeedsCompaction(const Checkpoint& checkpoint) {
     return std::ranges::any_of(run.tables, IsExpired(state));
   };
   return NextMerge(tree.row_runs, tuning) || NextMerge(tree.token_runs, tuning) ||
-         std::ranges::any_of(tree.token_runs, has_expired) || IsWorthPurging(tree, state.horizon) ||
-         !BlobsToDrainNow(checkpoint).empty();
+         std::ranges::any_of(tree.token_runs, has_expired) ||
+         IsWorthPurging(tree, state.horizon, room) || !BlobsToDrainNow(checkpoint, room).empty();
 }
 
 bool CompactionIsBehind(const Checkpoint& checkpoint) {
@@ -115,7 +121,7 @@ bool CompactionIsBehind(const Checkpoint& checkpoint) {
 
 Task<Result<TreeEdit>> Compact(Job job) {
   const Manifest& base = job.base->manifest();
-  const StorageTuning& tuning = job.base->storage().tuning;
+  const StorageTuning tuning = TuningFor(*job.base, job.room);
   Tree tree = base.tree;
   TreeEdit edit;
 
@@ -125,18 +131,19 @@ Task<Result<TreeEdit>> Compact(Job job) {
     }
   }
   RemoveEmptyRuns(tree.token_runs);
-  if (IsWorthPurging(tree, base.cut.state.horizon)) {
+  if (IsWorthPurging(tree, base.cut.state.horizon, job.room)) {
     StartPurge(tree.row_runs, base.cut.state.horizon);
   }
-  edit.start_draining = BlobsToDrainNow(*job.base);
+  edit.stop_draining = job.room != Room::kAmple && StopDrainingIfTooMuch(tuning, tree);
+  edit.start_draining = BlobsToDrainNow(*job.base, job.room);
   StartDraining(edit.start_draining, tuning, tree);
 
-  Rewriter rewriter(job, tree.blobs);
+  Rewriter rewriter(job, tuning, tree.blobs);
   for (const Space space : kSpaces) {
     std::vector<Run>& runs = tree.runs(space);
     SinkTables(runs, tuning);
     if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
-      MergeStep step(*job.base, rewriter, space, runs, *merge);
+      MergeStep step(*job.base, tuning, rewriter, space, runs, *merge);
       CO_RETURN_IF_ERROR(co_await step.Take());
       RemoveEmptyRuns(runs);
     }

@@ -31,19 +31,12 @@ absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {
   return hashes;
 }
 
-}  // namespace
-
-Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
-  co_return co_await FlushRows(std::move(job), Merged(sealed, Space::kRows),
-                               Merged(sealed, Space::kTokens), std::move(cut));
-}
-
-Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
+Task<Result<TreeEdit>> WriteRuns(Job job, StorageTuning tuning, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut) {
   const Tree& base = job.base->manifest().tree;
   const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(base);
   // A draining blob's ticket closed before the base's cut, so no row here points to one.
-  Rewriter rewriter(job, {});
+  Rewriter rewriter(job, tuning, {});
   TreeEdit edit;
 
   Rewrite rows = RowsOf(std::move(new_rows), Space::kRows, base, cut);
@@ -62,6 +55,23 @@ Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
       co_await rewriter.Write(RowsOf(std::move(new_tokens), Space::kTokens, base, cut)));
   CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
   co_return edit;
+}
+
+}  // namespace
+
+Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
+  Extent extent = Extent::Of(job.base->manifest().tree);
+  for (const auto& generation : sealed) extent.Add(*generation, job.base->storage().tuning);
+  const StorageTuning tuning = Scaled(job.base->storage().tuning, extent, job.room);
+  co_return co_await WriteRuns(std::move(job), tuning, Merged(sealed, Space::kRows),
+                               Merged(sealed, Space::kTokens), std::move(cut));
+}
+
+Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
+                                 std::unique_ptr<RowCursor> new_tokens, Cut cut) {
+  const StorageTuning tuning = job.base->storage().tuning;
+  return WriteRuns(std::move(job), tuning, std::move(new_rows), std::move(new_tokens),
+                   std::move(cut));
 }
 
 }  // namespace varve

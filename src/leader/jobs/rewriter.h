@@ -29,9 +29,9 @@ struct Rewrite {
 class Rewriter {
  public:
   // `blobs` says which are draining.
-  Rewriter(Job job, const std::vector<BlobInfo>& blobs)
+  Rewriter(Job job, const StorageTuning& tuning, const std::vector<BlobInfo>& blobs)
       : job_(std::move(job)),
-        uploader_(job_.base->storage(), job_.ticket, job_.upload_lane),
+        uploader_(job_.base->storage(), tuning, job_.ticket, job_.upload_lane, job_.room),
         mover_(uploader_, ledger_, blobs) {}
 
   // Fails with kUnavailable once the job is cancelled.

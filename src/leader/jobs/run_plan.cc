@@ -77,7 +77,7 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
 
 bool AnyTableIsDue(const std::vector<Run>& runs) { return std::ranges::any_of(runs, HasDueTable); }
 
-bool IsWorthPurging(const Tree& tree, Timestamp horizon) {
+bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room) {
   const std::vector<Run>& runs = tree.row_runs;
   if (std::ranges::any_of(runs, &Run::merging) || AnyTableIsDue(runs)) return false;
   double tables = 0;
@@ -86,6 +86,7 @@ bool IsWorthPurging(const Tree& tree, Timestamp horizon) {
     tables += SizeOf(run);
     for (const TableInfo& table : run.tables) dead_rows += DeadBytes(table, horizon);
   }
+  if (room == Room::kShort) return dead_rows > 0;
   double store = tables;
   double dead_values = 0;
   for (const BlobInfo& blob : tree.blobs) {

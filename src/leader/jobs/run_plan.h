@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "layers/tree.h"
+#include "leader/jobs/room.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -23,7 +24,7 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
 bool AnyTableIsDue(const std::vector<Run>& runs);
 
 // Whether enough is dead at this horizon to pay for merging every run. False during any merge.
-bool IsWorthPurging(const Tree& tree, Timestamp horizon);
+bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room);
 void StartPurge(std::vector<Run>& runs, Timestamp horizon);
 
 // Moves tables down, unwritten, to the lowest run that they can reach without meeting their keys.

@@ -23,11 +23,19 @@ Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
 
 Task<Status> Uploader::Upload(ObjectKind kind, ObjectId id, Bytes bytes) {
   const uint64_t size = bytes.size();
-  CO_RETURN_IF_ERROR(co_await CreateExactly(*storage_.store, ObjectName(kind, id), std::move(bytes),
-                                            lane_, kPatience));
+  CO_RETURN_IF_ERROR(co_await Create(ObjectName(kind, id), std::move(bytes)));
   if (storage_.uploads != nullptr) ++*storage_.uploads;
   if (kind == ObjectKind::kTable) storage_.cache->Announce(id, size);
   co_return kOk;
+}
+
+Task<Status> Uploader::Create(std::string name, Bytes bytes) {
+  // The store may take a moment to free the room that the reserve has given up for this job.
+  const Instant deadline = room_ == Room::kShort ? Now() + kPatience : kLongAgo;
+  for (Backoff backoff(100ms, 500ms);; co_await backoff.Wait()) {
+    const Status created = co_await CreateExactly(*storage_.store, name, bytes, lane_, kPatience);
+    if (!created.Is(ErrorCode::kFull) || Now() >= deadline) co_return created;
+  }
 }
 
 Task<Status> Uploader::WaitUntilLeft(size_t uploads) {

@@ -4,6 +4,7 @@
 
 #include "base/future.h"
 #include "base/task.h"
+#include "leader/jobs/room.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -11,10 +12,14 @@ namespace varve {
 // Stores a job's tables and blobs, a few at a time, while the job builds the next.
 class Uploader {
  public:
-  Uploader(const Storage& storage, Timestamp ticket, Lane lane)
-      : storage_(storage), ticket_(ticket), lane_(lane) {}
+  Uploader(const Storage& storage, const StorageTuning& tuning, Timestamp ticket, Lane lane,
+           Room room)
+      : storage_(storage), ticket_(ticket), lane_(lane), room_(room) {
+    storage_.tuning = tuning;
+  }
 
   const Storage& storage() const { return storage_; }
+  Room room() const { return room_; }
   ObjectId NewId() const { return {ticket_, Executor::Current().Random()}; }
 
   // Waits for room, and begins the upload. Fails if an earlier one failed.
@@ -26,11 +31,13 @@ class Uploader {
 
  private:
   Task<Status> Upload(ObjectKind kind, ObjectId id, Bytes bytes);
+  Task<Status> Create(std::string name, Bytes bytes);
   Task<Status> WaitUntilLeft(size_t uploads);
 
   Storage storage_;
   Timestamp ticket_;
   Lane lane_;
+  Room room_;
   uint64_t table_bytes_ = 0;
   std::deque<Future<Status>> in_flight_;
   TaskScope scope_;

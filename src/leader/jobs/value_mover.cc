@@ -32,7 +32,8 @@ Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
   if (row.kind == RowKind::kPointer) {
     ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
     size = pointer.value_size;
-    if (!tuning_.IsLarge(size)) {
+    // The reserve has no room for a second copy of every small value.
+    if (!tuning_.IsLarge(size) && uploader_.room() != Room::kShort) {
       move = Move::kIntoRow;
     } else if (!draining_.contains(pointer.blob)) {
       return Move::kNone;
