@@ -56,7 +56,7 @@ Holds NodeContext::holds() {
   const bool holds_none =
       PLANTED_BUG("collection_waits_for_nobody") || PLANTED_BUG("read_trips_over_collection");
   return {holds_none ? CheckpointId::Max() : replica.OldestHeld(),
-          shared.open_tickets.Oldest(replica.view().applied_ts())};
+          shared.open_tickets.Oldest(replica.view().applied_ts()), shared.packer->short_of_room()};
 }
 
 }  // namespace varve

@@ -25,6 +25,11 @@ size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
                         : node.environment.storage.tuning.large_value_bytes);
 }
 
+// A node that lags may only be replaying a time when it was.
+bool KnowsStoreIsFull(const View& view) {
+  return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
+}
+
 }  // namespace
 
 Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until) {
@@ -66,8 +71,11 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     submission.surplus = unanswered_.surplus() && !commit->ops.empty();
     if (!commit->token.empty()) proposal.fingerprint = Fingerprint(*commit);
     const size_t threshold = SeparationThreshold(proposal, node);
-    if (std::ranges::any_of(commit->ops,
-                            [&](const Op& op) { return op.value.size() >= threshold; })) {
+    const bool uploads = std::ranges::any_of(
+        commit->ops, [&](const Op& op) { return op.value.size() >= threshold; });
+    // An upload, or the leader's refusal in the log, would take room.
+    const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
+    if (uploads && !no_room) {
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
       prepared = co_await Within(
           [&turn] { return turn.Deadline(); },
@@ -82,6 +90,8 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
+    // A copy of a write that has committed still gets its receipt.
+    if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
   }
 
   const auto answer = submission.answer.future();
