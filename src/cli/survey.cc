@@ -21,6 +21,7 @@ Duration Lag(const client::Info& info) {
 
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
+  bool full = false;
   std::set<std::string_view> names;
   for (const NodeReport& node : report.nodes) {
     if (!names.insert(node.name).second) {
@@ -32,10 +33,12 @@ void Diagnose(ClusterReport& report) {
     }
     if (node.lagging()) report.problems.push_back(node.name + " is lagging");
     if (node.info->Text("varve_role") == "leader") ++leaders;
+    full = full || (node.info->Text("varve_store") == "full" && !node.lagging());
     // A node that has never been fresh has a lag that means nothing.
     const Duration unheard = std::min(Lag(*node.info), kMaxLag);
     report.now = std::max(report.now, Timestamp{node.info->Integer("varve_applied_ts")} + unheard);
   }
+  if (full) report.problems.emplace_back("the store is full");
   if (leaders == 0) report.problems.emplace_back("there is no leader");
   if (leaders > 1) report.problems.emplace_back("the leader is changing");
 }

@@ -34,7 +34,7 @@ struct ClusterReport {
   std::optional<std::vector<PinReport>> pins;
   // The cluster's clock, as well as the nodes know it.
   Timestamp now;
-  // Empty if there is one leader, and every node answers and is fresh.
+  // Empty if there is one leader, and every node answers and is fresh, and the store has room.
   std::vector<std::string> problems;
 };
 

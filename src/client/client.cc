@@ -14,7 +14,7 @@ namespace {
 bool WorthRetrying(ErrorCode code) {
   return code == ErrorCode::kLagging || code == ErrorCode::kNoLeader ||
          code == ErrorCode::kOverloaded || code == ErrorCode::kUnknown ||
-         code == ErrorCode::kUnavailable;
+         code == ErrorCode::kUnavailable || code == ErrorCode::kFull;
 }
 
 Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {

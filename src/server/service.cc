@@ -119,6 +119,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
   varve.Add("varve_checkpoints_adopted", node.checkpoints_adopted(), "Pickups", true);
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
+  varve.Add("varve_store", view->state->added->store_full ? "full" : "ok",
+            "Whether the store has room for writes");
   AddPins(*view, varve);
 }
 
