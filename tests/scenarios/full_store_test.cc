@@ -1,0 +1,224 @@
+// A store that runs out of room.
+#include "base/limits.h"
+#include "base/split_mix.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr uint64_t kCapacity = 64 * kMiB;
+
+// How a story fills the store.
+struct Shape {
+  std::string name;
+  size_t value_bytes = 0;
+  int rows_in_commit = 0;
+};
+
+class FullStore : public testing::TestWithParam<Shape> {
+ protected:
+  FullStore() { cluster_.store().SetCapacity(kCapacity); }
+
+  static std::string Key(int row) { return fmt::format("row/{:07}", row); }
+
+  std::string Incompressible(size_t bytes = GetParam().value_bytes) {
+    std::string value(bytes, ' ');
+    for (char& byte : value) byte = static_cast<char>(random_.Next());
+    return value;
+  }
+
+  // Writes through every node in turn, and over again after `rows`, until the store has refused for
+  // 20 s.
+  void WriteUntilRefused(int rows_in_commit, int rows = INT_MAX) {
+    size_t turn = 0;
+    for (int refusals = 0; refusals < 20;) {
+      Commit commit;
+      for (int i = 0; i < rows_in_commit; ++i) {
+        commit.ops.push_back({.key = Key((written_ + i) % rows), .value = Bytes(Incompressible())});
+      }
+      const std::string outcome = Outcome(cluster_.nodes()[turn++ % 3].Submit(std::move(commit)));
+      if (outcome == "OK") {
+        written_ += rows_in_commit;
+        refusals = 0;
+      } else {
+        ASSERT_EQ(outcome, "FULL");
+        ++refusals;
+        cluster_.RunFor(1s);
+      }
+    }
+  }
+
+  void Fill(int rows = INT_MAX) {
+    WriteUntilRefused(GetParam().rows_in_commit, rows);
+    WriteUntilRefused(1, rows);
+    EXPECT_GT(written_ * GetParam().value_bytes, kCapacity / 2);
+  }
+
+  // A quarter of the store is live, and a pin holds the rest.
+  int64_t FillUnderPin() {
+    const int64_t pin = cluster_.Pin(cluster_.Put("first", "value"), 24h);
+    Fill(static_cast<int>(kCapacity / 4 / GetParam().value_bytes));
+    return pin;
+  }
+
+  // Deletes one in `stride` of the rows from `first` to `end`.
+  Result<Receipt> Delete(int first, int end, int stride = 1) {
+    Commit commit;
+    for (int row = first; row < end; row += stride) {
+      commit.ops.push_back({.kind = OpKind::kDel, .key = Key(row)});
+    }
+    return cluster_.follower().Submit(std::move(commit));
+  }
+
+  void ExpectFullButServing() {
+    cluster_.CatchUp();
+    for (TestNode& node : cluster_.nodes()) {
+      if (!node.healthy()) continue;
+      EXPECT_TRUE(node.view()->state->added->store_full);
+      EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kPut, "new", "value"))), "FULL");
+      EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kPut, "new", Large('x')))), "FULL");
+      EXPECT_EQ(node.Get("new"), kAbsent);
+      node.Delete(Key(deleted_));
+      EXPECT_EQ(node.Get(Key(deleted_++)), kAbsent);
+      const Result<Receipt> pin = node.Submit(AddPin{node.Now(), 1min});
+      ASSERT_EQ(Outcome(pin), "OK");
+      EXPECT_EQ(Outcome(node.Submit(RemovePin{pin->number})), "OK");
+    }
+  }
+
+  void ExpectRoomWithin(Duration limit) {
+    cluster_.WaitUntil([&] { return !cluster_.leader().view()->state->added->store_full; }, "room",
+                       limit);
+    cluster_.CatchUp();
+    for (TestNode& node : cluster_.nodes()) node.Put("after", Incompressible());
+    RestartAll(cluster_);
+    cluster_.ExpectMatchesOracle();
+  }
+
+  TestCluster cluster_{{.settings = {.retention = 1s, .checkpoint_interval = 30s}}};
+  SplitMix random_{1};
+  int written_ = 0;
+  int deleted_ = 0;
+};
+
+TEST_P(FullStore, UnderAForgottenPinServesThroughFailuresAndIsFreedByUnpinning) {
+  const int64_t pin = FillUnderPin();
+  ExpectFullButServing();
+  EXPECT_EQ(EpochOf(cluster_.leader()), 1);
+
+  cluster_.leader().Kill();
+  ExpectFullButServing();
+  RestartAll(cluster_);
+  ExpectFullButServing();
+  EXPECT_EQ(cluster_.follower().Get("first", cluster_.leader().view()->horizon()), "value");
+
+  ASSERT_EQ(Outcome(cluster_.follower().Submit(RemovePin{pin})), "OK");
+  ExpectRoomWithin(30s);
+}
+
+TEST_P(FullStore, OfLiveRowsIsFreedByDeletingSome) {
+  Fill();
+  ExpectFullButServing();
+  for (int first = 0; first < written_; first += 10'000) {
+    ASSERT_EQ(Outcome(Delete(first, std::min(first + 10'000, written_), 2)), "OK");
+  }
+  ExpectRoomWithin(1min);
+}
+
+TEST_P(FullStore, IsFreedByLoweringTheRetention) {
+  cluster_.Set("retention", 24h);
+  Fill(static_cast<int>(kCapacity / 4 / GetParam().value_bytes));
+  cluster_.Set("retention", 1s);
+  ExpectRoomWithin(30s);
+}
+
+TEST_P(FullStore, TakesWritesOnceItIsGivenRoom) {
+  FillUnderPin();
+  cluster_.store().SetCapacity(2 * kCapacity);
+  ExpectRoomWithin(10s);
+}
+
+TEST_P(FullStore, StaysServingWithFewRootsWhileItsLogTurnsOver) {
+  FillUnderPin();
+  // So that collecting the log does not make enough room.
+  cluster_.store().SetCapacity(kCapacity - 2 * kMiB);
+  const size_t roots = cluster_.store().Names("roots/").size();
+  // Heartbeats alone come to 28 MiB.
+  cluster_.RunFor(30min);
+  EXPECT_EQ(EpochOf(cluster_.leader()), 1);
+  EXPECT_LE(cluster_.store().Names("roots/").size(), roots + 15);
+  ExpectFullButServing();
+}
+
+TEST_P(FullStore, OutlastsLeadersThatDieWhileTheyFreeRoom) {
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(RemovePin{FillUnderPin()})), "OK");
+  for (int death = 0; death < 4; ++death) {
+    Pause uploaded("checkpoint.flushed");
+    cluster_.node(uploaded.WaitUntilReached()).Restart();
+  }
+  ExpectRoomWithin(1min);
+}
+
+TEST_P(FullStore, TakesDeletesUnderAPinOnlyWhileItCouldStillFreeThem) {
+  const int64_t pin = cluster_.Pin(cluster_.Put("first", "value"), 24h);
+  // Keys this long make deleting every row take more room than there is.
+  std::vector<std::string> keys;
+  while (keys.size() < 1500) {
+    cluster_.Put(keys.emplace_back(Incompressible(kMaxKeyBytes)), "");
+    if (keys.size() % 500 == 0) cluster_.Cycle();
+  }
+  WriteUntilRefused(GetParam().rows_in_commit);
+  WriteUntilRefused(1);
+  const auto refused = std::ranges::find_if(keys, [&](const std::string& key) {
+    return Outcome(cluster_.follower().Submit(Write(OpKind::kDel, key))) == "FULL";
+  });
+  EXPECT_GT(refused - keys.begin(), 200);
+  ASSERT_NE(refused, keys.end());
+  for (auto key = refused; key != keys.end(); ++key) {
+    std::ignore = cluster_.follower().Submit(Write(OpKind::kDel, *key));
+  }
+  EXPECT_EQ(EpochOf(cluster_.leader()), 1);
+
+  ASSERT_EQ(Outcome(cluster_.follower().Submit(RemovePin{pin})), "OK");
+  for (const std::string& key : keys) {
+    for (int tries = 0; !cluster_.follower().Submit(Write(OpKind::kDel, key)).ok(); ++tries) {
+      ASSERT_LT(tries, 60);
+      cluster_.RunFor(1s);
+    }
+  }
+  ExpectRoomWithin(1min);
+}
+
+TEST(StoreFilledByOthers, GivesTheReceiptOfAWriteThatCommittedBefore) {
+  TestCluster cluster;
+  const Result<Receipt> first = cluster.follower().Submit(Increment("count", "token"));
+  cluster.RunFor(1s);
+  cluster.store().SetCapacity(cluster.store().UsedBytes() - kMiB);
+  cluster.RunFor(2s);
+  EXPECT_EQ(Outcome(cluster.follower().Submit(Increment("count", "another"))), "FULL");
+  EXPECT_EQ(cluster.follower().Submit(Increment("count", "token"))->ts, first->ts);
+}
+
+// The leader's own writes all fit, so only the follower knows that room is short.
+TEST(NearlyFullStore, FreesALittleGarbageForAValueThatDoesNotFit) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 5s}});
+  for (int i = 0; i < 40; ++i) cluster.Put(Shipment(i), Large('a', kMiB));
+  cluster.Cycle();
+  for (int i = 0; i < 4; ++i) cluster.Delete(Shipment(i));
+  cluster.RunFor(1min);
+  cluster.store().SetCapacity(cluster.store().UsedBytes() + kMiB);
+  const Commit large = Write(OpKind::kPut, "large", Large('b', 2 * kMiB));
+  EXPECT_EQ(Outcome(cluster.follower().Submit(large)), "FULL");
+  cluster.Put("small", "value");
+  cluster.RunFor(3s);
+  EXPECT_EQ(Outcome(cluster.follower().Submit(large)), "OK");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, FullStore,
+                         testing::Values(Shape{"SmallRows", 500, 1000},
+                                         Shape{"BulkyCommits", 2 * kKiB, 1000},
+                                         Shape{"LargeValues", 64 * kKiB, 40}),
+                         [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace varve::sim
