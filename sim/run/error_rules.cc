@@ -70,6 +70,7 @@ std::vector<ErrorRule> MakeRules() {
        kRequestTimeout / 2},
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},
+      {Code::kFull, "", kWriter, {kStoreFull}},
       {Code::kCorrupt, "log/", kAny, {kLogGarbled}},
       {Code::kCorrupt, "roots/", kAny, {kLogGarbled}},
       {Code::kCorrupt, "tables/", kReader, {kDataGarbled}},

@@ -15,6 +15,8 @@ constexpr Duration kRedialTime = 300ms;
 constexpr Duration kLongestStartPause = 500ms;
 // A node that waits for a peer pings it, and waits this long for the answer.
 constexpr Duration kLongestPingGap = 200ms;
+// A leader measures the room only after a job, and after its sweep, which may wait for any node.
+constexpr Duration kLongestRebuilding = 30s;
 // Of the disk cache and then memory, in a pickup.
 constexpr Duration kLongestWarming = 4s;
 
@@ -146,6 +148,10 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       return add(kAskingPeers);
     case Harm::kHungUp:
       return add(kHungUp, 1ms);
+    case Harm::kStoreFull:
+      // They may have taken more than the reserve holds.
+      add(kLogFaulty);
+      return add(kStoreFull);
     case Harm::kStoreSlow:
       return add(IsData(subject) ? kDataSlow : kLogFaulty);
     case Harm::kStoreFailed:
@@ -270,6 +276,8 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   }
   At(node, kUnsureOfTime) &=
       Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
+  At(node, kStoreFull) =
+      Extended(Prolonged(At(node, kStoreFull), setbacks, kLongestRebuilding), kLongestRebuilding);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
       Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);

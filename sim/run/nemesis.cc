@@ -20,7 +20,7 @@ Nemesis::Nemesis(Stage& stage)
                             &Nemesis::BreakLinks, &Nemesis::SlowNetwork, &Nemesis::StepClocks,
                             &Nemesis::CutOffFromStore, &Nemesis::StallStore, &Nemesis::DegradeStore,
                             &Nemesis::TrapRequests, &Nemesis::TrapRequests, &Nemesis::GarbleReads,
-                            &Nemesis::CutPower})) {
+                            &Nemesis::CutPower, &Nemesis::FillStore})) {
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   if (striking_) scope_.Spawn(Run());
 }
@@ -192,6 +192,17 @@ Task<> Nemesis::DegradeStore(Machine& victim, Duration length) {
            victim, length);
   co_await Sleep(length);
   store = stage_.plan.store;
+}
+
+// Somebody else takes the free room, and perhaps part of what the cluster gives up.
+Task<> Nemesis::FillStore(Machine& victim, Duration length) {
+  SimStore& store = stage_.store();
+  const uint64_t capacity = store.UsedBytes() * random_.Between(70, 105) / 100;
+  Announce(fmt::format("limit the store to {} bytes", capacity), victim, length);
+  stage_.Note(Harm::kStoreFull, "", length);
+  store.SetCapacity(capacity);
+  co_await Sleep(length);
+  store.SetCapacity(UINT64_MAX);
 }
 
 // Requests for anything but the log are too few for the store's fault rate to hit them often.

@@ -37,6 +37,7 @@ class Nemesis {
   Task<> CutOffFromStore(Machine& victim, Duration length);
   Task<> StallStore(Machine& victim, Duration length);
   Task<> DegradeStore(Machine& victim, Duration length);
+  Task<> FillStore(Machine& victim, Duration length);
   Task<> TrapRequests(Machine& victim, Duration length);
   Task<> GarbleReads(Machine& victim, Duration length);
   Task<> CutPower(Machine& victim, Duration length);

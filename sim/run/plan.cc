@@ -28,6 +28,7 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
   Shake(random, tuning.fan_out, 1, 3);
   Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);
+  tuning.reserve_bytes = random.Spread(16 * kKiB, 1 * kMiB);
   Shake(random, tuning.retire_patience, 1ms, 5s);
   tuning.ticket_patience = random.Spread(500ms, 10s);
   return tuning;

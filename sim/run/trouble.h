@@ -26,6 +26,7 @@ enum class Harm : uint8_t {
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
   kHungUp,       // A client closed its connections.
+  kStoreFull,    // Somebody else has taken the store's room.
   // The subject of these is an object's name.
   kStoreSlow,    // A request took longer than a sound store takes.
   kStoreFailed,  // A request failed. It lasts until the node's next try.
