@@ -26,7 +26,9 @@ class CheckpointWatch {
     const CheckpointId committed = view_.committed_checkpoint.id;
     const uint64_t uploads = *node_.shared.environment.storage.uploads;
     const bool uploaded = std::exchange(uploads_, uploads) != uploads;
-    const bool due = view_.generations.size() > 1 || pickup_due();
+    // No other leader would find more room in a full store.
+    const bool flush_due = view_.generations.size() > 1 && !view_.state->added->store_full;
+    const bool due = flush_due || pickup_due();
     if (std::exchange(committed_, committed) != committed || !due) {
       stuck_here_ = stuck_before_ = {};
     } else if (!view_.leading) {
