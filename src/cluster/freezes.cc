@@ -12,7 +12,7 @@ namespace {
 Counter freezes_noticed("freezes_noticed",
                         "Times this node found that its machine's clock had stood still");
 
-// A stamp can be this much ahead of the reference with no freeze, as a record waits to be written.
+// A stamp can be this much ahead of the reference with no freeze, if that came from the store.
 constexpr Duration kStampSlack = 1s;
 // The host's clock may gain this much between two comparisons, and this share of their distance.
 constexpr Duration kHostSlack = 100us;

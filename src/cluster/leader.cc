@@ -28,8 +28,7 @@ Leader::Leader(NodeContext& node)
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1},
-                 {.on_confirmed = [this](const Confirmation& confirmation,
-                                         ClusterTime closed) { OnConfirmed(confirmation, closed); },
+                 {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
                         if (!PLANTED_BUG("lease_outlives_handover")) {
@@ -73,10 +72,11 @@ void Leader::OnRetire() {
   sequencer_.HandOver(successor.ok() ? *successor : "");
 }
 
-void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
+void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
   Freshness& freshness = node_.replica.freshness();
-  freshness.fresh_at = freshness.vouched_at = freshness.clock_at = confirmation.began;
+  freshness.fresh_at = freshness.vouched_at = confirmation.began;
   freshness.clock = closed;
+  freshness.clock_at = closed_at;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
   node_.forwarder.SetPushDelay(downstream_.PushDelay());
@@ -85,7 +85,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed) {
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
-  node_.shared.freezes.SetReference(closed, confirmation.began);
+  node_.shared.freezes.SetReference(closed, closed_at);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },

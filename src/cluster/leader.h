@@ -27,7 +27,7 @@ class Leader : public Role {
   void OnRetire() override;
 
  private:
-  void OnConfirmed(const Confirmation& confirmation, ClusterTime closed);
+  void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
   Task<> WatchReach();

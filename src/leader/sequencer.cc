@@ -229,6 +229,7 @@ void Sequencer::Seal() {
   sealed_at_ = Now();
   FollowWallClocks();
   open_.closed = clock_.Next();
+  const Instant closed_at = Now();
   if (state_.added->store_full != reserve_.full()) {
     state_.added->store_full = reserve_.full();
     state_changed_ = true;
@@ -239,7 +240,7 @@ void Sequencer::Seal() {
   if (std::exchange(state_changed_, false)) open_.state = state_;
 
   const Bytes encoded = Encode(open_);
-  in_flight_.push_back(std::exchange(open_, {}));
+  in_flight_.emplace_back(std::exchange(open_, {}), closed_at);
   in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
   if (successor_) {
@@ -298,8 +299,8 @@ bool Sequencer::IsWorthCutting(const View& view) const {
 
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
-  const Batch& batch = in_flight_.front();
-  handlers_.on_confirmed(confirmation, batch.closed);
+  const auto& [batch, closed_at] = in_flight_.front();
+  handlers_.on_confirmed(confirmation, batch.closed, closed_at);
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);

@@ -23,8 +23,9 @@ namespace varve {
 class Sequencer {
  public:
   struct Handlers {
-    // Must apply the record and publish the View. `closed` is its batch's time.
-    std::function<void(const Confirmation&, ClusterTime closed)> on_confirmed;
+    // Must apply the record and publish the View. `closed` is its batch's time, as the clock
+    // gave it at `closed_at`.
+    std::function<void(const Confirmation&, ClusterTime closed, Instant closed_at)> on_confirmed;
     // Must stop all use of the lease.
     std::function<void()> on_handover;
   };
@@ -83,7 +84,7 @@ class Sequencer {
 
   Batch open_;
   size_t open_bytes_ = 0;
-  std::deque<Batch> in_flight_;
+  std::deque<std::pair<Batch, Instant>> in_flight_;  // With when each was closed.
   size_t in_flight_bytes_ = 0;
   Instant sealed_at_ = kLongAgo;
   int64_t nodes_ = 1;
