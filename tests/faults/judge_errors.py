@@ -25,6 +25,7 @@ from .history import (
     Stall,
     Step,
     Stepdown,
+    Unpin,
     Values,
     Versions,
     Write,
@@ -150,7 +151,7 @@ class ErrorJudge:
     def _causes(self, trouble: Trouble, event: Exchange) -> bool:
         call, lacks = event.call, trouble.lacks
         if call.error == "FULL":
-            return _may_write(event) and Need.ROOM in lacks
+            return _takes_room(event) and Need.ROOM in lacks
         if isinstance(event, Info) or call.done - min(call.sent, trouble.start) < _LEAST_PATIENCE:
             return False
         if call.error == "UNAVAILABLE":
@@ -176,6 +177,12 @@ def _may_write(event: Exchange) -> bool:
     return not isinstance(event, Read | Page | Versions | Values | Listing | Digest | Info)
 
 
+def _takes_room(event: Exchange) -> bool:
+    """Deletes and unpins go on in a full store. Every COMMIT here puts a receipt."""
+    deletes = isinstance(event, Step) and event.verb == "DELETE"
+    return _may_write(event) and not deletes and not isinstance(event, Unpin)
+
+
 def _leaves_unavailable(trouble: Trouble, event: Exchange) -> bool:
     call, cause = event.call, trouble.cause
     own = cause if isinstance(cause, Fault) and call.node in cause.nodes else None
@@ -191,7 +198,7 @@ def _leaves_unavailable(trouble: Trouble, event: Exchange) -> bool:
         return waited and (interrupted or bool(own and own.kind in STORE_CUTS))
     if isinstance(event, Checkpoint) or (_may_write(event) and call.moved >= _UPLOADED_BYTES):
         # An upload needs the store, and is refused if its node was behind when it began.
-        return True
+        return trouble.lacks != Need.ROOM
     return waited and (interrupted or Need.STORE in trouble.lacks)
 
 

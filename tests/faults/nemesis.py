@@ -74,12 +74,15 @@ class Nemesis:
             stall = partial(_to_store, store.frozen)
             self.kinds.append(Kind("stall-store", list, stall, (3, 7), overlaps=False))
         if disk:
-            fill = partial(_to_store, disk.full)
+            fill = partial(_to_store, partial(disk.full, greedy=True))
             self.kinds.append(Kind("fill-store", list, fill, (2, 5), overlaps=False))
         if minio:
             self.kinds.append(Kind("lose-store", anyone, self._lose_store, (1, 4)))
             self.kinds.append(Kind("strand-leader", leader, self._strand, LONG, overlaps=False))
         elif disk:
+            # MinIO refuses writes before its disk is full, so the ballast overshoots the reserve.
+            fill = partial(_to_store, partial(disk.full, greedy=False))
+            self.kinds.append(Kind("fill-once", list, fill, LONG, overlaps=False))
             power_cut = partial(self._power_cut, disk)
             self.kinds.append(Kind("power-cut", everyone, power_cut, (0, 0), overlaps=False))
 

@@ -84,8 +84,8 @@ class Disk:
             await freezer.communicate(b"\n")
 
     @contextlib.asynccontextmanager
-    async def full(self) -> AsyncIterator[None]:
-        """Takes all free space, and again whatever collection frees."""
+    async def full(self, *, greedy: bool) -> AsyncIterator[None]:
+        """Takes all free space. If greedy, it also takes whatever the cluster frees."""
         ballast = self._path / "ballast"
         descriptor = os.open(ballast, os.O_CREAT | os.O_WRONLY)
 
@@ -97,7 +97,7 @@ class Disk:
                     raise
 
         async def keep_full() -> None:
-            while True:
+            while greedy:
                 await asyncio.sleep(0.2)
                 fill()
 

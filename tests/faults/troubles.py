@@ -41,6 +41,8 @@ _CURRENT = Need.LEADER | Need.LOG
 _OF_EVERY_NODE = {
     "stepdown": _CURRENT,
     "stall-store": _CURRENT | Need.STORE,
+    # The cluster lives on its reserve, unless another program takes that too as it is freed.
+    "fill-once": Need.ROOM,
     "fill-store": _CURRENT | Need.ROOM,
 }
 
