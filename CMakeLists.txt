@@ -29,8 +29,8 @@ include_directories(src)
 varve_library(base Boost::headers fmt::fmt spdlog::spdlog absl::any_invocable absl::flat_hash_map
               absl::flat_hash_set absl::btree absl::strings absl::time absl::cleanup
               PkgConfig::xxhash Threads::Threads)
-varve_library(net varve_base OpenSSL::SSL)
 varve_library(flow varve_base)
+varve_library(net varve_flow OpenSSL::SSL)
 varve_library(store varve_flow CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
 varve_library(cache/pieces varve_store)
 varve_library(cache/memory varve_cache_pieces)

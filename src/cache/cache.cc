@@ -25,11 +25,13 @@ class TieredCache : public Cache {
               std::unique_ptr<UnitStore> units)
       : store_(store),
         cluster_(cluster),
+        tuning_(options.tuning),
         memory_(options.memory_bytes),
-        peers_(units ? options.peers : PeerAccess()) {
+        peers_(units ? options.peers : PeerAccess(), tuning_) {
     PieceServer::Source source;
     if (units) {
-      disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_);
+      disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_,
+                                         tuning_);
       source = [this](Question question) { return Answer(std::move(question)); };
     }
     if (options.peers.executor != nullptr) server_.emplace(options.peers, std::move(source));
@@ -112,7 +114,8 @@ class TieredCache : public Cache {
 
   Result<Bytes> DecodeAndKeep(const Piece& piece, PieceDecoder decoder, const Bytes& stored) {
     Result<Bytes> decoded = decoder(cluster_, piece, stored);
-    // A decoded piece that is the smaller is a slice of the stored one.
+    // If the decoded piece is the smaller, it is a slice of the stored one and keeps all of it
+    // alive.
     if (decoded.ok()) {
       memory_.Add(PieceKey(piece), *decoded, std::max(decoded->size(), stored.size()));
     }
@@ -121,10 +124,11 @@ class TieredCache : public Cache {
 
   Store& store_;
   const ClusterId cluster_;
+  const CopyTuning tuning_;
   MemoryCache memory_;
   Flights flights_;
   Peers peers_;
-  RecordCache records_{store_, memory_, peers_};
+  RecordCache records_{store_, memory_, peers_, tuning_};
   std::unique_ptr<UnitTier> disk_;  // May be null.
   std::optional<PieceServer> server_;
   std::atomic<bool> stocked_ = false;
@@ -139,7 +143,7 @@ Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
   if (options.disk_bytes == 0) return Over(store, cluster, options, nullptr);
   Result<std::shared_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
   if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
-  return Over(store, cluster, options, GuardAgainstHangs(*std::move(disk)));
+  return Over(store, cluster, options, GuardAgainstHangs(*std::move(disk), options.tuning));
 }
 
 std::unique_ptr<Cache> Cache::Over(Store& store, ClusterId cluster, const CacheOptions& options,

@@ -30,7 +30,8 @@ struct QueueMemory {
 // idle, so what a delay has on top of that was spent in a queue. Not thread-safe.
 class QueueGauge {
  public:
-  explicit QueueGauge(QueueMemory memory = {}) : memory_(memory) {}
+  QueueGauge() = default;
+  explicit QueueGauge(QueueMemory memory) : memory_(memory) {}
 
   void Record(Instant now, Duration delay) {
     if (memory_.creep && !empty()) {

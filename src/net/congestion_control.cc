@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/counter.h"
+#include "flow/queue_gauge.h"
 
 namespace varve {
 namespace {
@@ -15,8 +16,8 @@ namespace {
 Counter links_queued("peer_links_queued", "Times a link left BBR because its round trips queued");
 
 constexpr Duration kReviewSpacing = 50ms;
-// Beyond twice the least round trip. A busy network that is not full stays well under it.
-constexpr Duration kLongQueue = 25ms;
+// A busy network that is not full stays well within this. The kernel keeps the least round trip.
+constexpr QueueTolerance kTolerance{.factor = 2, .margin = 25ms};
 constexpr Duration kCalmTime = 1s;
 
 bool Uses(int socket, std::string_view algorithm) {
@@ -42,7 +43,7 @@ void CongestionControl::Review(int socket, Instant now) {
 }
 
 void CongestionControl::OnRoundTrip(int socket, RoundTrip trip, Instant now) {
-  if (trip.smoothed <= 2 * trip.least + kLongQueue) {
+  if (trip.smoothed <= kTolerance.Over(trip.least)) {
     if (!queued_at_ || now < *queued_at_ + kCalmTime) return;
     Use(socket, "bbr");
     queued_at_.reset();

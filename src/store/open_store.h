@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/task.h"
+#include "flow/store_tuning.h"
 #include "store/store.h"
 
 namespace varve {
@@ -16,6 +17,7 @@ struct StoreOptions {
   bool may_be_unmounted = false;
   // Added to every request, to try a distant store on one machine.
   Duration delay{};
+  StoreTuning tuning;  // For an S3 store.
 };
 
 // The store counts its requests and bytes. Destroying it waits for its threads, and leaves

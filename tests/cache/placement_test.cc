@@ -11,9 +11,10 @@ namespace varve {
 namespace {
 
 TEST(CopyWindow, ShrinksWhileSlicesAreLateButNotWithALongBacklog) {
-  CopyWindow window;
+  const CopyTuning tuning;
+  CopyWindow window(tuning);
   const auto size_after = [&](const std::string& peer, Duration wait, bool full = true) {
-    for (int slice = 0; slice < 5000; ++slice) window.Record(peer, wait, full);
+    for (int slice = 0; slice < 5000; ++slice) window.Record({}, peer, wait, full);
     return window.Size(0);
   };
   EXPECT_EQ(size_after("near", 1ms), 16);

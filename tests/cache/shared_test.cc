@@ -1,6 +1,6 @@
 // What nodes that share their caches fetch, copy and keep.
-#include "cache/copies/copy_pace.h"
 #include "cache/peers/ring.h"
+#include "flow/copy_tuning.h"
 #include "tests/cache/shared_cache.h"
 
 namespace varve {
@@ -91,7 +91,7 @@ TEST_F(SharedCacheTest, AnnouncedTableIsCopiedAtThePaceAndTheStoreServesItOnce) 
   unit_bytes_ = kMiB;
   AddHosts(4);
   SetLeader(0);
-  const Piece table = WholeObject(3, CopyPace::kUsualBytesPerSecond);
+  const Piece table = WholeObject(3, CopyTuning().bytes_per_second);
   const Bytes bytes = ContentOf(table);
   box_.objects().Write(NameOf(table), bytes);
   hosts_[0].cache->Keep(table.object, bytes);

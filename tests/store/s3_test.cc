@@ -1,7 +1,7 @@
 #include <ranges>
 #include <thread>
 
-#include "store/s3/hedging.h"
+#include "flow/hedge_timer.h"
 #include "store/s3/signer.h"
 #include "store/s3/window.h"
 #include "tests/store/s3_servers.h"
@@ -182,7 +182,7 @@ TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
 }
 
 TEST(S3, SecondCopiesAreFewWhenEveryRequestIsSlow) {
-  Hedging hedging;
+  HedgeTimer hedging;
   int copies = 0;
   for (int request = 0; request < 2000; ++request) {
     copies += hedging.Spend() ? 1 : 0;
@@ -259,6 +259,8 @@ TEST(S3, AJamDoesNotStarveTheOldestLargeGets) {
   EXPECT_LT(gets.size(), 200) << 16 - done(16) << " of the first gets were passed by all the rest";
 }
 
+constexpr StoreTuning kTuning;
+
 // The window's size after many answers, from a store that takes `latency(gets at once)` for each.
 size_t SettledWindow(Window& window, Instant& now, const std::function<Duration(int)>& latency) {
   for (int answer = 0; answer < 5000; ++answer) {
@@ -268,7 +270,7 @@ size_t SettledWindow(Window& window, Instant& now, const std::function<Duration(
 }
 
 TEST(S3Window, OpensForADistantStoreAndClosesForOneThatQueues) {
-  Window window(8, 128);
+  Window window(8, 128, kTuning);
   Instant now;
   EXPECT_EQ(SettledWindow(window, now, [](int) { return 60ms; }), 128);
   EXPECT_NEAR(SettledWindow(window, now, [](int gets) { return gets * 10ms; }), 20, 1);
@@ -276,7 +278,7 @@ TEST(S3Window, OpensForADistantStoreAndClosesForOneThatQueues) {
 }
 
 TEST(S3Window, OpensAgainForAStoreThatHasBecomeSlowerForGood) {
-  Window window(8, 128);
+  Window window(8, 128, kTuning);
   Instant now;
   SettledWindow(window, now, [](int) { return 1ms; });
   EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 8);
@@ -284,7 +286,7 @@ TEST(S3Window, OpensAgainForAStoreThatHasBecomeSlowerForGood) {
 }
 
 TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {
-  Window window(8, 128);
+  Window window(8, 128, kTuning);
   Instant now;
   SettledWindow(window, now, [](int) { return 60ms; });
   for (int answer = 0; answer < 200; ++answer) window.RecordThrottled(now);

@@ -8,6 +8,7 @@ namespace varve {
 namespace {
 
 constexpr double kLink = 50e6;
+constexpr StoreTuning kTuning;
 
 // Uploads that send all they may, and a log that creates a record every 5 ms, behind one queue.
 class SharedLink {
@@ -37,13 +38,13 @@ class SharedLink {
   double uploaded() const { return uploaded_; }
   Duration longest_queue() const { return longest_queue_; }
 
-  UploadRate rate;
+  UploadRate rate{kTuning};
 
  private:
   Duration store_time_;
   Instant now_;
   Instant free_at_;
-  std::multimap<Instant, UploadRate::Ticket> answers_;
+  std::multimap<Instant, UploadRate::PendingCreate> answers_;
   double uploaded_ = 0;
   Duration longest_queue_{};
 };

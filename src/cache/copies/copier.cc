@@ -5,15 +5,8 @@
 namespace varve {
 namespace {
 
-// With its frame, a slice is one packet where packets are largest.
-constexpr uint64_t kSliceBytes = 56 * kKiB;
-constexpr size_t kMostFills = 4;
 // Bounds the search for a unit whose home is not busy.
 constexpr size_t kMostPassedOver = 256;
-// A home with more than this to fetch is cold, and takes whole units as fast as they come.
-constexpr uint64_t kColdHomeBytes = 32 * kMiB;
-constexpr uint64_t kCongestingBytes = 1 * kGiB;
-constexpr Duration kDiskPatience = 1s;
 
 }  // namespace
 
@@ -79,15 +72,16 @@ void Copier::Finish(const Piece& unit) {
 }
 
 void Copier::StartJobs() {
-  if (queued_home_bytes_ > kColdHomeBytes) home_.SetCold(true);
+  if (queued_home_bytes_ > tuning_.cold_home_bytes) home_.SetCold(true);
   if (queued_home_bytes_ == 0) home_.SetCold(false);
   pace_.SetBacklog(queued_bytes_);
-  peers_.SetCongested(home_.cold() || queued_bytes_ > kCongestingBytes);
+  peers_.SetCongested(home_.cold() || queued_bytes_ > tuning_.congesting_bytes);
   if (jobs_.empty()) window_.ForgetPeers();
   size_t passed_over = 0;
   for (auto next = queue_.begin(); next != queue_.end() && MayStart(next->first);) {
     const auto [rank, unit] = *next++;
-    // Otherwise all places would gather at a home that is slow, and copies from the rest stop.
+    // Copies from a slow home last longest. With no limit for each home they would come to fill
+    // the window, and nothing would be copied from the others.
     std::string home = rank.elsewhere ? peers_.Place(unit).peer.value_or("") : "";
     if (rank.elsewhere && copying_from_.count(home) >= MostFromOneHome()) {
       if (++passed_over == kMostPassedOver) return;
@@ -103,18 +97,19 @@ void Copier::StartJobs() {
   }
 }
 
+// A leader takes half, since its link also carries the log.
 size_t Copier::MostCopies() const {
   return window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
 }
 
-// Twice its share, rounded up.
+// Twice an even share of the copies, rounded up.
 size_t Copier::MostFromOneHome() const {
   const size_t others = std::max<size_t>(peers_.ring().homes(), 2) - 1;
   return (2 * MostCopies() + others - 1) / others;
 }
 
 bool Copier::MayStart(const Rank& rank) const {
-  return rank.elsewhere ? copying_from_.size() < MostCopies() : filling_ < kMostFills;
+  return rank.elsewhere ? copying_from_.size() < MostCopies() : filling_ < tuning_.background_fills;
 }
 
 Task<> Copier::Run(Piece unit, std::optional<Homes::iterator> home) {
@@ -140,7 +135,8 @@ Task<> Copier::Copy(Piece unit) {
   std::string bytes;
   bytes.reserve(unit.size);
   while (bytes.size() < unit.size) {
-    const UnitPart slice{unit, {bytes.size(), std::min(kSliceBytes, unit.size - bytes.size())}};
+    const UnitPart slice{
+        unit, {bytes.size(), std::min(tuning_.copy_slice_bytes, unit.size - bytes.size())}};
     const Future<Unit> turn = pace_.Turn(slice.wanted.size);
     const bool behind_pace = turn.ready();
     co_await turn;
@@ -150,16 +146,16 @@ Task<> Copier::Copy(Piece unit) {
     if (!answer || !placement.peer) co_return;
     bytes.append(answer->view());
     const std::lock_guard lock(mutex_);
-    window_.Record(*placement.peer, Elapsed(asked_at, Now()), behind_pace);
+    window_.Record(Now(), *placement.peer, Elapsed(asked_at, Now()), behind_pace);
   }
   if (co_await DiskAccepts(unit)) units_.Add(unit, Bytes(std::move(bytes)));
 }
 
-// A disk that is behind with its writes sets the pace.
+// Waits a while for a disk that is behind with its writes, so that copies go no faster than it.
 Task<bool> Copier::DiskAccepts(Piece unit) {
-  for (const Instant deadline = Now() + kDiskPatience; !units_.Accepts(unit);) {
+  for (const Instant deadline = Now() + tuning_.disk_room_patience; !units_.Accepts(unit);) {
     if (Now() >= deadline || unit.size > units_.budget()) co_return false;
-    co_await Sleep(kDiskPatience / 20);
+    co_await Sleep(tuning_.disk_room_patience / 20);
   }
   co_return true;
 }

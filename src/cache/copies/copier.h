@@ -13,20 +13,21 @@
 
 namespace varve {
 
-// Brings whole units of tables to this node's disk, where no reader waits for them. It skips those
-// that it cannot get. Any executor may call.
+// Brings whole units to this node's disk in the background: it has Home fill those whose home is
+// this node, and copies the rest from their homes. It skips those that it cannot get. Any executor
+// may call.
 //
-// A copy asks for one slice at a time, and several share the pace, so that no home sends a burst.
+// A copy asks for one slice at a time, and all share one pace, so that no home sends a burst.
 class Copier {
  public:
   // Why a unit is wanted, the most urgent first.
   enum class Need : uint8_t { kPickup, kMissed, kAnnounced, kStock };
 
-  Copier(UnitStore& units, Peers& peers, Home& home, CopyPace& pace)
-      : units_(units), peers_(peers), home_(home), pace_(pace) {}
+  Copier(UnitStore& units, Peers& peers, Home& home, CopyPace& pace, const CopyTuning& tuning)
+      : units_(units), peers_(peers), home_(home), pace_(pace), tuning_(tuning) {}
 
   void Add(const std::vector<Piece>& units, Need need);
-  // For a pickup. The copies go on if it gives up.
+  // Ends once each unit has arrived or been skipped. The copies go on if the caller gives up.
   Task<> BringAll(std::vector<Piece> units);
   // Takes the unit off the queue.
   void Forget(const Piece& unit);
@@ -34,10 +35,10 @@ class Copier {
   uint64_t backlog_bytes() const;
 
  private:
-  // The whole cluster waits for the units whose home this is, so they come first. The last part
-  // gives each node an order of its own, so that they do not all turn to one peer.
+  // A unit's place in the queue. Those whose home is this node come first, since other nodes wait
+  // to copy them. `affinity` differs from node to node, so they do not all ask one peer at once.
   struct Rank {
-    bool elsewhere = false;
+    bool elsewhere = false;  // Its home is another node.
     Need need = Need::kStock;
     uint64_t batch = 0;
     bool only_data = false;  // A table ends with its indexes and filters, which most reads need.
@@ -69,6 +70,7 @@ class Copier {
   Peers& peers_;
   Home& home_;
   CopyPace& pace_;
+  const CopyTuning& tuning_;
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<PieceKey, Job, PieceKey::Hash> jobs_;
@@ -78,7 +80,7 @@ class Copier {
   uint64_t queued_home_bytes_ = 0;
   size_t filling_ = 0;
   Homes copying_from_;
-  CopyWindow window_;
+  CopyWindow window_{tuning_};
 };
 
 }  // namespace varve

@@ -5,6 +5,8 @@
 #include <mutex>
 
 #include "base/async.h"
+#include "flow/copy_tuning.h"
+#include "flow/rate_limit.h"
 
 namespace varve {
 
@@ -13,38 +15,36 @@ namespace varve {
 // call.
 class CopyPace {
  public:
-  // About what the main job's flushes and compactions write.
-  static constexpr uint64_t kUsualBytesPerSecond = 24 * kMiB;
+  explicit CopyPace(const CopyTuning& tuning) : tuning_(tuning) {}
 
   // The pace rises with a long backlog.
   void SetBacklog(uint64_t bytes) { backlog_bytes_ = bytes; }
 
-  // Until a starting cluster has replayed the log, it has no leader and answers almost nothing.
-  // Units that filled the store's link meanwhile would make that many times longer.
-  void YieldToReplay() { yields_until_ = Now() + kYieldFor; }
+  // Slows the pace for a moment. A starting cluster has no leader until it has replayed the log,
+  // and that takes many times longer if units fill the link to the store.
+  void YieldToReplay() { yields_until_ = Now() + tuning_.replay_yield; }
   bool yielding() const { return Now() < yields_until_.load(); }
 
   // Ready when the caller may ask for that many bytes.
   Future<Unit> Turn(uint64_t bytes) {
-    const uint64_t rate = yielding()
-                              ? kYieldingBytesPerSecond
-                              : std::max(kUsualBytesPerSecond, backlog_bytes_ / kBacklogSeconds);
     const Instant now = Now();
     const std::lock_guard lock(mutex_);
-    const Instant start = std::max(now, free_at_);
-    free_at_ = start + Duration(1s) * static_cast<int64_t>(bytes) / static_cast<int64_t>(rate);
+    const Instant start = limit_.Reserve(now, bytes, static_cast<double>(BytesPerSecond()));
     return start > now ? SleepUntil(start) : Future<Unit>::Ready({});
   }
 
  private:
-  static constexpr uint64_t kBacklogSeconds = 5;
-  static constexpr uint64_t kYieldingBytesPerSecond = 3 * kMiB;
-  static constexpr Duration kYieldFor = 300ms;
+  uint64_t BytesPerSecond() const {
+    if (yielding()) return tuning_.replay_bytes_per_second;
+    const double needed = static_cast<double>(backlog_bytes_) / (tuning_.backlog_time / 1.0s);
+    return std::max(tuning_.bytes_per_second, static_cast<uint64_t>(needed));
+  }
 
+  const CopyTuning& tuning_;
   std::atomic<uint64_t> backlog_bytes_ = 0;
   std::atomic<Instant> yields_until_ = kLongAgo;
   std::mutex mutex_;
-  Instant free_at_ = kLongAgo;
+  RateLimit limit_;
 };
 
 }  // namespace varve

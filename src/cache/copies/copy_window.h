@@ -5,50 +5,46 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/types.h"
+#include "flow/copy_tuning.h"
 
 namespace varve {
 
-// How many units to copy at once, each with one slice on its way. It shrinks while slices come
-// late, so copies take only what the links have to spare. Not thread-safe.
+// How many units to copy at once. Each copy has one slice on its way. The window shrinks while
+// slices meet queues, so copies take only what the links have to spare. Not thread-safe.
 class CopyWindow {
  public:
-  // Each unit that is missing sends readers to its home, over the same links. So a long backlog
-  // keeps the window open, or a busy node would never catch up.
+  explicit CopyWindow(const CopyTuning& tuning) : tuning_(tuning) {}
+
+  // A long backlog keeps the window open even when there are queues. Reads of the missing units go
+  // to their homes over the same links, so a busy node that copied less would never catch up.
   size_t Size(uint64_t backlog_bytes) const {
-    const uint64_t needed = std::min(backlog_bytes / kBacklogPerCopy, kMostNeeded);
-    return std::max<size_t>(static_cast<size_t>(size_), needed);
+    const size_t needed = backlog_bytes / tuning_.backlog_bytes_per_copy;
+    return std::max(static_cast<size_t>(size_), std::min(needed, tuning_.most_copies));
   }
 
-  // It settles where a fifth are late. `full` says that the window, not the pace, held the slice
-  // back. Spare places would only gather at the slowest home.
-  void Record(const std::string& peer, Duration wait, bool full) {
-    Duration& quickest = quickest_.try_emplace(peer, wait).first->second;
-    quickest = std::min(quickest, wait);
-    const bool late = wait > quickest + quickest / 2 + kAllowedQueue;
-    if (late) {
-      size_ = std::max(size_ - 0.1, kLeast);
+  // Takes the time that a slice needed. `full` says that the slice did not have to wait for the
+  // pace, so a larger window would copy faster. Otherwise the window drifts back to its usual size:
+  // extra copies would gain nothing, and would all end up waiting on the slowest peer.
+  void Record(Instant now, const std::string& peer, Duration wait, bool full) {
+    QueueGauge& gauge = gauges_[peer];
+    gauge.Record(now, wait);
+    if (gauge.Queued(wait, tuning_.copy_tolerance) > 0s) {
+      size_ = std::max(size_ - tuning_.copies_shrink, static_cast<double>(tuning_.least_copies));
     } else if (full) {
-      size_ = std::min(size_ + 0.025, kMost);
-    } else if (size_ > kUsual) {
-      size_ -= 0.005;
+      size_ = std::min(size_ + tuning_.copies_growth, static_cast<double>(tuning_.most_copies));
+    } else if (size_ > static_cast<double>(tuning_.usual_copies)) {
+      size_ -= tuning_.copies_decay;
     }
   }
 
-  // For when nothing is being copied. Peers come and go, and routes change.
-  void ForgetPeers() { quickest_.clear(); }
+  // Forgets how quick each peer can be, since peers come and go and routes change. Call it when
+  // nothing is being copied.
+  void ForgetPeers() { gauges_.clear(); }
 
  private:
-  static constexpr Duration kAllowedQueue = 10ms;
-  static constexpr uint64_t kBacklogPerCopy = 64 * kMiB;
-  static constexpr uint64_t kMostNeeded = 16;
-  static constexpr double kLeast = 2;
-  static constexpr double kUsual = 4;
-  // Enough for the usual pace from peers 35 ms away.
-  static constexpr double kMost = 16;
-
-  double size_ = kUsual;
-  absl::flat_hash_map<std::string, Duration> quickest_;
+  const CopyTuning& tuning_;
+  double size_ = static_cast<double>(tuning_.usual_copies);
+  absl::flat_hash_map<std::string, QueueGauge> gauges_;
 };
 
 }  // namespace varve

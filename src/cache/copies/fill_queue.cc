@@ -12,7 +12,7 @@ std::optional<Future<Result<Bytes>>> FillQueue::Join(const Piece& unit, size_t l
     waiters.reserve(2 * waiters.size());
   }
   Future<Result<Bytes>> bytes = waiters.emplace_back().future();
-  if (first && fills_.size() > kAtOnce) {
+  if (first && fills_.size() > at_once_) {
     waiting_.push_back(unit);
   } else if (first) {
     lock.unlock();

@@ -17,13 +17,12 @@ namespace varve {
 // units for ever, and stay too busy. Any executor may call, and may be left to run the fills.
 class FillQueue {
  public:
-  static constexpr size_t kAtOnce = 8;
-
   using Filler = std::function<Task<Result<Bytes>>(Piece unit)>;
 
-  explicit FillQueue(Filler filler) : filler_(std::move(filler)) {}
+  FillQueue(size_t at_once, Filler filler) : at_once_(at_once), filler_(std::move(filler)) {}
 
-  // The unit's bytes. Nothing if it is not on its way already, and `limit` others are.
+  // Gives the unit's bytes, starting a fill if need be. Gives nothing if that fill would make
+  // size() exceed `limit`.
   std::optional<Future<Result<Bytes>>> Join(const Piece& unit, size_t limit);
   // Units that are being filled, or wait to be.
   size_t size() const;
@@ -33,6 +32,7 @@ class FillQueue {
 
   Task<> Work(Piece unit);
 
+  const size_t at_once_;
   const Filler filler_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<PieceKey, Waiters, PieceKey::Hash> fills_;

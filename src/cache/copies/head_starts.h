@@ -6,16 +6,19 @@
 
 #include "base/executor.h"
 #include "cache/peers/ring.h"
+#include "flow/copy_tuning.h"
 
 namespace varve {
 
-// How long a peer has to give some bytes before the store is asked for them. A peer can answer
-// pings and yet be slow, and a request that reads in many rounds has no time to wait in each. So
-// one that was late has less for a while. Any executor may call.
+// How long a peer has to give some bytes before the store is asked for them as well. A peer can
+// answer pings and yet be slow, and a request that reads many blocks in turn cannot afford a whole
+// head start for each. So a peer that was late gets a short one for a while. Any executor may call.
 class HeadStarts {
  public:
+  explicit HeadStarts(const CopyTuning& tuning) : tuning_(tuning) {}
+
   Duration For(const Placement& asked, uint64_t bytes) const {
-    return WasLate(asked) ? Whole(bytes) / kShortening : Whole(bytes);
+    return WasLate(asked) ? Whole(bytes) / tuning_.late_shortening : Whole(bytes);
   }
 
   bool WasLate(const Placement& asked) const {
@@ -24,26 +27,23 @@ class HeadStarts {
     return found != late_until_.end() && Now() < found->second;
   }
 
-  // Missing a shortened head start does not count, or a healthy peer might never recover its own.
+  // Notes that the peer gave nothing in `waited`. That makes it late only if it had a whole head
+  // start, or a healthy peer that needs more than the short one would stay late for ever.
   void DidWithout(const Placement& asked, uint64_t bytes, Duration waited) {
     if (!asked.peer || waited < Whole(bytes)) return;
     const Instant now = Now();
     const std::lock_guard lock(mutex_);
     std::erase_if(late_until_, [now](const auto& entry) { return entry.second <= now; });
-    late_until_[*asked.peer] = now + kLateFor;
+    late_until_[*asked.peer] = now + tuning_.late_for;
   }
 
  private:
-  static constexpr Duration kLeast = 150ms;
-  static constexpr Duration kForEachMiB = 100ms;
-  static constexpr Duration kLateFor = 2s;
-  // What is left is still enough for a peer that has recovered, and holds the bytes.
-  static constexpr int kShortening = 8;
-
-  static Duration Whole(uint64_t bytes) {
-    return kLeast + kForEachMiB * static_cast<int64_t>(bytes) / static_cast<int64_t>(kMiB);
+  Duration Whole(uint64_t bytes) const {
+    return tuning_.head_start +
+           tuning_.head_start_per_mib * static_cast<int64_t>(bytes) / static_cast<int64_t>(kMiB);
   }
 
+  const CopyTuning& tuning_;
   mutable std::mutex mutex_;
   std::map<std::string, Instant> late_until_;
 };

@@ -6,41 +6,27 @@
 #include "cache/pieces/fetch.h"
 
 namespace varve {
-namespace {
-
-// A block costs a store an eighth of a unit, and holds 1/256 of it. So a home whose units can all
-// be here soon queues for them, and lets only a trickle of readers get their own blocks meanwhile.
-// With more to fetch than this, the wait would be too long, and any reader may.
-constexpr uint64_t kSoonFetchedBytes = 2 * kGiB;
-constexpr size_t kLongestQueue = 4096;
-constexpr int kMostPassing = 2;
-// Larger than a slice from a peer, since a store charges for each get.
-constexpr uint64_t kSliceBytes = 128 * kKiB;
-constexpr Duration kStalledAfter = 750ms;
-// When all are cold, the store is slow for the askers too.
-constexpr Duration kColdStalledAfter = 2s;
-
-}  // namespace
 
 Task<Result<Bytes>> Home::Fetch(UnitPart part) {
   const Piece& unit = part.unit;
   const auto get_alone = [&] { return gets_.Join(PieceKey(part.piece()), GetAlone(part)); };
   if (unit.kind == ObjectKind::kBlob) co_return co_await get_alone();
-  // The asker has passed over the home. If that answers this node, it is fetching the unit itself.
+  // A peer asks here because it cannot reach the unit's home. If this node can, that home will fill
+  // the unit, so only the part is fetched.
   if (!peers_.Place(unit).home) {
     if (PeerAnswer bytes = co_await AskFormerHome(part, false)) co_return *std::move(bytes);
     if (!peers_.Place(unit).home) co_return co_await AskStore(part);
   }
 
-  // A table's unit is far more than was asked for. If a full disk fetched one at every miss, data
-  // that does not fit would swamp the store. So it must have missed a short while ago too.
+  // A unit is far more than was asked for. If a full disk fetched one at every miss, data that does
+  // not fit would swamp the store. So it fetches only a unit that also missed a short while ago.
   const bool full = units_.bytes() + 2 * unit.size > units_.budget();
   const bool worth_it = !full || share_.HomeFits() || misses_.Repeats(unit);
   ++waiting_;
   const absl::Cleanup waited = [this] { --waiting_; };
   const auto fill = fills_.Join(unit, worth_it ? QueueLimit(unit) : 0);
   if (!fill) co_return co_await get_alone();
-  if (backlogged() && passing_ < kMostPassing) {
+  if (backlogged() && passing_ < tuning_.passing_readers) {
     ++passing_;
     const absl::Cleanup passed = [this] { --passing_; };
     co_return co_await get_alone();
@@ -70,7 +56,8 @@ Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
     co_return Error{ErrorCode::kUnavailable, "the store does not answer this node"};
   }
   const auto deadline = [this, asked_at = Now()] {
-    return std::max(asked_at, brought_at_.load()) + (cold_ ? kColdStalledAfter : kStalledAfter);
+    return std::max(asked_at, brought_at_.load()) +
+           (cold_ ? tuning_.cold_stalled_after : tuning_.stalled_after);
   };
   const Result<Bytes> bytes = co_await Within(deadline, std::move(fetch));
   if (bytes.Is(ErrorCode::kUnavailable)) stalled_ = true;
@@ -79,28 +66,33 @@ Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
 
 Task<> Home::TryStore(Piece piece) {
   const Result<Bytes> bytes =
-      co_await Within(Now() + kStalledAfter, FetchPiece(store_, piece, Lane::kClient));
+      co_await Within(Now() + tuning_.stalled_after, FetchPiece(store_, piece, Lane::kClient));
   if (!bytes.Is(ErrorCode::kUnavailable)) stalled_ = false;
   trying_store_ = false;
 }
 
+// A get of one block costs a store an eighth as much as a get of its unit, for 1/256 of the bytes.
+// So if all of this home's units can be here soon, readers queue for whole units. Otherwise they
+// would wait too long, and those who find every fill busy get their own blocks.
 size_t Home::QueueLimit(const Piece& unit) const {
   if (!units_.Accepts(unit)) return 0;
-  return share_.HomeFits(kSoonFetchedBytes) ? kLongestQueue : FillQueue::kAtOnce;
+  return share_.HomeFits(tuning_.queueing_home_bytes) ? tuning_.queued_fills
+                                                      : tuning_.fills_at_once;
 }
 
 Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   const Span whole{0, unit.size};
-  // It may have landed since the caller looked.
+  // Another fill may have brought it since the caller looked.
   if (std::optional<Bytes> held = co_await units_.Read(unit, whole, false)) co_return *held;
-  // It was queued before this node took the lead, and has another home by now.
+  // A leader is nobody's home, so a unit that was queued before this node led now belongs
+  // elsewhere.
   if (peers_.ring().spares_self()) co_return Error{ErrorCode::kOverloaded, "this node leads"};
   std::vector<Bytes> slices;
   bool former_has_it = true;
   Duration waited{};
   for (uint64_t done = 0; done < unit.size; done += slices.back().size()) {
     const bool hurried = (waiting_ > 0 || cold_) && !pace_.yielding();
-    UnitPart next{unit, {done, std::min(unit.size - done, kSliceBytes)}};
+    UnitPart next{unit, {done, std::min(unit.size - done, tuning_.fill_slice_bytes)}};
     if (!hurried) co_await pace_.Turn(next.wanted.size);
     PeerAnswer slice;
     if (former_has_it) {

@@ -18,40 +18,46 @@ namespace varve {
 class Home {
  public:
   Home(Store& store, UnitStore& units, Peers& peers, const Share& share, RecentMisses& misses,
-       CopyPace& pace, HeadStarts& head_starts)
+       CopyPace& pace, HeadStarts& head_starts, const CopyTuning& tuning)
       : store_(store),
         units_(units),
         peers_(peers),
         share_(share),
         misses_(misses),
         pace_(pace),
-        head_starts_(head_starts) {}
+        head_starts_(head_starts),
+        tuning_(tuning) {}
 
   // For a reader who missed the disk. It keeps the whole unit if that is worth it now.
   Task<Result<Bytes>> Fetch(UnitPart part);
   // Brings a table's unit to the disk, and gives the part. Fails with kOverloaded if it cannot take
   // it on now.
   Task<Result<Bytes>> Fill(UnitPart part);
-  // Runs one of those for a peer, who can go to the store itself. So it fails soon if nothing is
-  // arriving here, and from then on at once, until the store answers again.
+  // Runs a Fetch or a Fill for a peer. The peer can go to the store itself, so this fails as soon
+  // as no bytes have reached this node for a while. Later calls then fail at once, until the store
+  // answers again.
   Task<Result<Bytes>> ForPeer(Piece piece, Task<Result<Bytes>> fetch);
 
-  // Units come in paced slices, unless a reader waits for one or the home is cold.
+  // A home is cold while it has many units left to fill. It then takes them whole and unpaced, as
+  // any home does while a reader waits.
   void SetCold(bool cold) { cold_ = cold; }
   bool cold() const { return cold_; }
   // Whether units are waiting for their turn.
-  bool backlogged() const { return fills_.size() > FillQueue::kAtOnce; }
+  bool backlogged() const { return fills_.size() > tuning_.fills_at_once; }
 
  private:
   // How many units may be on their way, for this one to join them.
   size_t QueueLimit(const Piece& unit) const;
+  // The fill itself, which `fills_` runs once for all who wait.
   Task<Result<Bytes>> FillAlone(Piece unit);
-  // It keeps what is a whole unit.
+  // Gets only the part, and keeps it on disk if it happens to be the whole unit.
   Task<Result<Bytes>> GetAlone(UnitPart part);
-  // Only a reader may trouble the leader. The peer has one head start for the whole unit, of which
-  // earlier slices have `used` some.
+  // Asks the node that was the unit's home before this one, which may still hold it. That may be
+  // the leader only `for_reader`. The peer has one head start for the whole unit, of which earlier
+  // slices have `used` some.
   Task<PeerAnswer> AskFormerHome(UnitPart part, bool for_reader, Duration used = {});
   Task<Result<Bytes>> AskStore(UnitPart part);
+  // Finds out whether a store that had stalled answers again.
   Task<> TryStore(Piece piece);
 
   Store& store_;
@@ -61,11 +67,12 @@ class Home {
   RecentMisses& misses_;
   CopyPace& pace_;
   HeadStarts& head_starts_;
-  FillQueue fills_{[this](Piece unit) { return FillAlone(unit); }};
+  const CopyTuning& tuning_;
+  FillQueue fills_{tuning_.fills_at_once, [this](Piece unit) { return FillAlone(unit); }};
   Flights gets_;
   std::atomic<int> waiting_ = 0;  // Readers who wait for a unit.
   std::atomic<bool> cold_ = false;
-  std::atomic<int> passing_ = 0;  // Readers who get their own block, past a backlog.
+  std::atomic<size_t> passing_ = 0;  // Readers who get their own block rather than queue.
   std::atomic<Instant> brought_at_ = kLongAgo;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> trying_store_ = false;

@@ -15,8 +15,9 @@ class Share {
 
   void SetTableBytes(uint64_t bytes) { table_bytes_ = bytes; }
 
-  // A fixed part of the units, so tables that do not fit cause no churn. They are those for which
-  // this node ranks high, so it already holds most of what it would inherit from a failed peer.
+  // Whether a unit belongs here. If the tables do not all fit, the same units are always chosen, so
+  // they do not evict each other. They are those for which this node ranks highest, so when a peer
+  // fails, this node already holds most of the units whose home it becomes.
   bool Includes(const Placement& placement) const {
     return (1 - placement.affinity) * static_cast<double>(table_bytes_) <=
            static_cast<double>(room());

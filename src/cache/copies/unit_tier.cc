@@ -11,22 +11,17 @@ namespace {
 
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
 
-// A home whose disk has given nothing for this long leaves its askers to try the store.
-constexpr Duration kDiskPatience = 250ms;
-// Time for the nodes that start together to enter the roster.
-constexpr Duration kStockAfter = 1s;
-// As long as the leader waits for nodes that still read an older checkpoint (G2).
-constexpr Duration kDropAfter = 10s;
-constexpr Duration kCopyDelayWhileCold = 1s;
-constexpr uint64_t kLargestAnnounced = 1 * kGiB;
-
 Task<> Pass(Future<PeerAnswer> answer, Promise<PeerAnswer> first) { first.Set(co_await answer); }
 
 }  // namespace
 
 UnitTier::UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes,
-                   Peers& peers)
-    : store_(store), units_(std::move(units)), table_unit_bytes_(table_unit_bytes), peers_(peers) {}
+                   Peers& peers, const CopyTuning& tuning)
+    : store_(store),
+      units_(std::move(units)),
+      table_unit_bytes_(table_unit_bytes),
+      peers_(peers),
+      tuning_(tuning) {}
 
 Task<Result<Bytes>> UnitTier::Read(Piece piece) {
   std::vector<Bytes> found;
@@ -49,7 +44,7 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   const bool table = part.unit.kind == ObjectKind::kTable;
   Placement placement = peers_.Place(part.unit);
   const Want want = table && settled() ? Want::kPieceSoon : Want::kPiece;
-  // A home that fails leaves the ring, and the next one is asked. But not a third.
+  // A home that fails leaves the ring, which gives the unit a new home. After two, ask the store.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
     Future<PeerAnswer> answer = AskHome(placement, {want, part.piece()});
     if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
@@ -70,12 +65,13 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   co_return stored;
 }
 
-// Large values never all fit, so only a hot one is worth a second place.
+// Large values never all fit, so a node that is not its home keeps only one that is read often.
 void UnitTier::KeepIfHot(const Piece& unit, const Bytes& bytes) {
   if (unit.kind == ObjectKind::kBlob && misses_.Repeats(unit)) units_->Add(unit, bytes);
 }
 
-// Answers that come too late still cross the asker's link, and the leader's carries the writes.
+// The leader does not ask a home that has been late. An answer that lost the race with the store
+// would still cross the leader's link, which the writes need.
 Future<PeerAnswer> UnitTier::AskHome(const Placement& home, Question question) {
   if (head_starts_.WasLate(home) && peers_.ring().spares_self()) {
     return Future<PeerAnswer>::Ready(std::nullopt);
@@ -100,7 +96,7 @@ Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
                                    Promise<PeerAnswer> first) {
   const Instant began = Now();
   co_await Sleep(head_starts_.For(home, piece.size));
-  // When all are cold, a home may rightly take seconds, and more gets would only slow it.
+  // While all nodes fill their disks, a healthy home may take seconds. More gets would slow it.
   if (!settled()) co_return;
   PROBE("cache.store_raced_home");
   if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane); bytes.ok()) {
@@ -137,7 +133,8 @@ Task<PeerAnswer> UnitTier::FindAnywhere(UnitPart part, Lane lane) {
     disk_hits.Add();
     co_return bytes;
   }
-  // A compaction asks for megabytes at once, which forwarded writes and probes would queue behind.
+  // The leader's compactions skip the peers. They ask for megabytes at once, and followers' writes
+  // and probes would queue behind the answers.
   if (lane == Lane::kBulk && peers_.ring().spares_self()) co_return std::nullopt;
   const Placement placement = peers_.Place(part.unit);
   Future<PeerAnswer> answer = AskHome(placement, {Want::kHeld, part.piece()});
@@ -159,14 +156,14 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
   const auto& [unit, wanted] = part;
   const Error nothing{ErrorCode::kUnavailable, {}};
   if (want == Want::kDiscard) {
-    // It is passed on only by a node that held the unit, so it comes to an end.
+    // Only a node that held the unit passes the request on, so it cannot go round for ever.
     if (units_->Contains(unit)) Discard(part.piece());
     co_return nothing;
   }
   // A cold home needs its link for the units that everyone waits for.
-  if (want == Want::kUnit && home_.cold()) co_await Sleep(kCopyDelayWhileCold);
+  if (want == Want::kUnit && home_.cold()) co_await Sleep(tuning_.cold_copy_delay);
   const bool reader = want == Want::kPiece || want == Want::kPieceSoon;
-  const Instant deadline = Now() + kDiskPatience;
+  const Instant deadline = Now() + tuning_.disk_serve_patience;
   auto held = units_->Read(unit, wanted, reader).OrAt(deadline, std::nullopt);
   if (std::optional<Bytes> bytes = co_await held) co_return *std::move(bytes);
   if (Now() >= deadline || (want == Want::kPieceSoon && home_.cold())) co_return nothing;
@@ -186,8 +183,9 @@ void UnitTier::Keep(const Piece& table, const Bytes& bytes) {
 }
 
 void UnitTier::PrefetchNew(ObjectId table, uint64_t size) {
-  // A node that is far behind leaves it to the pickup. That also bounds what a peer can queue.
-  if (size > kLargestAnnounced || copier_.backlog_bytes() > kLargestAnnounced) return;
+  // A node that is far behind leaves the table until its pickup asks for it. That also bounds how
+  // much a peer's announcements can queue here.
+  if (size > tuning_.announced_bytes || copier_.backlog_bytes() > tuning_.announced_bytes) return;
   copier_.Add(UnitsToKeep({{ObjectKind::kTable, table, size, 0, size}}), Copier::Need::kAnnounced);
 }
 
@@ -207,15 +205,16 @@ void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
 }
 
 Task<> UnitTier::Stock() {
-  co_await Sleep(kStockAfter);
+  co_await Sleep(tuning_.stock_after);
   copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
   stocking_began_ = true;
   co_await DropLater(std::move(inherited_));
 }
 
-// Replaced tables were read until just now, so eviction would keep them and drop their successors.
+// Eviction alone would not do: replaced tables were read until just now, so it would keep them and
+// drop the new ones.
 Task<> UnitTier::DropLater(std::vector<Piece> units) {
-  co_await Sleep(kDropAfter);
+  co_await Sleep(tuning_.drop_after);
   for (const Piece& unit : units) {
     if (unit.kind != ObjectKind::kTable || live_tables_.Contains(unit.object)) continue;
     copier_.Forget(unit);

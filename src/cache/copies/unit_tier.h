@@ -14,7 +14,8 @@ namespace varve {
 // its disk has room for them. Any executor may call. Cache has the methods' contracts.
 class UnitTier {
  public:
-  UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes, Peers& peers);
+  UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t table_unit_bytes, Peers& peers,
+           const CopyTuning& tuning);
 
   // Fills the disks, and counts as a use of them.
   Task<Result<Bytes>> Read(Piece piece);
@@ -22,7 +23,7 @@ class UnitTier {
   Task<Result<Bytes>> Peek(Piece piece, Lane lane);
   // Drops the piece's units here, and at the peer that they may have come from.
   void Discard(const Piece& piece);
-  // Answers a peer, whose piece may make no sense.
+  // Answers a peer. The piece is untrusted, and is checked here.
   Task<Result<Bytes>> Serve(Want want, Piece piece);
 
   void Keep(const Piece& table, const Bytes& bytes);
@@ -39,7 +40,8 @@ class UnitTier {
   uint64_t bytes() const { return units_->bytes(); }
 
  private:
-  // Once this node has its own units, most homes have theirs, and the store has room for blocks.
+  // Whether this node has filled the units whose home it is. Most other homes then have too, so
+  // the store is no longer busy with fills, and a reader may ask it for a single block.
   bool settled() const { return stocking_began_ && !home_.cold() && !home_.backlogged(); }
 
   Task<Result<Bytes>> Fetch(UnitPart part);
@@ -52,19 +54,20 @@ class UnitTier {
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   // Drops the units among these whose tables are not live by then.
   Task<> DropLater(std::vector<Piece> units);
-  // Those that belong on this node's disk.
+  // The units of these tables that belong on this node's disk.
   std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
 
   Store& store_;
   const std::unique_ptr<UnitStore> units_;
   const uint64_t table_unit_bytes_;
   Peers& peers_;
+  const CopyTuning& tuning_;
   RecentMisses misses_{units_->budget() / table_unit_bytes_};
   Share share_{peers_, *units_};
-  CopyPace pace_;
-  HeadStarts head_starts_;
-  Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_};
-  Copier copier_{*units_, peers_, home_, pace_};
+  CopyPace pace_{tuning_};
+  HeadStarts head_starts_{tuning_};
+  Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_, tuning_};
+  Copier copier_{*units_, peers_, home_, pace_, tuning_};
   std::atomic<bool> stocking_began_ = false;
   LiveTables live_tables_;
   std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.

@@ -13,24 +13,22 @@ namespace {
 
 Counter waits("cache_disk_waits", "Reads of the disk cache that had to go to a worker thread.");
 
-constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 // Bounds the index's memory, which is about 200 bytes a unit.
 constexpr uint64_t kMaxUnits = 1 << 20;
 constexpr uint64_t kMostLeftFree = 256 * kMiB;
 constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
-// How long a node that starts or stops waits for the disk.
-constexpr Duration kHungAfter = 3s;
 
 uint64_t ExpectedUnits(const CacheOptions& options) {
   return std::min(options.disk_bytes / options.disk_unit_bytes, kMaxUnits);
 }
 
-// Destruction waits for the workers, and nothing can interrupt one that the disk holds.
-void CloseOrLeave(DiskCache* cache) {
+// Destruction waits for the workers, and nothing can interrupt one that is stuck on a hung disk. So
+// it runs on a thread of its own, which is left behind if it takes too long.
+void CloseOrLeave(DiskCache* cache, Duration patience) {
   std::packaged_task<void()> close([cache] { delete cache; });
   const std::future<void> closed = close.get_future();
   std::thread closer(std::move(close));
-  if (closed.wait_for(kHungAfter) == std::future_status::ready) {
+  if (closed.wait_for(patience) == std::future_status::ready) {
     closer.join();
   } else {
     closer.detach();
@@ -43,12 +41,15 @@ Result<std::shared_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
   if (options.directory.empty()) {
     return Error{ErrorCode::kInvalid, "a disk cache needs a directory: give --cache-dir"};
   }
-  std::shared_ptr<DiskCache> cache(new DiskCache(cluster, options), CloseOrLeave);
+  const Duration patience = options.tuning.disk_open_patience;
+  std::shared_ptr<DiskCache> cache(new DiskCache(cluster, options), [patience](DiskCache* closed) {
+    CloseOrLeave(closed, patience);
+  });
   std::packaged_task<Status()> load([&cache = *cache] { return cache.Load(); });
   std::future<Status> loaded = load.get_future();
   cache->writer_.Post(std::move(load));
   cache->TidyLater();
-  if (loaded.wait_for(kHungAfter) == std::future_status::ready) {
+  if (loaded.wait_for(patience) == std::future_status::ready) {
     RETURN_IF_ERROR(loaded.get());
   } else {
     spdlog::warn("the node starts without its disk cache, until {} answers", options.directory);
@@ -57,7 +58,8 @@ Result<std::shared_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
 }
 
 DiskCache::DiskCache(ClusterId cluster, const CacheOptions& options)
-    : limit_(options.disk_bytes),
+    : most_unwritten_bytes_(options.tuning.disk_unwritten_bytes),
+      limit_(options.disk_bytes),
       budget_(limit_),
       directory_(options.directory, cluster),
       policy_(ExpectedUnits(options)) {}
@@ -92,7 +94,7 @@ Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, boo
 
 bool DiskCache::Accepts(const Piece& unit) const {
   return !resting_ && unit.size <= kMaxUnitBytes && Charge(unit) <= budget_ &&
-         unwritten_bytes_ + unit.size <= kMaxUnwrittenBytes;
+         unwritten_bytes_ + unit.size <= most_unwritten_bytes_;
 }
 
 void DiskCache::Add(const Piece& unit, Bytes bytes) {
@@ -202,7 +204,8 @@ Status DiskCache::ClaimAgain() {
   return kOk;
 }
 
-// Otherwise a disk that fills before the limit would keep its old units for ever, and take no new.
+// Lowers the budget to what the file system has room for. Otherwise a disk that filled before the
+// limit was reached would never evict its old units, and so could take no new ones.
 void DiskCache::FitBudget() {
   const std::optional<uint64_t> free = directory_.FreeBytes();
   const uint64_t taken = unwritten_bytes_ + std::min(limit_ / 16, kMostLeftFree);

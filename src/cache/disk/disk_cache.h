@@ -50,6 +50,7 @@ class DiskCache : public UnitStore {
   void FitBudget();
   void TidyLater();
 
+  const uint64_t most_unwritten_bytes_;
   const uint64_t limit_;
   std::atomic<uint64_t> budget_;  // The limit, or less while the file system lacks room.
   UnitDirectory directory_;

@@ -128,7 +128,8 @@ void MemoryCache::EvictOne(Shard& shard) {
   shard.evicted.emplace_back(&entry);
 }
 
-// Tries from when half of their share is used, and waits for a reader only once all of it is.
+// Frees evicted pieces that no reader can still be using. It starts trying once they take half of
+// the budget set aside for them, and waits for a reader only once they take all of it.
 void MemoryCache::FreeEvicted(Shard& shard) {
   const size_t share = shard_budget_ / kEvictedShare;
   if (shard.evicted_charge <= share / 2) return;

@@ -16,8 +16,9 @@ namespace varve {
 // Any thread may call.
 //
 // Pieces hang in chains from a table of fixed size. A writer locks the chain's shard. A reader
-// locks only its own thread's gate, so a hit writes to no cache line that another thread uses. An
-// evicted piece is freed once every gate has been seen open.
+// locks only a mutex of its own thread's, called a gate, so a hit writes to no cache line that
+// another thread uses. An evicted piece is freed once every gate has been seen unlocked, since no
+// reader can then still be using it.
 class MemoryCache {
  public:
   // Keeps all that it finds alive. It must not wait, and its thread may make no other call to the

@@ -16,7 +16,7 @@ enum class Want : uint8_t {
   kDiscard,    // The piece failed its check, so the peer must drop its unit.
   kRecord,     // The record of the log with that name, which the peer fetches if need be.
   kMeet,       // The addresses that the peer knows. It adds the asker's, which is the name.
-  kNewTable,   // The table that the empty piece is of is in the store, and will soon be live.
+  kNewTable,   // News that a table is in the store, and will soon be live. The piece names it.
   kPieceSoon,  // As kPiece, but the asker would rather go to the store than wait for a cold home.
   kLast = kPieceSoon,
 };
@@ -24,8 +24,9 @@ enum class Want : uint8_t {
 inline constexpr Duration kLongestPatience = 4s;
 
 struct Question {
-  // After this long the asker does without the reply, and the peer stops working on it. A table's
-  // unit may be in a queue at its home, and askers who went past it would only make that slower.
+  // After this long the asker does without the reply, and the peer stops working on it, so both
+  // must agree on it. Tables get longest: the unit may be in its home's queue of fills, and askers
+  // who turned to the store would only slow those fills.
   Duration patience() const {
     if (want == Want::kPieceSoon) return 2s;  // It leaves the store time within a read's deadline.
     const bool queues =

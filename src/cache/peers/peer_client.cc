@@ -11,22 +11,19 @@ Counter received_bytes("cache_peer_bytes",
                        "Bytes of tables, blobs and records that came from peers.");
 Counter failures("cache_peer_failures", "Times a peer was passed over for not answering.");
 
-constexpr uint64_t kLargeReplyBytes = 128 * kKiB;
-// A peer that is late may only be waiting for the store. A ping tells, and it has longer to answer
-// that while other replies are coming.
-constexpr Duration kPingAfter = 40ms;
-constexpr Duration kPingSpacing = 100ms;
-constexpr Duration kSilentPatience = 200ms;
-constexpr Duration kSlowPatience = 1s;
-constexpr Duration kDialPatience = 2s;
-// A peer replies within its own patience, so by now the link that the reply needs is stuck.
+// A peer replies to every question within its patience, if only with nothing. So a reply that is
+// this late means a stuck link, even if pings still pass on the other one.
 constexpr Duration kOverdueAfter = 2 * kLongestPatience;
 
 }  // namespace
 
 PeerClient::PeerClient(Transport& transport, Ring& ring, const std::atomic<bool>& congested,
-                       std::string address)
-    : transport_(transport), ring_(ring), congested_(congested), address_(std::move(address)) {
+                       std::string address, const CopyTuning& tuning)
+    : transport_(transport),
+      ring_(ring),
+      congested_(congested),
+      address_(std::move(address)),
+      tuning_(tuning) {
   tasks_.Spawn(Run());
 }
 
@@ -40,7 +37,8 @@ void PeerClient::Ask(const Question& question, const Promise<PeerAnswer>& answer
 }
 
 void PeerClient::Send(const Question& question, const Promise<PeerAnswer>& answer) {
-  const bool bulk = question.want == Want::kUnit || question.most_bytes() >= kLargeReplyBytes;
+  const bool bulk =
+      question.want == Want::kUnit || question.most_bytes() >= tuning_.bulk_answer_bytes;
   std::unique_ptr<Link>& link = links_[bulk ? 1 : 0];
   if (!link) {
     link = transport_.Dial(address_, PeerService::kCache);
@@ -86,7 +84,7 @@ Task<> PeerClient::Run() {
     do {
       Fail();
       co_await backoff.Wait();
-    } while (!co_await AnswersPing(kDialPatience));
+    } while (!co_await AnswersPing(tuning_.long_ping_patience));
     PROBE("cache.peer_came_back");
   }
 }
@@ -98,21 +96,22 @@ Task<> PeerClient::WatchUntilFailure() {
       continue;
     }
     const Instant since = awaited_.begin()->second.since;
-    if (Now() < since + kPingAfter) {
-      co_await SleepUntil(since + kPingAfter);
+    if (Now() < since + tuning_.ping_after) {
+      co_await SleepUntil(since + tuning_.ping_after);
     } else if (Now() > since + kOverdueAfter ||
-               !co_await AnswersPing(congested_ ? kDialPatience : kSilentPatience)) {
+               !co_await AnswersPing(congested_ ? tuning_.long_ping_patience
+                                                : tuning_.ping_patience)) {
       PROBE("cache.peer_fell_silent");
       co_return;
     } else {
-      co_await Sleep(kPingSpacing);
+      co_await Sleep(tuning_.ping_spacing);
     }
   }
 }
 
 Task<bool> PeerClient::AnswersPing(Duration patience) {
   const auto deadline = [this, patience, sent_at = Now()] {
-    return std::max(sent_at, std::min(heard_at_, sent_at + kSlowPatience)) + patience;
+    return std::max(sent_at, std::min(heard_at_, sent_at + tuning_.ping_extension)) + patience;
   };
   co_return (co_await Within(deadline, Ping())).ok();
 }

@@ -10,6 +10,7 @@
 #include "base/transport.h"
 #include "cache/peers/messages.h"
 #include "cache/peers/ring.h"
+#include "flow/copy_tuning.h"
 
 namespace varve {
 
@@ -21,7 +22,7 @@ using PeerAnswer = std::optional<Bytes>;
 class PeerClient {
  public:
   PeerClient(Transport& transport, Ring& ring, const std::atomic<bool>& congested,
-             std::string address);
+             std::string address, const CopyTuning& tuning);
   ~PeerClient() { Fail(); }
 
   void Ask(const Question& question, const Promise<PeerAnswer>& answer);
@@ -40,7 +41,7 @@ class PeerClient {
 
   Task<> Run();
   Task<> WatchUntilFailure();
-  // `patience` is for silence: other replies start it again, for a while.
+  // False once the peer has been silent for `patience`. Its other replies put that off a little.
   Task<bool> AnswersPing(Duration patience);
   Task<Status> Ping();
 
@@ -48,6 +49,7 @@ class PeerClient {
   Ring& ring_;
   const std::atomic<bool>& congested_;
   const std::string address_;
+  const CopyTuning& tuning_;
   bool up_ = false;
   // Each is dialled at its first use. Copies and large replies have the second, so that blocks
   // never wait for them.

@@ -5,13 +5,8 @@
 namespace varve {
 namespace {
 
-// A new leader's first rosters lack most nodes, and units should not change homes for that.
-constexpr Duration kLinger = 5s;
-constexpr Duration kLongestMeeting = 30s;
+// Bounds the peers that a node learns of from other peers, rather than from the roster.
 constexpr size_t kMostMet = 1024;
-constexpr Duration kSparedFor = 2s;
-// More than a slice of a copy, since copies slow down by themselves.
-constexpr uint64_t kLargeAnswerBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -21,7 +16,7 @@ void Peers::SetMembers(std::vector<std::string> addresses, std::string_view lead
   ring_.SetLeader(leader);
   access_.executor->Post([this, addresses = std::move(addresses)] {
     for (auto& [address, known] : known_)
-      known.forget_at = known.forget_at.value_or(Now() + kLinger);
+      known.forget_at = known.forget_at.value_or(Now() + tuning_.linger);
     Admit(addresses, /*members=*/true);
   });
 }
@@ -33,7 +28,7 @@ void Peers::MeetAt(std::string address) {
 }
 
 Task<> Peers::Meet(std::string address) {
-  const Instant end = Now() + kLongestMeeting;
+  const Instant end = Now() + tuning_.longest_meeting;
   for (Backoff backoff(20ms, 500ms); meeting_ && Now() < end; co_await backoff.Wait()) {
     Admit({address}, /*members=*/false);
     const PeerAnswer answer = co_await Ask({.peer = address}, {Want::kMeet, {}, access_.address});
@@ -51,10 +46,11 @@ Bytes Peers::Welcome(const std::string& address) {
   return Encode(addresses);
 }
 
-void Peers::SpareLinks() { spared_until_ = Now() + kSparedFor; }
+void Peers::SpareLinks() { spared_until_ = Now() + tuning_.spared_for; }
 
 Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
-  const bool large = question.want != Want::kDiscard && question.piece.size >= kLargeAnswerBytes;
+  const bool large =
+      question.want != Want::kDiscard && question.piece.size >= tuning_.spared_answer_bytes;
   if (!placement.peer || (large && Now() < spared_until_.load())) {
     return Future<PeerAnswer>::Ready(std::nullopt);
   }
@@ -82,12 +78,13 @@ void Peers::Spawn(Task<> task) const {
 }
 
 void Peers::Admit(const std::vector<std::string>& addresses, bool members) {
-  const Instant forget_at = Now() + kLinger;
+  const Instant forget_at = Now() + tuning_.linger;
   for (const std::string& address : addresses) {
     if (address == access_.address || (!members && known_.size() >= kMostMet)) continue;
     Known& known = known_.try_emplace(address, nullptr, forget_at).first->second;
     if (!known.client) {
-      known.client = std::make_unique<PeerClient>(*access_.transport, ring_, congested_, address);
+      known.client =
+          std::make_unique<PeerClient>(*access_.transport, ring_, congested_, address, tuning_);
     }
     if (known.forget_at) known.forget_at = members ? std::nullopt : std::optional(forget_at);
   }

@@ -15,7 +15,8 @@ namespace varve {
 // home of every unit.
 class Peers {
  public:
-  explicit Peers(PeerAccess access) : access_(std::move(access)), ring_(access_.address) {}
+  Peers(PeerAccess access, const CopyTuning& tuning)
+      : access_(std::move(access)), tuning_(tuning), ring_(access_.address) {}
 
   void SetMembers(std::vector<std::string> addresses, std::string_view leader);
   // Learns of peers from the node at `address`, until SetMembers is called or it has been a while.
@@ -24,8 +25,8 @@ class Peers {
   // The answer to Want::kMeet. On the cache's executor.
   Bytes Welcome(const std::string& address);
 
-  // Full links lose packets, which is not worth a change of homes. So peers may be silent for
-  // longer.
+  // While congested, peers get longer to answer pings. Full links lose packets, and that is no
+  // reason to move units to other homes.
   void SetCongested(bool congested) { congested_ = congested; }
 
   // For a while, questions with large answers get nothing at once.
@@ -54,6 +55,7 @@ class Peers {
   void ForgetDeparted();
 
   const PeerAccess access_;
+  const CopyTuning& tuning_;
   std::atomic<bool> meeting_ = false;
   std::atomic<bool> congested_ = false;
   std::atomic<Instant> spared_until_ = kLongAgo;

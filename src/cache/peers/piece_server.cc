@@ -32,7 +32,7 @@ void PieceServer::Accept(std::unique_ptr<Link> link) {
 
 void PieceServer::OnRequest(Handle asker, const Bytes& message) {
   const Result<PieceRequest> request = Decode<PieceRequest>(message);
-  // Twice what it may await leaves room for its pings, and for the replies' own few bytes.
+  // An asker is allowed twice its own limits, since those leave out pings and the replies' headers.
   if (!source_ || !request.ok() || request->question.most_bytes() > kMaxUnitBytes ||
       request->question.name.size() > kLongestName ||
       asker->open_requests >= 2 * kMaxAwaitedRequests ||

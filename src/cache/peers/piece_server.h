@@ -16,8 +16,8 @@ class PieceServer {
  public:
   using Source = std::function<Task<Result<Bytes>>(Question question)>;
 
-  // With no source it hangs up at the first request. A link that it refused would look like a
-  // fault.
+  // A node with no disk has no source. It hangs up at the first request, since to refuse the link
+  // itself would look like a fault to the peer.
   PieceServer(const PeerAccess& access, Source source);
 
  private:

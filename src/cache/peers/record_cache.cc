@@ -5,11 +5,8 @@
 namespace varve {
 namespace {
 
-// Records are read in order, so one home that cannot reach the store would hold up all of them.
-constexpr Duration kRestAfterTimeOut = 5s;
-
-// An empty piece, so it is no piece of a table. A record's checksum covers its name, so if two
-// names hash alike the reader finds out.
+// A key for the record, in the ring and in memory. It is empty, so no piece of a table has it. If
+// two names hash alike the reader finds out, since a record's checksum covers its name.
 Piece StandIn(std::string_view name) { return {.object = {.nonce = Checksum(name)}}; }
 
 bool IsInTheLog(std::string_view name) {
@@ -32,7 +29,8 @@ Task<PeerAnswer> RecordCache::Find(std::string name) {
   }
   const Question question{Want::kRecord, {}, std::move(name)};
   PeerAnswer bytes = co_await peers_.Ask(placement, question);
-  if (Now() >= asked_at + question.patience()) resting_until_ = Now() + kRestAfterTimeOut;
+  // Records are read in order, so one home that cannot reach the store would hold up all of them.
+  if (Now() >= asked_at + question.patience()) resting_until_ = Now() + tuning_.record_rest;
   co_return bytes;
 }
 

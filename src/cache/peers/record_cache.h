@@ -13,12 +13,12 @@ namespace varve {
 // record has a home, like a unit, which gets it once and keeps it in memory. Any executor may call.
 class RecordCache {
  public:
-  RecordCache(Store& store, MemoryCache& memory, Peers& peers)
-      : store_(store), memory_(memory), peers_(peers) {}
+  RecordCache(Store& store, MemoryCache& memory, Peers& peers, const CopyTuning& tuning)
+      : store_(store), memory_(memory), peers_(peers), tuning_(tuning) {}
 
   // As Cache::FindRecord.
   Task<PeerAnswer> Find(std::string name);
-  // As the record's home. The name may come from a peer.
+  // What the record's home does: gives it from memory or the store. The name is untrusted.
   Task<Result<Bytes>> Fetch(std::string name);
 
  private:
@@ -27,6 +27,7 @@ class RecordCache {
   Store& store_;
   MemoryCache& memory_;
   Peers& peers_;
+  const CopyTuning& tuning_;
   Flights flights_;
   std::atomic<Instant> resting_until_ = kLongAgo;
 };

@@ -9,7 +9,7 @@
 namespace varve {
 namespace {
 
-// With fewer, the leader's share would be too much for the others.
+// The leader stops being a home only if this many other nodes can take over its units.
 constexpr size_t kLeastHomes = 3;
 
 }  // namespace

@@ -31,10 +31,12 @@ class Ring {
   void SetLeader(std::string_view address);
 
   Placement Place(const Piece& unit) const { return Place(unit, /*spare_leader=*/true); }
-  // As Place, except that for a unit of the leader's share it names the leader, which was its home.
+  // As Place, but names the leader for a unit whose home it was before it led. It may still hold
+  // it.
   Placement PlaceFormerly(const Piece& unit) const;
   // How many nodes are homes.
   size_t homes() const;
+  // Whether this node leads, and is therefore no home.
   bool spares_self() const;
 
  private:
@@ -44,7 +46,7 @@ class Ring {
   };
 
   Placement Place(const Piece& unit, bool spare_leader) const;
-  // The seed of the node that is spared, if any. It needs the lock.
+  // The leader's seed, if it is spared from being a home. It needs the lock.
   std::optional<uint64_t> Spared() const;
 
   const uint64_t own_seed_;

@@ -4,6 +4,7 @@
 
 #include "base/executor.h"
 #include "base/transport.h"
+#include "flow/copy_tuning.h"
 
 namespace varve {
 
@@ -21,6 +22,7 @@ struct CacheOptions {
   // How much of a table the disk cache fetches and keeps at a time.
   uint64_t disk_unit_bytes = 1 * kMiB;
   PeerAccess peers;
+  CopyTuning tuning;
 };
 
 }  // namespace varve

@@ -13,21 +13,15 @@ namespace {
 
 Counter stalls("cache_disk_stalls", "Times the disk cache was set aside for being slow.");
 
-// It leaves a request most of its time to go elsewhere.
-constexpr Duration kReadPatience = 500ms;
-// Writes queue, and no reader waits for them.
-constexpr Duration kWritePatience = 5s;
-// So a disk that answers, but always late, delays few reads.
-constexpr Duration kRest = 5s;
-
 // Whether one kind of work, reading or writing, is late.
 class Lateness {
  public:
-  Lateness(std::string_view work, Duration patience) : work_(work), patience_(patience) {}
+  Lateness(std::string_view work, Duration patience, Duration rest)
+      : work_(work), patience_(patience), rest_(rest) {}
 
   bool late() const { return overdue_ > 0; }
 
-  // Gives `answer` the disk's, or an empty one when patience runs out.
+  // Passes the disk's result to `answer`, or an empty one if the disk takes too long.
   template <typename T>
   static Task<> Watch(std::shared_ptr<Lateness> self, Future<T> from_disk, Promise<T> answer) {
     TaskScope timer;
@@ -36,7 +30,7 @@ class Lateness {
     answer.Set(co_await from_disk);
     timer.Cancel();
     if (!overdue) co_return;
-    co_await Sleep(kRest);
+    co_await Sleep(self->rest_);
     if (--self->overdue_ == 0) spdlog::info("the disk cache is {} again", self->work_);
   }
 
@@ -55,12 +49,17 @@ class Lateness {
 
   const std::string_view work_;
   const Duration patience_;
+  const Duration rest_;
   std::atomic<size_t> overdue_ = 0;
 };
 
 class UnitGuard : public UnitStore {
  public:
-  explicit UnitGuard(std::shared_ptr<UnitStore> disk) : disk_(std::move(disk)) {}
+  UnitGuard(std::shared_ptr<UnitStore> disk, const CopyTuning& tuning)
+      : disk_(std::move(disk)),
+        reads_(std::make_shared<Lateness>("reading", tuning.disk_read_patience, tuning.disk_rest)),
+        writes_(
+            std::make_shared<Lateness>("filling", tuning.disk_write_patience, tuning.disk_rest)) {}
 
   bool Contains(const Piece& unit) const override { return disk_->Contains(unit); }
 
@@ -96,14 +95,15 @@ class UnitGuard : public UnitStore {
   }
 
   const std::shared_ptr<UnitStore> disk_;
-  const std::shared_ptr<Lateness> reads_ = std::make_shared<Lateness>("reading", kReadPatience);
-  const std::shared_ptr<Lateness> writes_ = std::make_shared<Lateness>("filling", kWritePatience);
+  const std::shared_ptr<Lateness> reads_;
+  const std::shared_ptr<Lateness> writes_;
 };
 
 }  // namespace
 
-std::unique_ptr<UnitStore> GuardAgainstHangs(std::shared_ptr<UnitStore> disk) {
-  return std::make_unique<UnitGuard>(std::move(disk));
+std::unique_ptr<UnitStore> GuardAgainstHangs(std::shared_ptr<UnitStore> disk,
+                                             const CopyTuning& tuning) {
+  return std::make_unique<UnitGuard>(std::move(disk), tuning);
 }
 
 }  // namespace varve

@@ -1,4 +1,5 @@
-// A unit is the range of an object that a node keeps, and fetches, as one.
+// A unit is what a disk cache keeps as one file: an aligned MiB of a table. A large value is kept
+// whole, as a unit of its own.
 #pragma once
 
 #include <optional>

@@ -13,23 +13,17 @@ Counter retries("store_retries", "S3 requests that were sent again after a failu
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
-constexpr Duration kJammedAfter = 500ms;
-// Readers have given up by now, so a request that is still wanted will be for ever. It goes first.
-constexpr Duration kOutlastsReaders = 4s;
-constexpr Duration kLongestRetrying = 20s;
-// A larger transfer's time is bandwidth, which a second copy would only take from it.
-constexpr size_t kMaxHedgedBytes = 2 * kMiB;
-// An address that answers no request for this long is left for the next.
-constexpr Duration kSilence = 1s;
-
 }  // namespace
 
-S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, Options options)
+S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning,
+                     Options options)
     : settings_(std::move(settings)),
       endpoint_(endpoint),
+      tuning_(tuning),
       options_(options),
-      window_(options.least_concurrency.value_or(options.concurrency), options.concurrency),
-      loop_(endpoint, 2 * options.concurrency, settings_.ca_file, options.quick_resends) {}
+      window_(options.bounds.least_concurrency.value_or(options.bounds.concurrency),
+              options.bounds.concurrency, tuning),
+      loop_(endpoint, 2 * options.bounds.concurrency, settings_.ca_file, options.quick_resends) {}
 
 Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> abandoned) {
   const Future<bool> turn = waiting_.emplace_back(Now(), std::move(abandoned)).turn.future();
@@ -54,8 +48,8 @@ void S3Channel::LetWaitersIn() {
   while (!waiting_.empty() && (active_ < window_.size() || abandoned(waiting_.front()))) {
     const Waiter& oldest = waiting_.front();
     const Duration waited = Elapsed(oldest.since, Now());
-    const bool jammed = options_.newest_first && !abandoned(oldest) && waited > kJammedAfter &&
-                        waited < kOutlastsReaders;
+    const bool jammed = options_.newest_first && !abandoned(oldest) &&
+                        waited > tuning_.jammed_after && waited < tuning_.outlasts_readers;
     const auto next = jammed ? std::prev(waiting_.end()) : waiting_.begin();
     const bool send = !abandoned(*next);
     active_ += send ? 1 : 0;
@@ -66,7 +60,7 @@ void S3Channel::LetWaitersIn() {
 }
 
 Task<S3Answer> S3Channel::Retry(const S3Request& request) {
-  Instant deadline = Now() + kLongestRetrying;
+  Instant deadline = Now() + tuning_.longest_retrying;
   Backoff backoff(25ms, 1s);
   for (int attempt = 1;; ++attempt) {
     S3Answer answer = co_await Attempt(request);
@@ -75,9 +69,10 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
     if (answer.http.server.starts_with("MinIO")) saw_minio_ = true;
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
-    // A paced upload is slow by choice.
-    if (request.pace && attempt == 1) deadline = Now() + kLongestRetrying;
-    if (!answer.passing() || attempt == options_.attempts || Now() > deadline) co_return answer;
+    // A paced upload is slow on purpose, so its first attempt does not count against the deadline.
+    if (request.pace && attempt == 1) deadline = Now() + tuning_.longest_retrying;
+    if (!answer.passing() || attempt == options_.bounds.attempts || Now() > deadline)
+      co_return answer;
     // A signature is good for 15 minutes, and a node's clock may be further out than that.
     if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {
       clock_error_ = answer.http.date - loop_.WallTime();
@@ -89,17 +84,17 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
 
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   const Instant start = Now();
-  const bool may_copy = options_.hedged && request.body.size() <= kMaxHedgedBytes;
+  const bool may_copy = options_.hedged && request.body.size() <= tuning_.hedged_bytes;
   const bool hedged = may_copy && !request.key.empty();
-  Hedging& hedging = hedging_[request.method == "GET" ? 0 : 1];
+  HedgeTimer& timer = request.method == "GET" ? get_timer_ : create_timer_;
   Race race;
   TaskScope copies;
   copies.Spawn(SendCopy(request, race));
-  if (hedged) copies.Spawn(SendCopyIfSlow(request, race, hedging));
+  if (hedged) copies.Spawn(SendCopyIfSlow(request, race, timer));
   if (may_copy) copies.Spawn(SendCopyIfRerouted(request, race));
   S3Answer answer = co_await race.winner.future();
   if (answer.http.status == 0) endpoint_.LeaveIfSilent(start, Now());
-  if (hedged && !answer.passing()) hedging.Record(Elapsed(start, Now()));
+  if (hedged && !answer.passing()) timer.Record(Elapsed(start, Now()));
   answer.resent = race.sent > 1;
   co_return answer;
 }
@@ -113,19 +108,20 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
 }
 
-Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging) {
-  co_await Sleep(hedging.patience());
-  if (!hedging.Spend()) co_return;
+Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer) {
+  co_await Sleep(timer.patience());
+  if (!timer.Spend()) co_return;
   hedges.Add();
   co_await SendCopy(request, race);
 }
 
-// The first copy is left to run, since the store may only be slow.
+// Sends a copy each time the endpoint moves on from a silent address. The first copy is left to
+// run, since the store may only be slow.
 Task<> S3Channel::SendCopyIfRerouted(const S3Request& request, Race& race) {
   uint64_t route = endpoint_.route_number();
   TaskScope copy;
-  for (co_await Sleep(kSilence);; co_await Sleep(kSilence / 4)) {
-    endpoint_.LeaveIfSilent(Now() - kSilence, Now());
+  for (co_await Sleep(tuning_.silence);; co_await Sleep(tuning_.silence / 4)) {
+    endpoint_.LeaveIfSilent(Now() - tuning_.silence, Now());
     if (route == endpoint_.route_number()) continue;
     route = endpoint_.route_number();
     hedges.Add();

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <functional>
-#include <optional>
 
 #include "base/future.h"
+#include "flow/store_tuning.h"
 #include "store/s3/answer.h"
-#include "store/s3/hedging.h"
 #include "store/s3/window.h"
 #include "store/store_clock.h"
 
@@ -18,25 +16,24 @@ namespace varve {
 class S3Channel {
  public:
   struct Options {
-    size_t concurrency = 0;
-    // If set, the concurrency falls as low as this while the store is slow to answer.
-    std::optional<size_t> least_concurrency;
-    int attempts = 0;
+    ChannelTuning bounds;
+    // Whether a slow request is sent a second time.
     bool hedged = false;
+    // As for HttpLoop.
     bool quick_resends = false;
-    // Whether a long queue serves its newest first. In order, each answer would come just as its
-    // reader gave up, and the store would work for nobody.
+    // Whether a long queue serves its newest request first. If it kept to their order, each would
+    // wait until its reader was about to give up, and no answer would come in time.
     bool newest_first = false;
     // Whether the concurrency falls while the store throttles.
     bool yields = true;
   };
 
-  S3Channel(S3Settings settings, Endpoint& endpoint, Options options);
+  S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning, Options options);
   ~S3Channel() { loop_.Stop(); }
 
   Executor& executor() { return loop_; }
   const S3Settings& settings() const { return settings_; }
-  // Whether the last attempt to end had a passing failure. Any thread may call.
+  // Whether the last attempt to end failed in a way that may pass. Any thread may call.
   bool failing() const { return failing_; }
   const StoreClock& clock() const { return clock_; }
   // Whether an answer has come from MinIO. Any thread may call.
@@ -47,7 +44,7 @@ class S3Channel {
   Task<S3Answer> Call(const S3Request& request, std::function<bool()> abandoned = nullptr);
 
  private:
-  // The copies of one attempt.
+  // One attempt may send several copies of its request. The first lasting answer wins.
   struct Race {
     Promise<S3Answer> winner;
     int running = 0;
@@ -64,17 +61,19 @@ class S3Channel {
   Task<S3Answer> Retry(const S3Request& request);
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
-  Task<> SendCopyIfSlow(const S3Request& request, Race& race, Hedging& hedging);
+  Task<> SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer);
   Task<> SendCopyIfRerouted(const S3Request& request, Race& race);
 
   const S3Settings settings_;
   Endpoint& endpoint_;
+  const StoreTuning& tuning_;
   const Options options_;
   Window window_;
   size_t active_ = 0;
   std::deque<Waiter> waiting_;
-  std::array<Hedging, 2> hedging_;  // For gets, and for creates.
-  Duration clock_error_{};          // How far the store's clock is ahead of ours.
+  HedgeTimer get_timer_{tuning_.hedge};
+  HedgeTimer create_timer_{tuning_.hedge};
+  Duration clock_error_{};  // How far the store's clock is ahead of ours.
   StoreClock clock_;
   std::atomic<bool> failing_ = false;
   std::atomic<bool> saw_minio_ = false;

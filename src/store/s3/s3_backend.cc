@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kMaxKeysPerDelete = 1000;
 
-// Never empty, since HTTP cannot ask for that.
+// The range has at least one byte, since HTTP cannot ask for none.
 std::string RangeHeader(const GetOptions& options) {
   constexpr uint64_t kPastAnyObject = 1ULL << 62;
   const uint64_t first = std::min(options.offset, kPastAnyObject);
@@ -28,7 +28,8 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
   if (ranged) request.headers["range"] = RangeHeader(options);
   const S3Answer answer = co_await channel.Call(request, std::move(abandoned));
-  // The log's rules rest on "missing", so a missing bucket's 404, or a proxy's, must not count.
+  // The log takes kNotFound as proof that the object does not exist. A 404 from a proxy, or for a
+  // missing bucket, is no such proof.
   if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
   if (answer.http.status == 416) co_return Bytes();
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
@@ -52,6 +53,7 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPa
   if (answer.http.status != 412 && answer.http.status != 304) {
     co_return answer.Explain(channel.settings(), request);
   }
+  // Another copy of this same request may have created it.
   if (answer.resent) {
     const Result<Bytes> found = co_await GetObject(channel, name, {}, nullptr);
     if (found.Is(ErrorCode::kUnavailable)) co_return found.error();
@@ -61,9 +63,9 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPa
 }
 
 Task<Status> PutRecord(S3Channel& channel, std::string name, Bytes bytes, UploadRate* rate) {
-  const auto ticket = rate->OnLogCreate(Now(), bytes.size());
+  const auto pending = rate->OnLogCreate(Now(), bytes.size());
   const Status created = co_await PutObject(channel, std::move(name), std::move(bytes), nullptr);
-  rate->OnLogAnswer(Now(), ticket, created.ok());
+  rate->OnLogAnswer(Now(), pending, created.ok());
   co_return created;
 }
 
@@ -91,7 +93,7 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
   const S3Settings& settings = channel.settings();
   S3Request request{.method = "GET",
                     .query = {{"list-type", "2"}, {"prefix", settings.prefix + prefix}}};
-  // A start outside the prefix leaves all names or none, and is applied below.
+  // The store is given `after` only if it lies within the prefix. The filter below covers the rest.
   if (after.starts_with(prefix) && after != prefix) {
     request.query["start-after"] = settings.prefix + after;
   }
@@ -144,31 +146,20 @@ Task<> GetWhileWanted(S3Channel& channel, std::string name, GetOptions options,
   reply(co_await GetObject(channel, std::move(name), options, abandoned));
 }
 
-// A piece of this size has a channel with few connections. If every node asked for dozens at once,
-// as after a compaction, the store's link would queue the log behind seconds of them.
-constexpr uint64_t kLargeGetBytes = 512 * kKiB;
-
 class S3Backend : public Backend {
  public:
-  explicit S3Backend(const S3Settings& settings)
-      : endpoint_(std::make_shared<Endpoint>(settings.scheme + "://" + settings.host)),
-        log_(settings, *endpoint_,
-             {.concurrency = 32,
-              .attempts = 4,
-              .hedged = true,
-              .quick_resends = true,
-              .yields = false}),
-        client_(settings, *endpoint_, {.concurrency = 128, .attempts = 5, .hedged = true}),
-        pieces_(settings, *endpoint_,
-                {.concurrency = 128,
-                 .least_concurrency = 8,
-                 .attempts = 5,
-                 .hedged = true,
-                 .newest_first = true}),
-        large_pieces_(settings, *endpoint_,
-                      {.concurrency = 8, .least_concurrency = 2, .attempts = 5, .hedged = true}),
-        uploads_(settings, *endpoint_, {.concurrency = 16, .attempts = 5, .hedged = true}),
-        bulk_(settings, *endpoint_, {.concurrency = 8, .attempts = 7, .hedged = false}) {}
+  S3Backend(const S3Settings& settings, const StoreTuning& tuning)
+      : tuning_(tuning),
+        endpoint_(std::make_shared<Endpoint>(settings.scheme + "://" + settings.host)),
+        log_(settings, *endpoint_, tuning_,
+             {.bounds = tuning.log, .hedged = true, .quick_resends = true, .yields = false}),
+        client_(settings, *endpoint_, tuning_, {.bounds = tuning.client, .hedged = true}),
+        pieces_(settings, *endpoint_, tuning_,
+                {.bounds = tuning.pieces, .hedged = true, .newest_first = true}),
+        large_pieces_(settings, *endpoint_, tuning_,
+                      {.bounds = tuning.large_pieces, .hedged = true}),
+        uploads_(settings, *endpoint_, tuning_, {.bounds = tuning.uploads, .hedged = true}),
+        bulk_(settings, *endpoint_, tuning_, {.bounds = tuning.bulk}) {}
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
     if (lane == Lane::kLog) {
@@ -186,7 +177,7 @@ class S3Backend : public Backend {
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
     if (options.lane == Lane::kClient && options.size != GetOptions::kToEnd) {
-      S3Channel& channel = options.size < kLargeGetBytes ? pieces_ : large_pieces_;
+      S3Channel& channel = options.size < tuning_.large_piece_bytes ? pieces_ : large_pieces_;
       Spawn(channel, GetWhileWanted(channel, std::move(name), options, std::move(reply)));
     } else {
       Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options, nullptr);
@@ -227,9 +218,10 @@ class S3Backend : public Backend {
         [task = std::move(task)]() mutable { Executor::Current().tasks().Spawn(std::move(task)); });
   }
 
+  const StoreTuning tuning_;
   const std::shared_ptr<Endpoint> endpoint_;
-  UploadRate bulk_rate_;
-  UploadTurns bulk_turns_{bulk_rate_};
+  UploadRate bulk_rate_{tuning_};
+  UploadTurns bulk_turns_{bulk_rate_, tuning_};
   S3Channel log_;
   S3Channel client_;
   S3Channel pieces_;
@@ -240,13 +232,13 @@ class S3Backend : public Backend {
 
 }  // namespace
 
-Result<std::unique_ptr<Backend>> OpenS3Backend(const std::string& url) {
+Result<std::unique_ptr<Backend>> OpenS3Backend(const std::string& url, const StoreTuning& tuning) {
   const auto environment = [](const char* name) -> std::string {
     const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets any.
     return value == nullptr ? "" : value;
   };
   ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, environment));
-  return std::make_unique<S3Backend>(settings);
+  return std::make_unique<S3Backend>(settings, tuning);
 }
 
 }  // namespace varve

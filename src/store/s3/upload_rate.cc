@@ -11,17 +11,6 @@ namespace {
 Counter backoffs("store_upload_backoffs",
                  "Times that background uploads slowed, because the log's creates were late.");
 
-constexpr Duration kPeriod = 50ms;
-// A create is late after twice the quickest, this, and the time to send it at this rate.
-constexpr Duration kAllowedQueue = 30ms;
-constexpr double kSlowestSend = 20 * kMiB;
-// When writers are about to wait for the uploads, these give way only to protect the lease.
-constexpr Duration kAllowedIfUrgent = 100ms;
-constexpr double kDecrease = 0.7;
-constexpr double kIncrease = 1.05;
-// However late the log is, flushes must keep up with it. They get this, and twice its rate.
-constexpr double kLeastRate = 4 * kMiB;
-
 }  // namespace
 
 void UploadRate::SetNeed(double need) {
@@ -29,21 +18,21 @@ void UploadRate::SetNeed(double need) {
   need_ = need;
 }
 
-UploadRate::Ticket UploadRate::OnLogCreate(Instant now, size_t bytes) {
+UploadRate::PendingCreate UploadRate::OnLogCreate(Instant now, size_t bytes) {
   const std::lock_guard lock(mutex_);
   Review(now);
   return creates_.insert(creates_.end(), {now, bytes});
 }
 
-void UploadRate::OnLogAnswer(Instant now, Ticket ticket, bool created) {
+void UploadRate::OnLogAnswer(Instant now, PendingCreate create, bool created) {
   const std::lock_guard lock(mutex_);
   if (created) {
-    quickest_create_.Record(now, Elapsed(ticket->began, now));
-    const Duration lateness = Lateness(now, *ticket);
+    gauge_.Record(now, Elapsed(create->began, now));
+    const Duration lateness = Lateness(now, *create);
     period_.least_lateness = std::min(period_.least_lateness.value_or(lateness), lateness);
-    period_.logged_bytes += ticket->bytes;
+    period_.logged_bytes += create->bytes;
   }
-  creates_.erase(ticket);
+  creates_.erase(create);
 }
 
 void UploadRate::OnUploaded(size_t bytes) {
@@ -58,16 +47,16 @@ double UploadRate::Allowed(Instant now) {
 }
 
 Duration UploadRate::Lateness(Instant now, const LogCreate& create) const {
-  if (quickest_create_.time() == Duration::max()) return 0s;
-  const auto sending =
-      std::chrono::round<Duration>(1.0s * static_cast<double>(create.bytes) / kSlowestSend);
-  Duration allowed = (2 * quickest_create_.time()) + kAllowedQueue;
-  if (need_ == kUnlimited) allowed = std::max(allowed, kAllowedIfUrgent);
-  return std::max<Duration>(Elapsed(create.began, now) - allowed - sending, 0s);
+  const auto sending = std::chrono::round<Duration>(1.0s * static_cast<double>(create.bytes) /
+                                                    tuning_.create_bytes_per_second);
+  const Duration took = Elapsed(create.began, now) - sending;
+  const Duration queued = gauge_.Queued(took, tuning_.create_tolerance);
+  if (need_ != kUnlimited) return queued;
+  return std::clamp<Duration>(took - tuning_.urgent_create_time, 0s, queued);
 }
 
 void UploadRate::Review(Instant now) {
-  if (now < period_.began + kPeriod) return;
+  if (now < period_.began + tuning_.review_period) return;
   const Period last = std::exchange(period_, {.began = now});
   const double seconds = (now - last.began) / 1.0s;
   const double uploaded = static_cast<double>(last.uploaded_bytes) / seconds;
@@ -77,12 +66,13 @@ void UploadRate::Review(Instant now) {
       last.least_lateness.value_or(creates_.empty() ? 0s : Lateness(now, creates_.front()));
   const bool draining = lateness < std::exchange(lateness_, lateness);
   if (lateness == 0s) {
-    ceiling_ *= kIncrease;
+    ceiling_ *= tuning_.upload_increase;
   } else if (!draining && uploaded > 0 && now >= next_decrease_) {
-    // A distant store is slow to show the effect.
-    next_decrease_ = now + (3 * quickest_create_.time());
+    // A decrease takes a few round trips to show in the creates, so the next one waits for that.
+    next_decrease_ = now + (3 * gauge_.least());
     backoffs.Add();
-    ceiling_ = std::max(kDecrease * std::min(ceiling_, uploaded), kLeastRate + (2 * log_rate_));
+    ceiling_ = std::max(tuning_.upload_decrease * std::min(ceiling_, uploaded),
+                        tuning_.least_upload_bytes_per_second + (2 * log_rate_));
   }
 }
 

@@ -5,8 +5,7 @@
 #include <mutex>
 #include <optional>
 
-#include "base/types.h"
-#include "store/s3/quickest.h"
+#include "flow/store_tuning.h"
 
 namespace varve {
 
@@ -18,14 +17,18 @@ class UploadRate {
     Instant began;
     size_t bytes = 0;
   };
-  using Ticket = std::list<LogCreate>::const_iterator;
+  using PendingCreate = std::list<LogCreate>::const_iterator;
 
   static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
+  explicit UploadRate(const StoreTuning& tuning) : tuning_(tuning) {}
+
+  // The rate at which the work would be done in time. kUnlimited means that it is urgent.
   void SetNeed(double need);
 
-  Ticket OnLogCreate(Instant now, size_t bytes);
-  void OnLogAnswer(Instant now, Ticket ticket, bool created);
+  // Call these before and after each of the log's creates.
+  PendingCreate OnLogCreate(Instant now, size_t bytes);
+  void OnLogAnswer(Instant now, PendingCreate create, bool created);
 
   void OnUploaded(size_t bytes);
   double Allowed(Instant now);
@@ -39,17 +42,19 @@ class UploadRate {
     std::optional<Duration> least_lateness;
   };
 
+  // How long the create has spent in a queue.
   Duration Lateness(Instant now, const LogCreate& create) const;
   void Review(Instant now);
 
+  const StoreTuning& tuning_;
   std::mutex mutex_;
   double need_ = kUnlimited;
-  double ceiling_ = kUnlimited;
+  double ceiling_ = kUnlimited;  // What the log leaves room for.
   double log_rate_ = 0;
   Duration lateness_{};  // At the last review.
   Instant next_decrease_ = kLongAgo;
   Period period_;
-  Quickest quickest_create_;
+  QueueGauge gauge_{tuning_.memory};
   std::list<LogCreate> creates_;  // Unanswered, oldest first.
 };
 

@@ -1,22 +1,25 @@
 #pragma once
 
 #include "base/task.h"
+#include "flow/rate_limit.h"
 #include "store/s3/upload_rate.h"
 
 namespace varve {
 
-// Has one thread's uploads take turns to send small pieces, which together keep to a rate.
+// Makes uploads take turns to send a few bytes each, so that together they keep to the allowed
+// rate. Not thread-safe.
 class UploadTurns {
  public:
-  explicit UploadTurns(UploadRate& rate) : rate_(rate) {}
+  UploadTurns(UploadRate& rate, const StoreTuning& tuning) : rate_(rate), tuning_(tuning) {}
 
   // Waits for a turn, and says how many of the `left` bytes to send in it. An upload that
-  // `gives_way` gets few turns while another kind is waiting for them.
+  // `gives_way` gets few turns while one that does not is waiting for them.
   Task<size_t> Take(size_t left, bool gives_way);
 
  private:
   UploadRate& rate_;
-  Instant next_turn_ = kLongAgo;
+  const StoreTuning& tuning_;
+  RateLimit limit_{tuning_.turn_slack};
   Instant give_way_until_ = kLongAgo;
 };
 

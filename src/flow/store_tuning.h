@@ -1,0 +1,90 @@
+#pragma once
+
+#include "flow/hedge_timer.h"
+#include "flow/queue_gauge.h"
+
+namespace varve {
+
+// The bounds of one class of requests, which has connections of its own.
+struct ChannelTuning {
+  // Requests at the store at once.
+  size_t concurrency = 0;
+  // If set, the concurrency falls as low as this while requests queue at the store.
+  std::optional<size_t> least_concurrency;
+  // How often a request is tried.
+  int attempts = 0;
+};
+
+// How hard a node presses an S3 store. The S3 back end does not run in the simulator, so nothing
+// varies these, and only the defaults are tested.
+struct StoreTuning {
+  // ---- The classes of requests.
+  // The log's.
+  ChannelTuning log{.concurrency = 32, .attempts = 4};
+  // Lists, and gets of whole objects, that a client waits for.
+  ChannelTuning client{.concurrency = 128, .attempts = 5};
+  // Gets of a small part of an object, that a client waits for.
+  ChannelTuning pieces{.concurrency = 128, .least_concurrency = 8, .attempts = 5};
+  // Gets of a large part. If every node sent dozens, the log would queue behind seconds of them.
+  ChannelTuning large_pieces{.concurrency = 8, .least_concurrency = 2, .attempts = 5};
+  // Creates of blobs that a client waits for.
+  ChannelTuning uploads{.concurrency = 16, .attempts = 5};
+  // Flushes, compactions and deletes.
+  ChannelTuning bulk{.concurrency = 8, .attempts = 7};
+  // The least size of a large part.
+  uint64_t large_piece_bytes = 512 * kKiB;
+
+  // ---- Concurrency.
+  // How long the store's quickest answer is remembered.
+  QueueMemory memory{.span = 60s};
+  // A first byte that takes longer than this allows, over the quickest, has met a queue.
+  QueueTolerance first_byte_tolerance{.factor = 3, .margin = 20ms};
+  // What each answer that met a queue takes off the concurrency.
+  double window_shrink = 0.5;
+  // What each other answer adds to it, while requests are waiting.
+  double window_growth = 0.25;
+  // The concurrency settles where a store that throttles refuses about this share of the requests.
+  double throttled_share = 0.05;
+  // How long after a refusal the store still counts as throttling.
+  Duration throttle_memory = 1s;
+  // Once the oldest get of a small part has waited this long, the newest goes first.
+  Duration jammed_after = 500ms;
+  // One that has waited this long outlasted every reader's deadline, and has its turn back.
+  Duration outlasts_readers = 4s;
+
+  // ---- Second tries.
+  // When a slow request is sent a second time.
+  HedgeTuning hedge;
+  // A larger body is never hedged. Its time is bandwidth, which a second copy would only share.
+  size_t hedged_bytes = 2 * kMiB;
+  // No attempt begins after a request has been failing for this long.
+  Duration longest_retrying = 20s;
+  // An address that answers no request for this long is left for the host's next one.
+  Duration silence = 1s;
+
+  // ---- Background uploads, which slow down while the log's creates meet a queue.
+  // How often their rate is reviewed.
+  Duration review_period = 50ms;
+  // A create that takes longer than this allows, over the quickest, has met a queue.
+  QueueTolerance create_tolerance{.factor = 2, .margin = 30ms};
+  // The least that is allowed when writers are about to wait for uploads. It protects the lease.
+  Duration urgent_create_time = 100ms;
+  // A create is also allowed the time to send its bytes at this rate.
+  double create_bytes_per_second = 20 * kMiB;
+  // What the rate is multiplied by after a period with a queue.
+  double upload_decrease = 0.7;
+  // What it is multiplied by after a period with none.
+  double upload_increase = 1.05;
+  // Flushes must keep up with the log, so uploads always get this on top of twice the log's rate.
+  double least_upload_bytes_per_second = 4 * kMiB;
+  // An upload sends a millisecond's worth in a turn, but at least this, so as not to waste packets.
+  double least_turn_bytes = 56 * kKiB;
+  // The most that it sends in a turn.
+  double most_turn_bytes = 1 * kMiB;
+  // Timers are about this late, so turns may make up for that much time.
+  Duration turn_slack = 2ms;
+  // A compaction's pause between turns while a flush waits. A store waits far longer for a body.
+  Duration give_way = 100ms;
+};
+
+}  // namespace varve
