@@ -1,5 +1,6 @@
 #include "store/directory/staging.h"
 
+#include "store/directory/directory.h"
 #include "tests/store/harness.h"
 
 namespace varve {
@@ -49,6 +50,17 @@ TEST_F(TemporaryFiles, AreStillMadeAfterTheirIdleFolderIsRemoved) {
   TidyFor(140s);
   EXPECT_FALSE(fs::exists(folder));
   EXPECT_TRUE(staging_.Create().ok());
+}
+
+TEST_F(TemporaryFiles, OfOtherProcessesAreRemovedByAStoreThatGoesOnCreating) {
+  Directory store(*File::OpenDirectory(directory_.path(), false));
+  ASSERT_TRUE(store.Create("first", "bytes", Lane::kLog).ok());
+  const fs::path folder = *fs::directory_iterator(directory_ / ".tmp");
+  std::ofstream(folder / "000000000000000a") << "half";
+  std::ofstream(directory_ / ".tmp/000000000000000b") << "half";
+  for (const Instant end = now_ + 140s; now_ < end; now_ += 1s) store.Tidy(now_);
+  EXPECT_TRUE(fs::is_empty(directory_ / ".tmp"));
+  EXPECT_TRUE(store.Create("second", "bytes", Lane::kLog).ok());
 }
 
 }  // namespace

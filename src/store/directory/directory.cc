@@ -181,9 +181,9 @@ Status Directory::Delete(const std::vector<std::string>& names) {
   return kOk;
 }
 
-void Directory::Tidy() {
+void Directory::Tidy(Instant now) {
   open_files_.CloseDeleted();
-  staging_.Tidy(std::chrono::steady_clock::now());
+  staging_.Tidy(now);
 }
 
 }  // namespace varve

@@ -32,7 +32,7 @@ class Directory {
   const StoreClock& clock() const { return clock_; }
 
   // Gives back the space of deleted objects, and of temporary files whose writer died.
-  void Tidy();
+  void Tidy(Instant now);
 
  private:
   // Makes `directory` ("" or ending in "/") exist, and the path to it survive a power cut.

@@ -59,7 +59,7 @@ class DirectoryBackend : public Backend {
 
   void TidyAfter(Duration delay) {
     janitor_.PostAfter(delay, [this] {
-      directory_.Tidy();
+      directory_.Tidy(std::chrono::steady_clock::now());
       TidyAfter(1s);
     });
   }
