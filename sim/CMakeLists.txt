@@ -4,12 +4,13 @@ target_link_libraries(varve_sim_world PUBLIC varve_store)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc)
 add_library(varve_sim STATIC ${cluster_sources})
-target_link_libraries(varve_sim PUBLIC varve_sim_world varve_cluster)
+target_link_libraries(varve_sim PUBLIC varve_sim_world varve_session)
 
 # The real stores, the disk cache and the server do not run in the simulator.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/*
-     ${src}/table/* ${src}/layers/* ${src}/log/* ${src}/leader/* ${src}/cluster/*)
+     ${src}/table/* ${src}/layers/* ${src}/log/* ${src}/proposal/* ${src}/compaction/*
+     ${src}/sequencer/* ${src}/cluster/* ${src}/session/*)
 list(FILTER probed_sources EXCLUDE REGEX /cache/disk/)
 add_custom_command(
   OUTPUT probes.inc

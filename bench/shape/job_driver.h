@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "layers/snapshot.h"
-#include "leader/jobs.h"
+#include "compaction/jobs.h"
 
 namespace varve::bench {
 

@@ -13,7 +13,7 @@
 #include "bench/dataset.h"
 #include "derived_blob_store.h"
 #include "job_driver.h"
-#include "leader/tuning.h"
+#include "flow/tuning.h"
 #include "net/event_loop.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"

@@ -3,7 +3,7 @@
 #include <memory>
 #include <type_traits>
 
-#include "cluster/session.h"
+#include "session/session.h"
 #include "sim/cluster/machine.h"
 
 namespace varve::sim {

@@ -2,7 +2,7 @@
 
 #include "cache/cache.h"
 #include "layers/cluster_state.h"
-#include "leader/tuning.h"
+#include "flow/tuning.h"
 #include "sim/cluster/sim_hooks.h"
 #include "sim/world/sim_network.h"
 #include "sim/world/sim_store.h"

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/gateway.h"
+#include "session/gateway.h"
 #include "cluster/node.h"
 #include "sim/cluster/deployment.h"
 #include "sim/world/sim_disk.h"

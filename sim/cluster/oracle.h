@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "layers/query.h"
-#include "leader/command.h"
+#include "proposal/command.h"
 
 namespace varve::sim {
 

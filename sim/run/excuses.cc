@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "leader/proposal.h"
+#include "proposal/proposal.h"
 
 namespace varve::sim {
 namespace {

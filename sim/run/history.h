@@ -10,7 +10,7 @@
 #include <variant>
 #include <vector>
 
-#include "cluster/session.h"
+#include "session/session.h"
 #include "sim/run/trouble.h"
 
 namespace varve::sim {

@@ -1,6 +1,6 @@
 #include "sim/run/plan.h"
 
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::sim {
 namespace {

@@ -18,7 +18,7 @@
 namespace varve::sim {
 namespace {
 
-// Written by sim/probes.cmake.
+// Written by sim/branches.cmake.
 constexpr auto kProbes = std::to_array<std::string_view>({
 #include "probes.inc"
 });

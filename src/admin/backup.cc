@@ -3,9 +3,9 @@
 #include "admin/backup_store.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
-#include "base/units.h"
+#include "base/quantities.h"
 #include "client/pin.h"
-#include "leader/jobs.h"
+#include "compaction/jobs.h"
 #include "log/roots.h"
 
 namespace varve {

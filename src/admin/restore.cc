@@ -8,7 +8,7 @@
 #include "admin/offline_tree.h"
 #include "admin/tree_writer.h"
 #include "client/progress_bar.h"
-#include "leader/jobs/fetch_values.h"
+#include "compaction/fetch_values.h"
 #include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/progress_bar.h"
-#include "leader/jobs/fetch_values.h"
+#include "compaction/fetch_values.h"
 #include "table/blob_format.h"
 #include "table/run_cursor.h"
 

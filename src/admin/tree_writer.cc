@@ -1,6 +1,6 @@
 #include "admin/tree_writer.h"
 
-#include "leader/jobs.h"
+#include "compaction/jobs.h"
 #include "table/merging_cursor.h"
 
 namespace varve {

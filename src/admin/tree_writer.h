@@ -8,7 +8,7 @@
 #include "base/async.h"
 #include "layers/arena.h"
 #include "layers/checkpoint.h"
-#include "leader/tree_edit.h"
+#include "compaction/tree_edit.h"
 #include "net/event_loop.h"
 #include "table/row.h"
 

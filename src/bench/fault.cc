@@ -6,7 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/async.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::bench {
 namespace {

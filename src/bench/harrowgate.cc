@@ -5,7 +5,7 @@
 #include <ctime>
 #include <numeric>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "bench/fault.h"
 #include "bench/late_writes.h"
 #include "bench/sweeps.h"

@@ -4,7 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "bench/report.h"
 #include "client/progress_bar.h"
 

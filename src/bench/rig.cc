@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "net/descriptor.h"
 #include "net/resources.h"
 

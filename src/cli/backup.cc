@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "cli/client_options.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"

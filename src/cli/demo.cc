@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "bench/harrowgate.h"
 #include "bench/rig.h"
 #include "bench/sweeps.h"

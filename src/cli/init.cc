@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "cli/options.h"
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"

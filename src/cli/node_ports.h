@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/serve_options.h"
-#include "cluster/member.h"
+#include "cluster/messages/member.h"
 #include "net/listener.h"
 
 namespace varve {

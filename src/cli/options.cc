@@ -7,7 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "net/descriptor.h"
 
 namespace varve {

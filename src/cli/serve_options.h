@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cache/cache.h"
-#include "leader/tuning.h"
+#include "flow/tuning.h"
 #include "net/address.h"
 #include "net/ports.h"
 #include "net/resources.h"

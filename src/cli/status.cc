@@ -3,7 +3,7 @@
 
 #include <fmt/ranges.h>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "cli/client_options.h"
 #include "cli/subcommands.h"
 #include "cli/survey.h"

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/async.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::client {
 

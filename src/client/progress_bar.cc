@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::client {
 

@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "cluster/checkpoint_watch.h"
-#include "cluster/context.h"
-#include "cluster/follower.h"
-#include "cluster/leader.h"
+#include "cluster/leading/checkpoint_watch.h"
+#include "cluster/context/context.h"
+#include "cluster/following/follower.h"
+#include "cluster/leading/leader.h"
 
 namespace varve {
 namespace {

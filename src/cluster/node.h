@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "base/async.h"
-#include "cluster/environment.h"
-#include "cluster/member.h"
+#include "cluster/replica/environment.h"
+#include "cluster/messages/member.h"
 #include "layers/view.h"
-#include "leader/tuning.h"
+#include "flow/tuning.h"
 
 namespace varve {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve {
 

@@ -2,7 +2,7 @@
 
 #include "base/async.h"
 #include "base/limits.h"
-#include "cluster/freezes.h"
+#include "cluster/replica/freezes.h"
 
 namespace varve::resp {
 

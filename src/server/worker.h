@@ -5,7 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/gateway.h"
+#include "session/gateway.h"
 #include "net/descriptor.h"
 #include "server/backlog_queue.h"
 #include "server/pause_watch.h"

@@ -6,7 +6,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "base/limits.h"
-#include "base/units.h"
+#include "base/quantities.h"
 #include "store/create.h"
 #include "table/blob.h"
 #include "table/blob_format.h"

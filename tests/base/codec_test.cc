@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve {
 namespace {

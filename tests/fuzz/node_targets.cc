@@ -1,6 +1,6 @@
 // A whole node in simulated time, fed by a peer or by the log in its store.
 #include "base/envelope.h"
-#include "cluster/messages.h"
+#include "cluster/messages/messages.h"
 #include "log/record.h"
 #include "sim/cluster/connection.h"
 #include "tests/fuzz/target.h"

@@ -1,6 +1,6 @@
 // LATEST reads that followers answer on the leader's promise to confirm nothing for a while.
 #include "base/limits.h"
-#include "cluster/leader_clock.h"
+#include "cluster/following/leader_clock.h"
 #include "tests/scenarios/test_cluster.h"
 
 namespace varve::sim {

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
-#include "cluster/pipeline_depth.h"
+#include "session/pipeline_depth.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

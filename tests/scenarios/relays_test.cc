@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/relay_tree.h"
+#include "cluster/leading/relay_tree.h"
 #include "tests/scenarios/test_cluster.h"
 
 namespace varve::sim {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "leader/jobs.h"
+#include "compaction/jobs.h"
 
 namespace varve::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "admin/transfer/line_reader.h"
 #include "base/limits.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::transfer {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "admin/transfer/text.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::transfer {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/async.h"
 #include "base/counter.h"
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/units.h"
+#include "base/quantities.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
 #include "server/commands/deadline.h"

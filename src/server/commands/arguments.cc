@@ -2,7 +2,7 @@
 
 #include <absl/time/time.h>
 
-#include "base/units.h"
+#include "base/quantities.h"
 
 namespace varve::resp {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/session.h"
+#include "session/session.h"
 #include "server/resp/request.h"
 
 namespace varve::resp {

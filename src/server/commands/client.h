@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/session.h"
+#include "session/session.h"
 #include "server/resp/reply.h"
 #include "server/resp/request.h"
 #include "server/service.h"

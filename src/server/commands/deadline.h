@@ -1,7 +1,7 @@
 // One time limit for a command that makes several calls to its session.
 #pragma once
 
-#include "cluster/session.h"
+#include "session/session.h"
 
 namespace varve::resp {
 

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/async.h"
-#include "base/units.h"
+#include "base/quantities.h"
 #include "cache/cache.h"
 #include "tests/store/harness.h"
 

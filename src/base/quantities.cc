@@ -1,0 +1,60 @@
+#include "base/quantities.h"
+
+#include <array>
+#include <charconv>
+#include <utility>
+
+#include <absl/time/time.h>
+
+namespace varve {
+namespace {
+
+constexpr std::array<std::pair<std::string_view, uint64_t>, 5> kSizeUnits = {
+    {{"TiB", 1024 * kGiB}, {"GiB", kGiB}, {"MiB", kMiB}, {"KiB", kKiB}, {"B", 1}}};
+
+}  // namespace
+
+Result<Duration> ParseDuration(std::string_view text) {
+  constexpr absl::Duration kLongest = absl::Hours(24 * 365 * 100);
+  absl::Duration parsed;
+  if (!absl::ParseDuration(std::string(text), &parsed) || parsed < absl::ZeroDuration() ||
+      parsed > kLongest) {
+    return MakeError(ErrorCode::kInvalid, "{} is not a duration such as 250ms, 2s, 10m or 1h",
+                     Quoted(text));
+  }
+  return absl::ToChronoMicroseconds(parsed);
+}
+
+std::string FormatDuration(Duration duration) {
+  constexpr std::array<std::pair<std::string_view, Duration>, 4> kUnits = {
+      {{"h", 1h}, {"m", 1min}, {"s", 1s}, {"ms", 1ms}}};
+  if (duration == 0s) return "0s";
+  for (const auto& [suffix, unit] : kUnits) {
+    if (duration % unit == 0s) return fmt::format("{}{}", duration / unit, suffix);
+  }
+  return fmt::format("{}us", duration.count());
+}
+
+Result<uint64_t> ParseSize(std::string_view text) {
+  uint64_t count = 0;
+  const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);
+  const std::string_view given(end, text.end());
+  if (failure == std::errc()) {
+    if (given.empty()) return count;
+    for (const auto& [suffix, unit] : kSizeUnits) {
+      if (given == suffix && count <= UINT64_MAX / unit) return count * unit;
+    }
+  }
+  return MakeError(ErrorCode::kInvalid, "{} is not a size such as 64MiB or 2GiB", Quoted(text));
+}
+
+std::string FormatSize(uint64_t bytes) {
+  for (const auto& [suffix, unit] : kSizeUnits) {
+    if (unit == 1 || bytes < unit) continue;
+    const double count = static_cast<double>(bytes) / static_cast<double>(unit);
+    return fmt::format("{:.{}f} {}", count, (count < 10) + (count < 100), suffix);
+  }
+  return fmt::format("{} B", bytes);
+}
+
+}  // namespace varve

@@ -1,0 +1,62 @@
+#include "cluster/context/context.h"
+
+#include "base/hooks.h"
+
+namespace varve {
+
+NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
+    : environment(environment),
+      self(std::move(self)),
+      tuning(tuning),
+      probe_demand(*environment.protocol),
+      packer(BlobPacker::Create(environment.storage, *environment.background,
+                                [this] { return views.Load()->applied_ts(); })),
+      members_({this->self}) {}
+
+std::vector<Member> NodeShared::members() const {
+  const std::lock_guard lock(mutex_);
+  return members_;
+}
+
+void NodeShared::SetMembers(std::vector<Member> members) {
+  std::vector<std::string> addresses;
+  addresses.reserve(members.size());
+  for (const Member& member : members) addresses.push_back(member.peer_address);
+  environment.storage.cache->SetMembers(std::move(addresses),
+                                        views.Load()->leadership->peer_address);
+  const std::lock_guard lock(mutex_);
+  members_ = std::move(members);
+}
+
+NodeContext::NodeContext(NodeShared& shared)
+    : shared(shared),
+      roots(*shared.environment.storage.store, shared.environment.storage.cluster),
+      forwarder(shared.views, shared.freezes, shared.tuning),
+      replica(shared.environment, shared.tuning, shared.views, roots,
+              {.on_stamp = [&shared](ClusterTime time) { shared.freezes.CheckStamp(time); },
+               .on_verdicts =
+                   [this](const std::vector<Verdict>& verdicts) { forwarder.OnVerdicts(verdicts); },
+               .on_fence =
+                   [this] {
+                     forwarder.OnFence();
+                     if (role != nullptr) role->OnLogMoved();
+                   },
+               .on_skip =
+                   [this] {
+                     forwarder.OnSkip();
+                     if (role != nullptr) role->OnLogMoved();
+                   },
+               .on_layers_changed =
+                   [this] {
+                     if (role != nullptr) role->OnLayersChanged();
+                   }}) {}
+
+Holds NodeContext::holds() {
+  // The second bug is the first together with one in FetchPiece.
+  const bool holds_none =
+      PLANTED_BUG("collection_waits_for_nobody") || PLANTED_BUG("read_trips_over_collection");
+  return {holds_none ? CheckpointId::Max() : replica.OldestHeld(),
+          shared.open_tickets.Oldest(replica.view().applied_ts()), shared.packer->short_of_room()};
+}
+
+}  // namespace varve

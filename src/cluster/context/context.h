@@ -1,0 +1,68 @@
+// What a node's parts share, by the threads that may touch it.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/replica/environment.h"
+#include "cluster/forwarding/forwarder.h"
+#include "cluster/messages/member.h"
+#include "cluster/context/open_tickets.h"
+#include "cluster/context/probe_demand.h"
+#include "cluster/replica/replica.h"
+#include "layers/holds.h"
+#include "table/blob.h"
+
+namespace varve {
+
+// For every thread.
+class NodeShared {
+ public:
+  NodeShared(NodeEnvironment environment, Member self, Tuning tuning);
+
+  std::vector<Member> members() const;
+  void SetMembers(std::vector<Member> members);
+
+  const NodeEnvironment environment;
+  const Member self;
+  const Tuning tuning;
+  Instant started_at;  // Set with the first View.
+  ViewCell views;
+  Freezes freezes{views, environment.host_clock};
+  ProbeDemand probe_demand;
+  OpenTickets open_tickets;
+  const std::unique_ptr<BlobPacker> packer;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<Member> members_;
+};
+
+// What the node is doing just now: following or leading.
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  // The log has moved to another epoch, or jumped.
+  virtual void OnLogMoved() {}
+  virtual void OnLayersChanged() = 0;
+  virtual void OnRetire() {}
+};
+
+// For the protocol thread. It outlives each role.
+struct NodeContext {
+  explicit NodeContext(NodeShared& shared);
+
+  Holds holds();
+
+  NodeShared& shared;
+  Roots roots;
+  Forwarder forwarder;
+  Replica replica;
+  Role* role = nullptr;
+  // The node is shutting down, and must not lead.
+  bool retiring = false;
+};
+
+}  // namespace varve

@@ -1,0 +1,135 @@
+#include "cluster/following/feed.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter relays_left("relays_left", "Times this node gave up a relay that was gone or late");
+
+// The leader goes on pushing meanwhile, and writes a record at least twice a second.
+constexpr Duration kTrialPatience = 2s;
+// How long a relay may take over a record, beyond two round trips. Those grow when the leader or
+// the network is busy, which is when going back to the leader would do harm.
+constexpr Duration kLeastPatience = 25ms;
+constexpr Duration kMostPatience = 250ms;
+// While the leader's own pushes queue. Each node that went back to it would add a copy to them.
+constexpr Duration kBackedUpPatience = 2s;
+
+}  // namespace
+
+Feed::Feed(NodeContext& node, Handlers handlers)
+    : node_(node),
+      handlers_(std::move(handlers)),
+      children_(*node.shared.environment.transport, node.shared.tuning.queue_bytes) {
+  tasks_.Spawn(WatchRelay());
+}
+
+Status Feed::OnPush(const Push& push, const Bytes& message) {
+  if (push.position.slot > newest_) children_.Pass(message);
+  return Take(push);
+}
+
+void Feed::OnLull(const Lull& lull, const Bytes& message) {
+  children_.Pass(message);
+  handlers_.on_lull(lull);
+}
+
+Status Feed::Take(const Push& push) {
+  const Slot slot = push.position.slot;
+  if (node_.replica.full()) {
+    PROBE("feed.push_dropped");
+    dropped_ = true;
+  } else if (slot > node_.replica.applied_slot()) {
+    if (std::exchange(dropped_, false)) AskAgain();
+    ASSIGN_OR_RETURN(Record record, UnsealRecord(node_.shared.environment.storage.cluster,
+                                                 push.position, push.object));
+    node_.replica.tailer().Offer(std::move(record));
+  }
+  // Not before the check, or a damaged record would never be asked for again.
+  newest_ = std::max(newest_, slot);
+  if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
+  handlers_.on_push();
+  return kOk;
+}
+
+void Feed::AskAgain() const {
+  PROBE("feed.asked_again");
+  handlers_.send(Subscribe{node_.replica.applied_slot() + 1});
+  if (relayed_) handlers_.send(Unsubscribe{});
+}
+
+void Feed::OnMove(const UseRelay& move) {
+  LeaveRelay();
+  if (move.address.empty()) return;
+  relay_address_ = move.address;
+  relay_ = node_.shared.environment.transport->Dial(move.address, PeerService::kRelay);
+  relay_->Start({.on_message = [this](const Bytes& message) { OnRelayMessage(message); },
+                 .on_close = [this] { AbandonRelay(); }});
+  debt_ = {.due = Now() + kTrialPatience};
+  debt_changed_.Notify();
+}
+
+void Feed::OnRelayMessage(const Bytes& message) {
+  const Result<ToFollower> decoded = DecodeToFollower(message);
+  if (decoded.ok() && std::holds_alternative<Lull>(*decoded)) {
+    handlers_.on_lull(std::get<Lull>(*decoded));
+    return;
+  }
+  const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
+  if (push != nullptr && !relayed_) {
+    // The records before it are still on their way from the leader.
+    if (push->position.slot > newest_ + 1) return;
+    PROBE("feed.relayed");
+    relayed_ = true;
+    debt_.reset();
+    handlers_.send(Unsubscribe{});
+  }
+  // The leader withheld records from the relay, and this node may be unable to read the store.
+  if (push != nullptr &&
+      push->position.slot > std::max(newest_, node_.replica.applied_slot()) + 1) {
+    AbandonRelay();
+    return;
+  }
+  if (push == nullptr || !Take(*push).ok()) {
+    spdlog::warn("the relay at {} sent a damaged record", relay_address_);
+    AbandonRelay();
+  }
+}
+
+void Feed::Expect(Slot slot, Duration round_trip, bool backed_up) {
+  if (!relayed_ || slot <= newest_) return;
+  const Duration usual = std::min(kLeastPatience + 2 * round_trip, kMostPatience);
+  const Instant due = Now() + (backed_up ? kBackedUpPatience : usual);
+  if (debt_ && debt_->due <= due) return;
+  debt_ = {debt_ ? debt_->slot : slot, due};
+  debt_changed_.Notify();
+}
+
+Task<> Feed::WatchRelay() {
+  for (;;) {
+    co_await debt_changed_.WaitUntil(debt_ ? debt_->due : Instant::max());
+    if (!debt_ || Now() < debt_->due) continue;
+    PROBE(relayed_ ? "feed.relay_late" : "feed.relay_never_worked");
+    AbandonRelay();
+  }
+}
+
+void Feed::AbandonRelay() {
+  relays_left.Add();
+  handlers_.send(RelayFailed{relay_address_});
+  LeaveRelay();
+}
+
+void Feed::LeaveRelay() {
+  relay_.reset();
+  debt_.reset();
+  if (std::exchange(relayed_, false)) handlers_.send(Subscribe{newest_ + 1});
+}
+
+}  // namespace varve

@@ -1,0 +1,214 @@
+#include "cluster/following/follower.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "cluster/messages/complaints.h"
+#include "cluster/following/leader_clock.h"
+#include "log/filler.h"
+
+namespace varve {
+namespace {
+
+Counter campaigns("campaigns", "Fences that this node has tried to create");
+
+// A fence claims at least this lease, so that its writer has time to get its first record in.
+constexpr Duration kLeastFenceLease = 1s;
+constexpr Duration kStoreTimeout = 10s;
+constexpr Duration kHandoverPollInterval = 2ms;
+constexpr Duration kLongestPollInterval = 50ms;
+// A push is late after this many of the usual gaps.
+constexpr int kLateGaps = 8;
+constexpr Duration kReportInterval = 5s;
+
+}  // namespace
+
+Follower::Follower(NodeContext& node) : node_(node), tailer_(node.replica.tailer()) {
+  OnLogMoved();
+}
+
+void Follower::OnLogMoved() {
+  // The upstream link may be what is calling, so Run replaces it.
+  log_moved_ = true;
+  wake_.Notify();
+}
+
+Task<> Follower::Run() {
+  const Backoff first_pauses(10ms, 500ms);
+  for (Backoff backoff = first_pauses; !elected();) {
+    if (std::exchange(log_moved_, false)) {
+      upstream_.emplace(node_, [this] { wake_.Notify(); });
+      stagger_ =
+          Jitter(std::min(node_.replica.view().state->settings.lease / 16, kLongestPollInterval));
+    }
+    WithdrawIfHeard();
+    if (const Instant poll_time = PollTime(); Now() < poll_time) {
+      // Pushes that come faster bring that time closer.
+      co_await wake_.WaitUntil(std::min(poll_time, Now() + 2 * kLongestPollInterval));
+      continue;
+    }
+
+    const Instant asked_at = Now();
+    Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
+    polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
+    if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
+      if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
+        at_tail = stood.error();
+      }
+      polled_at_ = kLongAgo;
+    }
+    if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
+      node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at);
+    }
+    if (at_tail.ok()) {
+      backoff = first_pauses;
+      ComplainIfUnheard();
+      co_await Yield();
+    } else {
+      Report(at_tail.error());
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Instant Follower::PollTime() const {
+  const Duration lease = node_.replica.view().state->settings.lease;
+  const Tailer::Tail& tail = tailer_.tail();
+  // Run is woken by a pickup, but must also look for a newer checkpoint than one that is gone.
+  if (node_.replica.full()) {
+    return node_.replica.pickup_failing() ? kLongAgo : Now() + kLongestPollInterval;
+  }
+  if (tailer_.has_gap()) return kLongAgo;
+  const bool handing_over = tail.handover && Now() < tail.read_at + lease / 4;
+  const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
+                                                 : std::min(lease / 20, kLongestPollInterval));
+  // A push is due every quarter of a lease. But a busy leader that stops dead leaves records that
+  // it never pushed, and the wait for its lease starts only when those have been read (F2).
+  const Tailer::Pushes& pushes = tailer_.pushes();
+  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease / 2);
+  const Instant pushed_until =
+      upstream_ && upstream_->established() && !upstream_->withheld() && !tail.handover
+          ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
+          : kLongAgo;
+  return std::min(std::max(due, pushed_until), ElectionTime());
+}
+
+Task<Result<bool>> Follower::ReadStore() {
+  Replica& replica = node_.replica;
+  if (replica.full()) {
+    PROBE("follower.ingest_full");
+    CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
+    if (replica.full()) {
+      co_return Error{ErrorCode::kUnavailable,
+                      "ingest is full, and no checkpoint can be loaded to prune it"};
+    }
+    co_return false;
+  }
+
+  const Result<Tailer::Found> found = co_await tailer_.Poll();
+  if (found.Is(ErrorCode::kCorrupt)) replica.SetDamage(found.error());
+  if (found.ok() && *found == Tailer::Found::kTail) replica.SetDamage(std::nullopt);
+  // A checkpoint may cover a damaged record, as it does a collected one.
+  if (found.ok() ? *found == Tailer::Found::kCollected : found.Is(ErrorCode::kCorrupt)) {
+    CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
+  }
+  CO_RETURN_IF_ERROR(found);
+
+  if (upstream_) upstream_->CreditReplies();
+  if (tailer_.fresh_at() > replica.freshness().fresh_at) {
+    PROBE("follower.fresh_from_store");
+    replica.freshness().fresh_at = tailer_.fresh_at();
+    replica.Publish();
+  }
+  co_return *found == Tailer::Found::kTail;
+}
+
+void Follower::Report(const Error& error) {
+  if (Now() < reported_at_ + kReportInterval) return;
+  reported_at_ = Now();
+  spdlog::warn("cannot follow the log in the store: {}", error);
+}
+
+void Follower::ComplainIfUnheard() {
+  const Instant now = Now();
+  // After a fence, the silence was the last leader's.
+  if (!upstream_ || log_moved_) return;
+  const Instant since = std::max(upstream_->replied_at(), complained_at_);
+  // On a slow store, the proof that the log grew is already old when it comes. A busy leader's
+  // pushes overtake every read of the store, which then proves nothing.
+  const bool log_has_grown = tailer_.fresh_at() > since || upstream_->pushed_steadily();
+  if (!log_has_grown || now < since + kComplaintInterval) return;
+  PROBE("follower.complained");
+  complained_at_ = now;
+  may_have_complaints_ = true;
+  const View& view = node_.replica.view();
+  Member self = node_.shared.self;
+  self.may_lead = self.may_lead && !node_.retiring;
+  tasks_.Spawn(Complain(*node_.shared.environment.storage.store, std::move(self),
+                        view.leadership->epoch, view.applied_ts()));
+}
+
+void Follower::WithdrawIfHeard() {
+  // The wait keeps a link that lets only a rare reply through from clearing the leader.
+  if (!may_have_complaints_ || !upstream_->established() ||
+      upstream_->replied_at() < complained_at_ + kComplaintInterval) {
+    return;
+  }
+  may_have_complaints_ = false;
+  tasks_.Spawn(WithdrawComplaints(*node_.shared.environment.storage.store, node_.shared.self.name));
+}
+
+Instant Follower::ElectionTime() const {
+  const Member& self = node_.shared.self;
+  if (!self.may_lead || node_.retiring) return Instant::max();
+  const Tailer::Tail& tail = tailer_.tail();
+  if (tail.handover == self.name) return tail.read_at;
+  // A named successor has a lease's time to take over.
+  const Duration wait = tail.handover && !tail.handover->empty()
+                            ? node_.replica.view().state->settings.lease
+                            : tail.lease;
+  if (PLANTED_BUG("fenced_within_lease")) return tail.read_at + wait / 2;
+  return tail.read_at + wait + wait / kDriftDivisor + stagger_;
+}
+
+Task<Status> Follower::Campaign() {
+  const LogPosition position = tailer_.next();
+  if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
+  if (tailer_.next() != position || tailer_.has_gap()) co_return kOk;
+
+  if (!HasTimeLeft(node_.replica.view().applied)) {
+    co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
+  }
+  if (!fence_ || fence_->position != position) {
+    const Member& self = node_.shared.self;
+    const Epoch epoch{position.epoch.number + 1, Executor::Current().Random()};
+    fence_ = {.position = position,
+              .confirmed = position.slot - 1,
+              .lease = std::max(node_.replica.view().state->settings.lease, kLeastFenceLease),
+              .body = Fence{{epoch, self.name, self.peer_address}}};
+  }
+  PAUSE_POINT("election.before_fence");
+  campaigns.Add();
+  const Storage& storage = node_.shared.environment.storage;
+  const Status created = co_await storage.store->Create(
+      RecordName(position), SealRecord(storage.cluster, *fence_), Lane::kLog);
+  PAUSE_POINT("election.fenced");
+  if (created.Is(ErrorCode::kFull)) {
+    PROBE("election.made_room");
+    co_await Filler(*storage.store).Release(0);
+  }
+  // Whatever the store said, only reading the slot back, under L5, tells who won.
+  if (created.Is(ErrorCode::kExists)) PROBE("election.slot_taken");
+  co_return created.Is(ErrorCode::kExists) ? kOk : created;
+}
+
+bool Follower::elected() const {
+  // The fence may have confirmed a record that Campaign had not yet seen applied.
+  const View& view = node_.replica.view();
+  return fence_ && fence_->next().epoch == view.leadership->epoch && HasTimeLeft(view.applied);
+}
+
+}  // namespace varve

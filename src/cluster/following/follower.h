@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "base/async.h"
+#include "cluster/context/context.h"
+#include "cluster/following/upstream.h"
+
+namespace varve {
+
+// Keeps the replica current: from the leader's pushes while they come, and otherwise from the
+// store. When the log has stood still for longer than a lease, it stands for election.
+class Follower : public Role {
+ public:
+  explicit Follower(NodeContext& node);
+
+  // Runs until this node's own fence is the last record applied.
+  Task<> Run();
+
+  void OnLogMoved() override;
+  void OnLayersChanged() override { wake_.Notify(); }
+
+ private:
+  // When the store should next be read, unless a push comes first.
+  Instant PollTime() const;
+  // Reads on in the store, and says whether it reached the tail.
+  Task<Result<bool>> ReadStore();
+  void Report(const Error& error);
+  void ComplainIfUnheard();
+  void WithdrawIfHeard();
+
+  Instant ElectionTime() const;
+  Task<Status> Campaign();
+  bool elected() const;
+
+  NodeContext& node_;
+  Tailer& tailer_;
+  std::optional<Upstream> upstream_;
+  bool log_moved_ = false;
+  Instant polled_at_ = kLongAgo;
+  Instant complained_at_ = kLongAgo;
+  // True at first, since this node may have complained before it restarted.
+  bool may_have_complaints_ = true;
+  Instant reported_at_ = kLongAgo;
+  // Spreads the candidates out, so that few race for one slot.
+  Duration stagger_{};
+  // The fence that this node has tried to create, which must be sent again unchanged (L2).
+  std::optional<Record> fence_;
+  Signal wake_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "cluster/context/context.h"
+#include "cluster/following/leader_clock.h"
+#include "cluster/messages/messages.h"
+
+namespace varve {
+
+// When a follower should probe its leader, and what the replies and lulls prove about its View.
+class Prober {
+ public:
+  explicit Prober(NodeContext& node) : node_(node) {}
+
+  // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
+  Instant Due(bool awaits_relay) const;
+  // Send it at once, behind all that has been forwarded.
+  Probe Next();
+  // No probe sent so far will be answered.
+  void OnLinkBroken();
+
+  // Gives the round trip, unless the reply answers no probe.
+  std::optional<Duration> OnReply(const ProbeReply& reply);
+  void OnLull(const Lull& lull);
+  // Gives the View the freshness of each reply whose records have been applied (F3, F4).
+  void CreditReplies();
+  // Makes room in the link window for each reply whose records were pushed no later than `pushed`.
+  // Records read from the store do not count, since their pushes are still queued.
+  void CreditLink(Slot pushed);
+
+  // What the leader last asked for.
+  Duration spacing() const { return spacing_; }
+
+ private:
+  struct SentProbe {
+    uint64_t id = 0;
+    Instant at;
+    uint64_t forwarded = 0;  // The link window's count.
+  };
+  struct Answer {
+    Instant sent_at;
+    Slot confirmed;
+  };
+  struct Mark {
+    Slot confirmed;
+    uint64_t forwarded = 0;
+  };
+
+  // The leader's clock has passed this time. If it should not have yet, ours has stood still, and
+  // what was known of the leader's is forgotten (F10).
+  void CheckForFreeze(LeaderTime passed);
+
+  NodeContext& node_;
+  uint64_t last_id_ = 0;
+  Instant probed_at_ = kLongAgo;
+  uint64_t forwarded_ = 0;  // By the last probe.
+  Duration round_trip_{};
+  Duration least_round_trip_ = Duration::max();
+  Duration spacing_{};
+  std::deque<SentProbe> unanswered_;
+  std::deque<Answer> uncredited_;
+  std::deque<Mark> marks_;
+  LeaderClock leader_clock_;
+  Instant lull_heard_at_ = kLongAgo;
+};
+
+}  // namespace varve

@@ -1,0 +1,159 @@
+#include "cluster/following/upstream.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+#include "cluster/messages/complaints.h"
+
+namespace varve {
+namespace {
+
+// Most writes have their verdicts by then.
+constexpr Duration kVerdictTime = 100ms;
+// Forwards of this size fill their packets, so nothing is gained by holding them.
+constexpr size_t kMostHeldBytes = 64 * kKiB;
+// A probe that is due this soon goes early, if a packet is leaving anyway.
+constexpr Duration kProbeEarliness = 1ms;
+// Records and replies come several times a second, so a link this quiet is dead.
+constexpr Duration kSilenceLimit = 2s;
+
+}  // namespace
+
+Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
+    : node_(node), on_trouble_(std::move(on_trouble)), prober_(node), replied_at_(Now()) {
+  const std::string& address = node.replica.view().leadership->peer_address;
+  if (!address.empty() && address != node.shared.self.peer_address) tasks_.Spawn(DialLoop(address));
+}
+
+Upstream::~Upstream() { node_.forwarder.Disconnect(); }
+
+Task<> Upstream::DialLoop(std::string address) {
+  const Backoff first_pauses(2ms, 200ms);
+  for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
+    const Instant dialled_at = Now();
+    heard_at_ = dialled_at;
+    link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
+    link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
+                  .on_close = [this] { Break(); }});
+    feed_ = std::make_unique<Feed>(
+        node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
+                              .on_push = [this] { OnPush(); },
+                              .on_lull = [this](const Lull& lull) { prober_.OnLull(lull); }});
+    Send(Hello{node_.shared.self, node_.replica.tailer().next().slot});
+    co_await SendUntilBroken();
+    if (replied_at_ > dialled_at) backoff = first_pauses;
+  }
+}
+
+Task<> Upstream::SendUntilBroken() {
+  ProbeDemand& demand = node_.shared.probe_demand;
+  while (link_) {
+    const Instant now = Now();
+    if (now >= heard_at_ + kSilenceLimit) {
+      PROBE("upstream.silent_link");
+      Break();
+    } else if (link_->queued_bytes() > node_.shared.tuning.queue_bytes + kMaxPeerMessageBytes) {
+      // More than all the undecided writes, so it is clogged with expired ones (W7).
+      Break();
+    } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
+      co_await demand.signal().WaitUntil(std::min(due, heard_at_ + kSilenceLimit));
+    } else {
+      // What is waiting shares one packet, and one wake-up of the leader.
+      sent_at_ = now;
+      SendForwards();
+      if (NextProbeTime() <= now + kProbeEarliness) Send(prober_.Next());
+    }
+  }
+}
+
+Instant Upstream::NextProbeTime() const {
+  return prober_.Due(feed_->relayed() && Now() < forwarded_at_ + kVerdictTime);
+}
+
+Instant Upstream::NextForwardTime() const {
+  if (held_forwards_.empty()) return Instant::max();
+  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + prober_.spacing();
+}
+
+void Upstream::SendForwards() {
+  if (!held_forwards_.empty()) forwarded_at_ = sent_at_;
+  for (Bytes& message : held_forwards_) link_->Send(std::move(message));
+  held_forwards_.clear();
+  held_bytes_ = 0;
+}
+
+void Upstream::Hold(Forward forward) {
+  const Instant due = NextForwardTime();
+  held_bytes_ += held_forwards_.emplace_back(Encode(ToLeader(std::move(forward)))).size();
+  if (NextForwardTime() < due) node_.shared.probe_demand.signal().Notify();
+}
+
+void Upstream::Send(const ToLeader& message) { link_->Send(Encode(message)); }
+
+void Upstream::Break() {
+  link_.reset();
+  feed_.reset();
+  held_forwards_.clear();
+  held_bytes_ = 0;
+  prober_.OnLinkBroken();
+  node_.forwarder.Disconnect();
+  node_.shared.probe_demand.signal().Notify();
+  if (std::exchange(established_, false)) on_trouble_();
+}
+
+void Upstream::OnMessage(const Bytes& message) {
+  heard_at_ = Now();
+  const Result<ToFollower> decoded = DecodeToFollower(message);
+  if (const Status handled = decoded.ok() ? Handle(*decoded, message) : decoded.error();
+      !handled.ok()) {
+    spdlog::warn("the leader sent a damaged message: {}", handled.error());
+    Break();
+  }
+}
+
+Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
+  if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
+  if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
+  if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
+  if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
+  if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
+  return kOk;
+}
+
+bool Upstream::pushed_steadily() const {
+  return Now() < pushed_at_ + kComplaintInterval &&
+         pushed_at_ >= pushed_since_ + kComplaintInterval;
+}
+
+void Upstream::OnPush() {
+  const Instant now = Now();
+  if (now >= pushed_at_ + kComplaintInterval) pushed_since_ = now;
+  pushed_at_ = now;
+  CreditReplies();
+  prober_.CreditLink(feed_->newest());
+  const Tailer& tailer = node_.replica.tailer();
+  if (tailer.has_gap() || tailer.tail().handover) on_trouble_();
+}
+
+void Upstream::OnReply(const ProbeReply& reply) {
+  const std::optional<Duration> round_trip = prober_.OnReply(reply);
+  if (!round_trip) return;
+  replied_at_ = heard_at_;
+  // With no relay, the reply came behind the pushes.
+  prober_.CreditLink(feed_->relayed() ? feed_->newest() : reply.confirmed);
+  feed_->Expect(reply.confirmed, *round_trip, reply.backed_up);
+  withheld_ = !feed_->relayed() && reply.confirmed > node_.replica.applied_slot();
+  if (withheld_) on_trouble_();
+  // Only now is the cluster's clock known well enough to set deadlines by.
+  if (!std::exchange(established_, true)) {
+    node_.replica.Publish();
+    node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); },
+                            Forwarder::Route::kLink);
+  }
+  if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
+}
+
+}  // namespace varve

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/async.h"
+#include "cluster/context/context.h"
+#include "cluster/following/feed.h"
+#include "cluster/messages/messages.h"
+#include "cluster/following/prober.h"
+
+namespace varve {
+
+// A follower's link to one epoch's leader, dialled again whenever it breaks. Probes and
+// forwarded commands go up it. Records come down it, or by way of a relay.
+class Upstream {
+ public:
+  // `on_trouble` runs when the link breaks, or brings a record that the store must be read to use.
+  Upstream(NodeContext& node, std::function<void()> on_trouble);
+  ~Upstream();
+
+  // Whether a leaseholder has replied on the current link.
+  bool established() const { return established_; }
+  // Whether the last reply came ahead of records that the leader would otherwise have pushed.
+  bool withheld() const { return withheld_; }
+  // When it last did, or when this object was made.
+  Instant replied_at() const { return replied_at_; }
+
+  // Whether records have been pushed, with no long gap, for as long as a complaint takes.
+  bool pushed_steadily() const;
+
+  // Call when records have been applied from the store.
+  void CreditReplies() { prober_.CreditReplies(); }
+
+ private:
+  Task<> DialLoop(std::string address);
+  Task<> SendUntilBroken();
+  Instant NextProbeTime() const;
+  Instant NextForwardTime() const;
+  void SendForwards();
+  void Hold(Forward forward);
+  void Send(const ToLeader& message);
+  void Break();
+  void OnMessage(const Bytes& message);
+  Status Handle(const ToFollower& decoded, const Bytes& message);
+  void OnPush();
+  void OnReply(const ProbeReply& reply);
+
+  NodeContext& node_;
+  std::function<void()> on_trouble_;
+  Prober prober_;
+  std::unique_ptr<Link> link_;
+  std::unique_ptr<Feed> feed_;  // While there is a link.
+  bool established_ = false;
+  bool withheld_ = false;
+  Instant heard_at_;
+  Instant replied_at_;
+  Instant pushed_at_ = kLongAgo;
+  Instant pushed_since_ = kLongAgo;
+
+  Instant sent_at_ = kLongAgo;
+  Instant forwarded_at_ = kLongAgo;
+  std::vector<Bytes> held_forwards_;
+  size_t held_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

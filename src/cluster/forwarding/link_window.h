@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "flow/tuning.h"
+
+namespace varve {
+
+// Keeps a follower from putting more on its link to the leader than the link has lately carried,
+// so that probes and pin renewals never have a long queue ahead of them.
+//
+// Bytes have been carried once a later probe's reply, and the pushes before it, have come. That
+// takes the way up and the way down, through any relay, but not the store. A write that times out
+// makes no room.
+class LinkWindow {
+ public:
+  explicit LinkWindow(const Tuning& tuning) : tuning_(tuning) {}
+
+  // A count that never goes back.
+  uint64_t sent() const { return sent_; }
+  bool has_room() const { return sent_ - carried_ < size(); }
+  // Whether to probe now, if the last probe left when the count was `mark`.
+  bool NeedsProbe(uint64_t mark) const { return kProbesPerWindow * (sent_ - mark) >= size(); }
+
+  void OnSent(size_t bytes) { sent_ += bytes; }
+
+  void OnCarried(uint64_t mark, Duration least_round_trip, Instant now) {
+    if (mark > carried_) recent_.push_back({now, std::exchange(carried_, mark)});
+    const Duration span = kQueuesPerWindow * tuning_.queue_time + 2 * least_round_trip;
+    while (!recent_.empty() && recent_.front().at + span < now) recent_.pop_front();
+  }
+
+  void OnNewLink() {
+    carried_ = sent_;
+    recent_.clear();
+  }
+
+ private:
+  // Wider than the write window's queue, so that one is the first to hold a steady load.
+  static constexpr int kQueuesPerWindow = 3;
+  static constexpr uint64_t kProbesPerWindow = 4;
+
+  struct Step {
+    Instant at;
+    uint64_t carried_before = 0;
+  };
+
+  // It doubles with each round trip that is filled and does not queue.
+  uint64_t size() const {
+    const uint64_t lately = recent_.empty() ? 0 : carried_ - recent_.front().carried_before;
+    return lately + 2 * tuning_.window_spare_bytes;
+  }
+
+  const Tuning& tuning_;
+  uint64_t sent_ = 0;
+  uint64_t carried_ = 0;
+  std::deque<Step> recent_;
+};
+
+}  // namespace varve

@@ -1,0 +1,65 @@
+#include "cluster/forwarding/write_window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace varve {
+namespace {
+
+// The distance to the leader may grow, by one part in this many of the time that passes.
+constexpr int kDistanceCreep = 200;
+constexpr Duration kMostDistance = 250ms;
+
+// Overload is a delay of this many times the intended queue, which still grows after this long.
+constexpr int kLateQueues = 3;
+constexpr Duration kLateSpan = 4s;
+// Or one that has grown this long, and so would soon meet the deadline.
+constexpr Duration kLongestDelay = 2s;
+// A stall excuses delays as long as itself, less one part in this many of the time since.
+constexpr int kStallFade = 10;
+// Overload is over once nothing has had to be refused for this long.
+constexpr Duration kCalmTime = 1s;
+
+}  // namespace
+
+void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
+  // A repeated token gets the first copy's timestamp.
+  if (trip.to_judge < -tuning_.queue_time) return;
+  const Duration own = std::max<Duration>(trip.to_verdict, 1us);
+  const Duration total = own + trip.push_delay;
+  const Duration to_judge = std::clamp<Duration>(trip.to_judge, 0s, own) + trip.push_delay;
+  const Duration gap = Elapsed(std::exchange(verdict_at_, now), now);
+  const Duration farthest = distance_ ? *distance_ + gap / kDistanceCreep : kMostDistance;
+  distance_ = std::min({to_judge, farthest, kMostDistance});
+  const Duration queued = to_judge - *distance_;
+  earlier_to_judge_ = trip.earlier_to_judge;
+  to_judge_ = to_judge - trip.push_delay;
+
+  // By Little's law, this many bytes would have queued for as long as they should.
+  const auto scaled = [&](size_t bytes, Duration time) {
+    return bytes * (time / 1us) / (total / 1us);
+  };
+  const size_t fitting = scaled(trip.bytes_ahead, total - queued + tuning_.queue_time) +
+                         std::max<size_t>(scaled(tuning_.window_spare_bytes, own), 1);
+  bytes_ = queued > tuning_.queue_time ? fitting : std::max(bytes_, fitting);
+
+  stall_ = std::max(stall_ - gap / kStallFade, std::min(gap, trip.held + total));
+  WatchDelay(trip.held + queued, now);
+}
+
+void WriteWindow::WatchDelay(Duration delay, Instant now) {
+  if (delay <= kLateQueues * tuning_.queue_time + stall_) return late_.reset();
+  if (!late_) late_ = {now, delay};
+  late_->peak = std::max(late_->peak, delay);
+  const bool shrinking = delay < late_->peak - late_->peak / 16;
+  const bool lasting = now >= late_->since + kLateSpan || delay >= kLongestDelay + stall_;
+  if (lasting && !shrinking) shed_until_ = now + kCalmTime;
+}
+
+bool WriteWindow::Sheds(Duration held, Instant now) {
+  if (now >= shed_until_ || held <= tuning_.queue_time) return false;
+  shed_until_ = now + kCalmTime;
+  return true;
+}
+
+}  // namespace varve

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "flow/tuning.h"
+
+namespace varve {
+
+// How many bytes of commits a node may have on their way through the leader: enough to keep it
+// busy, and so few that they queue only briefly. The rest wait in the node, where they hold up no
+// record and no read, and where a refusal is certain and costs the leader nothing (W7).
+//
+// It goes by how long commits take to be judged. That leaves out the time in the store, so a
+// distant store does not look like a queue.
+class WriteWindow {
+ public:
+  // What became of one commit.
+  struct Trip {
+    size_t bytes_ahead = 0;  // Undecided when it was sent, its own included.
+    Duration held{};         // In this node.
+    // From its sending, by the cluster's clock as this node knew it. That knowledge comes behind
+    // the leader's pushes, so their queue counts too.
+    Duration to_judge{};
+    Duration to_verdict{};
+    Duration push_delay{};        // What a follower would have waited on top of both.
+    Duration earlier_to_judge{};  // What last_to_judge() gave when it was sent.
+  };
+
+  explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}
+
+  size_t bytes() const { return bytes_; }
+  Duration last_to_judge() const { return to_judge_; }
+  // What a commit that is sent now can be expected to need. It is the lesser of two trips' times.
+  // The first ended before the second began, so one stall does not count.
+  Duration time_to_judge() const { return std::min(to_judge_, earlier_to_judge_); }
+
+  void OnVerdict(const Trip& trip, Instant now);
+  void OnNewLink() {
+    distance_.reset();
+    to_judge_ = earlier_to_judge_ = {};
+  }
+
+  // Whether to give up a commit that has been held this long. Only once waits have grown
+  // while verdicts kept coming, so the backlog of a failover or a stall is served.
+  bool Sheds(Duration held, Instant now);
+
+ private:
+  void WatchDelay(Duration delay, Instant now);
+
+  struct Late {
+    Instant since;
+    Duration peak;
+  };
+
+  const Tuning& tuning_;
+  size_t bytes_ = SIZE_MAX;
+  Duration to_judge_{};
+  Duration earlier_to_judge_{};
+  std::optional<Duration> distance_;  // The least `to_judge` of late.
+  Instant verdict_at_ = kLongAgo;
+  Duration stall_{};  // The longest of late that a commit waited with no verdict coming.
+  std::optional<Late> late_;
+  Instant shed_until_ = kLongAgo;
+};
+
+}  // namespace varve

@@ -1,0 +1,347 @@
+#include "cluster/leading/downstream.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+Counter pushed_bytes("pushed_bytes", "Bytes that this node has sent to followers");
+Counter forwarded_bytes("peer_received_bytes", "Bytes that this node has received from followers");
+Counter pushes_withheld("pushes_withheld",
+                        "Times this node stopped pushing to a follower whose link stayed full");
+
+// Followers probe ten times a second.
+constexpr Duration kLiveWithin = 1s;
+// Long enough for live nodes to find a new leader.
+constexpr Duration kSettleTime = 2s;
+// Each follower's share of the leader's time for probes.
+constexpr Duration kProbeSpacingPerFollower = 50us;
+// A roster to everyone for each node that joins would cost the cube of their number at a failover.
+constexpr Duration kRosterSpacingPerFollower = 4ms;
+// Asking the links takes a system call each.
+constexpr Duration kBackedUpSpacing = 2ms;
+// What has just left the leader may still be queued in the network.
+constexpr Duration kBackedUpTime = 200ms;
+constexpr Duration kPaceSpacing = 10ms;
+// A link that has been backed up for this long is too narrow for the pushes.
+constexpr Duration kLongestFull = 100ms;
+// A new leader commits megabytes of held writes at once, before a follower's first probe can come.
+constexpr size_t kLeastPieceBytes = 128 * kKiB;
+
+}  // namespace
+
+Downstream::Downstream(NodeContext& node, Handlers handlers)
+    : node_(node),
+      handlers_(std::move(handlers)),
+      began_at_(Now()),
+      tree_(node.shared.tuning.fan_out) {
+  node_.shared.environment.transport->OnAccept(
+      PeerService::kLeader, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
+  tasks_.Spawn(RosterLoop());
+}
+
+Downstream::~Downstream() {
+  node_.shared.environment.transport->OnAccept(PeerService::kLeader, nullptr);
+}
+
+void Downstream::Push(const Confirmation& confirmation) {
+  const LogPosition position = confirmation.record.position;
+  const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
+  for (Peer& peer : peers_) {
+    if (peer.subscribed && !peer.withheld_from) Send(peer, message);
+    if (peer.awaits_reply) Reply(peer);
+  }
+  backlog_.push_back({position.slot, message});
+  backlog_bytes_ += message.size() + sizeof(Pushed);
+  while (backlog_bytes_ > node_.shared.tuning.backlog_bytes) {
+    backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
+    backlog_.pop_front();
+  }
+  for (Peer& peer : peers_) PacePushes(peer);
+}
+
+void Downstream::AnnounceLull(Instant end) {
+  const Bytes message =
+      Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end), Elapsed(Now(), end)}));
+  for (Peer& peer : peers_) {
+    if (peer.subscribed) Send(peer, message);
+  }
+}
+
+LeaderTime Downstream::TimeAt(Instant instant) const {
+  return {node_.replica.view().leadership->epoch, Elapsed(began_at_, instant)};
+}
+
+void Downstream::Accept(std::unique_ptr<Link> link) {
+  Peer& peer = peers_.emplace_back(Peer{.link = std::move(link), .heard_at = Now()});
+  peer.link->Start({.on_message = [this, &peer](const Bytes& message) { OnMessage(peer, message); },
+                    .on_close = [this, &peer] { Drop(peer); }});
+}
+
+void Downstream::OnMessage(Peer& peer, const Bytes& message) {
+  forwarded_bytes.Add(message.size());
+  Result<ToLeader> decoded = DecodeToLeader(message);
+  if (!decoded.ok() || std::holds_alternative<Hello>(*decoded) == peer.member.has_value()) {
+    spdlog::warn("a follower sent a malformed message");
+    Drop(peer);
+    return;
+  }
+  peer.heard_at = Now();
+  std::visit([&](auto& body) { this->On(peer, std::move(body)); }, *decoded);
+}
+
+void Downstream::On(Peer& peer, Hello hello) {
+  // The node's earlier links are dead, and what it reported on them is out of date.
+  peers_.remove_if([&](const Peer& other) {
+    return other.member && other.member->peer_address == hello.member.peer_address;
+  });
+  peer.member = std::move(hello.member);
+  tree_.Add(peer.member->peer_address);
+  roster_ = {};
+  peer.subscribed = true;
+  peer.withheld_from = hello.next_slot;
+  peer.piece_bytes = kLeastPieceBytes;
+  SendPiece(peer);
+}
+
+void Downstream::On(Peer& peer, Subscribe subscribe) {
+  peer.subscribed = true;
+  peer.withheld_from.reset();
+  peer.full_since.reset();
+  for (auto pushed = std::ranges::lower_bound(backlog_, subscribe.next_slot, {}, &Pushed::slot);
+       pushed != backlog_.end(); ++pushed) {
+    Send(peer, pushed->message);
+  }
+}
+
+void Downstream::On(Peer& peer, Unsubscribe /*unsubscribe*/) { peer.subscribed = false; }
+
+void Downstream::On(Peer& peer, const RelayFailed& failed) {
+  if (peer.member) tree_.OnLeft(peer.member->peer_address, failed.address, Now());
+}
+
+void Downstream::On(Peer& peer, const Probe& probe) {
+  if (!peer.report) membership_.Notify();
+  peer.report = probe;
+  if (probe.for_read && peer.member) handlers_.on_read_waited(peer.member->name);
+  PacePushes(peer);
+  Reply(peer);
+}
+
+void Downstream::On(Peer& /*peer*/, Forward forward) const {
+  handlers_.on_forward(std::move(forward));
+}
+
+void Downstream::PacePushes(Peer& peer) {
+  if (!peer.link || !peer.subscribed) return;
+  const Instant now = Now();
+  if (now < peer.looked_at + kPaceSpacing) return;
+  peer.looked_at = now;
+  if (!peer.link->backed_up()) {
+    peer.full_since.reset();
+    SendPiece(peer);
+  } else if (!peer.full_since) {
+    peer.full_since = now;
+  } else if (now >= *peer.full_since + kLongestFull) {
+    peer.piece_bytes = kLeastPieceBytes;
+    // If most links are full, the leader's own is the narrow one, and their queue slows writers.
+    if (peer.withheld_from || BackedUp()) return;
+    PROBE("downstream.pushes_withheld");
+    pushes_withheld.Add();
+    peer.withheld_from = node_.replica.applied_slot() + 1;
+  }
+}
+
+void Downstream::SendPiece(Peer& peer) {
+  if (!peer.withheld_from) return;
+  auto pushed = std::ranges::lower_bound(backlog_, *peer.withheld_from, {}, &Pushed::slot);
+  for (size_t bytes = 0; pushed != backlog_.end(); ++pushed) {
+    if (peer.report && pushed->slot <= peer.report->applied) continue;
+    if (bytes >= peer.piece_bytes) {
+      peer.withheld_from = pushed->slot;
+      peer.piece_bytes *= 2;
+      return;
+    }
+    bytes += pushed->message.size();
+    Send(peer, pushed->message);
+  }
+  peer.withheld_from.reset();
+}
+
+void Downstream::Reply(Peer& peer) {
+  node_.shared.freezes.CheckHostClock();
+  const ViewPtr view = node_.shared.views.Load();
+  const Instant now = Now();
+  peer.awaits_reply =
+      now >= view->freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
+  if (peer.awaits_reply || !peer.report) {
+    PROBE("downstream.probe_waits_for_lease");
+    return;
+  }
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
+                                          view->EstimateTime(now),
+                                          kProbeSpacingPerFollower * std::ssize(peers_),
+                                          TimeAt(now), !peer.subscribed && BackedUp()})));
+}
+
+// Whether most of the links that carry pushes are full, and never for just one.
+bool Downstream::BackedUp() {
+  if (Now() < backed_up_until_) return backed_up_;
+  size_t links = 0;
+  size_t full = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.subscribed || !IsLive(peer)) continue;
+    ++links;
+    if (peer.withheld_from || peer.link->backed_up()) ++full;
+  }
+  backed_up_ = full >= 2 && 2 * full > links;
+  backed_up_until_ = Now() + (backed_up_ ? kBackedUpTime : kBackedUpSpacing);
+  return backed_up_;
+}
+
+void Downstream::Send(Peer& peer, const Bytes& message) {
+  if (!peer.link) return;
+  const Tuning& tuning = node_.shared.tuning;
+  if (peer.link->queued_bytes() > tuning.backlog_bytes + tuning.queue_bytes) {
+    PROBE("downstream.slow_follower_dropped");
+    Drop(peer);
+    return;
+  }
+  pushed_bytes.Add(message.size());
+  peer.link->Send(message);
+}
+
+void Downstream::Drop(Peer& peer) {
+  peer.link.reset();
+  if (peer.member) tree_.Remove(peer.member->peer_address);
+  membership_.Notify();
+}
+
+bool Downstream::IsLive(const Peer& peer) const {
+  return peer.link && peer.report && Now() < peer.heard_at + kLiveWithin;
+}
+
+void Downstream::MendTree() {
+  for (const RelayTree::Move& move : tree_.Mend(Now())) {
+    for (Peer& peer : peers_) {
+      if (!peer.member || peer.member->peer_address != move.node) continue;
+      Send(peer, Encode(ToFollower(UseRelay{move.relay})));
+    }
+  }
+}
+
+Task<> Downstream::RosterLoop() {
+  const Duration patience = std::max(node_.shared.tuning.retire_patience, kSettleTime);
+  for (;;) {
+    peers_.remove_if([&](Peer& peer) {
+      const bool gone = (!peer.link && !peer.member) || Now() >= peer.heard_at + patience;
+      if (gone) Drop(peer);
+      return gone;
+    });
+    MendTree();
+    std::vector<Member> members = live_followers();
+    members.push_back(node_.shared.self);
+    std::ranges::sort(members, {}, &Member::name);
+    if (Bytes roster = Encode(ToFollower(Roster{members})); roster != roster_) {
+      roster_ = std::move(roster);
+      node_.shared.SetMembers(std::move(members));
+      for (Peer& peer : peers_) {
+        if (peer.member) Send(peer, roster_);
+      }
+      co_await Sleep(kRosterSpacingPerFollower * std::ssize(peers_));
+    } else {
+      co_await membership_.WaitUntil(Now() + kLiveWithin / 2);
+    }
+  }
+}
+
+std::vector<Member> Downstream::live_followers() const {
+  std::vector<Member> members;
+  for (const Peer& peer : peers_) {
+    if (peer.member && IsLive(peer)) members.push_back(*peer.member);
+  }
+  return members;
+}
+
+Duration Downstream::PushDelay() const {
+  std::vector<Duration> delays;
+  for (const Peer& peer : peers_) {
+    if (peer.subscribed && peer.report && IsLive(peer)) delays.push_back(peer.report->queued);
+  }
+  if (delays.size() < 2) return 0s;
+  std::ranges::sort(delays);
+  return std::clamp<Duration>(delays[(delays.size() - 1) / 2], 0s, kMaxLag);
+}
+
+bool Downstream::Queues() const {
+  const Duration long_queue = node_.shared.tuning.queue_time / 2;
+  size_t live = 0;
+  size_t late = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.report || !IsLive(peer)) continue;
+    ++live;
+    if (peer.report->queued > long_queue) ++late;
+  }
+  return late >= 2 && 2 * late >= live;
+}
+
+bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }
+
+Holds Downstream::holds() const {
+  if (!settled()) return {};
+  Holds oldest = node_.holds();
+  for (const Peer& peer : peers_) {
+    if (!peer.report) continue;
+    oldest.oldest_checkpoint =
+        std::min(oldest.oldest_checkpoint, peer.report->holds.oldest_checkpoint);
+    oldest.oldest_blob_ticket =
+        std::min(oldest.oldest_blob_ticket, peer.report->holds.oldest_blob_ticket);
+    oldest.uploads_fail |= peer.report->holds.uploads_fail;
+  }
+  return oldest;
+}
+
+std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
+  const Duration own = Executor::Current().WallTime() - now;
+  std::vector<ClockLead> leads = {{own, own}};
+  for (const Peer& peer : peers_) {
+    // A node that has lately gone quiet still counts, or a leader that is cut off would be its own
+    // majority.
+    if (!peer.report) continue;
+    const Timestamp wall_time = peer.report->wall_time;
+    leads.push_back({.least = wall_time + Elapsed(peer.heard_at, Now()) - now,
+                     .most = wall_time - peer.report->cluster_time});
+  }
+  return leads;
+}
+
+Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
+  // A successor must read the whole log before it can fence it, and nobody leads meanwhile.
+  const auto applied = [](const Peer& peer) { return peer.report ? peer.report->applied : Slot{}; };
+  const Peer* best = nullptr;
+  for (const Peer& peer : peers_) {
+    if (!peer.member || !peer.member->may_lead) continue;
+    // A named node may be between two links. It needs none to take over.
+    const bool named = name == peer.member->name && Now() < peer.heard_at + kLiveWithin;
+    if (name.empty() ? !IsLive(peer) : !named) continue;
+    if (best == nullptr ||
+        std::pair(applied(peer), peer.heard_at) > std::pair(applied(*best), best->heard_at))
+      best = &peer;
+  }
+  if (best != nullptr && best->member) return best->member->name;
+  if (!settled()) {
+    return Error{ErrorCode::kNoLeader, "the leader is new, and has not yet heard from every node"};
+  }
+  if (name.empty()) return Error{ErrorCode::kInvalid, "no other live node may lead"};
+  return MakeError(ErrorCode::kInvalid, "no live node named {} may lead; NODES lists the live ones",
+                   Quoted(name));
+}
+
+}  // namespace varve

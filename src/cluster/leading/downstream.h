@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "base/async.h"
+#include "cluster/context/context.h"
+#include "cluster/messages/messages.h"
+#include "cluster/leading/relay_tree.h"
+#include "sequencer/census.h"
+#include "log/log_writer.h"
+
+namespace varve {
+
+// The leader's links to its followers. It pushes records to some, and has those relay them to the
+// rest. It answers every follower's probes, and keeps what each reports. A follower that cannot
+// keep up is left to read the store, or dropped, and catches up later (W7).
+class Downstream : public Census {
+ public:
+  struct Handlers {
+    std::function<void(Forward)> on_forward;
+    // A follower has probed because a read was waiting.
+    std::function<void(const std::string& name)> on_read_waited;
+  };
+
+  Downstream(NodeContext& node, Handlers handlers);
+  ~Downstream() override;
+
+  // Call once the View has the record, and the lease that it earned.
+  void Push(const Confirmation& confirmation);
+  void AnnounceLull(Instant end);
+
+  size_t links() const { return peers_.size(); }
+  // The followers that have lately been heard from.
+  std::vector<Member> live_followers() const;
+
+  // How long pushes queue for most of the followers that get them, and never for just one (W7).
+  Duration PushDelay() const;
+  // Whether the probes of half of the live followers are late, and never for just one.
+  bool Queues() const;
+
+  bool settled() const override;
+  Holds holds() const override;
+  std::vector<ClockLead> clock_leads(Timestamp now) const override;
+  Result<std::string> ChooseSuccessor(const std::string& name) const override;
+
+ private:
+  struct Peer {
+    std::unique_ptr<Link> link;  // Null once broken, while collection still waits for the node.
+    std::optional<Member> member;
+    std::optional<Probe> report;
+    Instant heard_at;
+    bool awaits_reply = false;
+    bool subscribed = false;
+    Instant looked_at = kLongAgo;
+    std::optional<Instant> full_since;  // Its link has been backed up at every look since.
+    // While new records are withheld, the first that it was not sent.
+    std::optional<Slot> withheld_from;
+    size_t piece_bytes = 0;
+  };
+
+  struct Pushed {
+    Slot slot;
+    Bytes message;
+  };
+
+  void Accept(std::unique_ptr<Link> link);
+  void OnMessage(Peer& peer, const Bytes& message);
+  void On(Peer& peer, Hello hello);
+  void On(Peer& peer, const Probe& probe);
+  void On(Peer& peer, Forward forward) const;
+  void On(Peer& peer, Subscribe subscribe);
+  static void On(Peer& peer, Unsubscribe unsubscribe);
+  void On(Peer& peer, const RelayFailed& failed);
+  // Withholds pushes from a follower whose own link stays full, since its replies would wait behind
+  // them. It reads the store meanwhile.
+  void PacePushes(Peer& peer);
+  // Sends some of the withheld records that it still lacks, and twice as much the next time.
+  void SendPiece(Peer& peer);
+  void Reply(Peer& peer);
+  void Send(Peer& peer, const Bytes& message);
+  void Drop(Peer& peer);
+  LeaderTime TimeAt(Instant instant) const;
+  bool IsLive(const Peer& peer) const;
+  bool BackedUp();
+  void MendTree();
+  Task<> RosterLoop();
+
+  NodeContext& node_;
+  Handlers handlers_;
+  const Instant began_at_;
+  std::list<Peer> peers_;
+  std::deque<Pushed> backlog_;
+  size_t backlog_bytes_ = 0;
+  bool backed_up_ = false;
+  Instant backed_up_until_ = kLongAgo;  // When to look again.
+  RelayTree tree_;
+  Bytes roster_;
+  Signal membership_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,149 @@
+#include "cluster/leading/leader.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/messages/complaints.h"
+
+namespace varve {
+namespace {
+
+// Listings are dear, so the leader reads complaints often only when it has just lost followers.
+constexpr Duration kCalmListInterval = 1500ms;
+constexpr Duration kAlertListInterval = 100ms;
+constexpr Duration kAlertLength = 2 * kComplaintInterval;
+
+}  // namespace
+
+Leader::Leader(NodeContext& node)
+    : node_(node),
+      epoch_(node.replica.view().leadership->epoch),
+      downstream_(
+          node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
+                 .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); }}),
+      reserve_(node.shared.views, downstream_, node.shared.tuning,
+               *node.shared.environment.background, [this] { OnLayersChanged(); }),
+      sequencer_(node.shared.environment.storage, *node.shared.environment.background,
+                 node.shared.views, downstream_, reserve_, node.shared.tuning,
+                 {epoch_, node.replica.applied_slot() + 1},
+                 {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
+                  .on_handover =
+                      [this] {
+                        if (!PLANTED_BUG("lease_outlives_handover")) {
+                          node_.replica.SetLeading(false);
+                        }
+                      }}),
+      lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
+      collector_(node.roots, downstream_, reserve_, *node.shared.environment.flush, epoch_,
+                 node.shared.tuning.retire_patience),
+      checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
+                                        .compaction = node.shared.environment.compaction,
+                                        .compressors = node.shared.environment.compressors,
+                                        .tuning = &node.shared.tuning,
+                                        .reserve = &reserve_,
+                                        .announce =
+                                            [this](const CheckpointPtr& checkpoint) {
+                                              node_.replica.Prepare(checkpoint);
+                                              sequencer_.Announce(checkpoint->manifest().ref);
+                                            },
+                                        .on_committed =
+                                            [this](CheckpointPtr checkpoint) {
+                                              collector_.Add(std::move(checkpoint),
+                                                             node_.replica.applied_slot());
+                                            }}) {
+  node_.replica.SetLeading(true);
+  tasks_.Spawn(WatchReach());
+}
+
+Leader::~Leader() {
+  node_.forwarder.Disconnect();
+  if (!PLANTED_BUG("lease_outlives_handover")) node_.replica.SetLeading(false);
+}
+
+void Leader::OnLayersChanged() {
+  checkpointer_.Wake();
+  sequencer_.OnLayersChanged();
+}
+
+void Leader::OnRetire() {
+  const Result<std::string> successor = downstream_.ChooseSuccessor("");
+  sequencer_.HandOver(successor.ok() ? *successor : "");
+}
+
+void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
+  Freshness& freshness = node_.replica.freshness();
+  freshness.fresh_at = freshness.vouched_at = confirmation.began;
+  freshness.clock = closed;
+  freshness.clock_at = closed_at;
+  freshness.lease_until =
+      std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
+  node_.forwarder.SetPushDelay(downstream_.PushDelay());
+  // Large values from peers would only lengthen the queue that forwarded writes and probes are in.
+  if (downstream_.Queues()) node_.shared.environment.storage.cache->SparePeerLinks();
+  node_.replica.tailer().Offer(confirmation.record);
+  INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
+               "a leader applies what it confirms");
+  node_.shared.freezes.SetReference(closed, closed_at);
+  downstream_.Push(confirmation);
+  if (!std::exchange(established_, true)) {
+    node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
+                            Forwarder::Route::kLocal);
+  }
+}
+
+void Leader::OnFollowersForward(Forward forward) {
+  size_t bytes = 0;
+  for (const Proposal& proposal : forward.proposals) bytes += proposal.bytes();
+  const size_t share = bytes / downstream_.links();
+  OnForward(std::move(forward));
+  node_.forwarder.AddShare(share);
+}
+
+void Leader::OnForward(Forward forward) {
+  if (forward.epoch != epoch_ && !PLANTED_BUG("forward_crosses_epochs")) {
+    PROBE("leader.forward_for_other_epoch");
+    return;
+  }
+  for (Proposal& proposal : forward.proposals) {
+    uint64_t& last = sequences_[proposal.id.origin];
+    if (proposal.id.sequence <= last && !PLANTED_BUG("forward_applied_twice")) {
+      PROBE("leader.forward_repeated");
+      continue;
+    }
+    last = proposal.id.sequence;
+    sequencer_.Propose(std::move(proposal));
+  }
+}
+
+Task<> Leader::WatchReach() {
+  size_t followers = 0;
+  Instant alert_until = kLongAgo;
+  for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
+    const size_t before = std::exchange(followers, downstream_.live_followers().size());
+    if (followers < before) alert_until = Now() + kAlertLength;
+    if (Now() >= alert_until && Now() < listed_at + kCalmListInterval) continue;
+    co_await YieldIfUnreachable();
+    listed_at = Now();
+  }
+}
+
+Task<> Leader::YieldIfUnreachable() {
+  const auto complainers = co_await Within(
+      Now() + kCalmListInterval, ReadComplaints(*node_.shared.environment.storage.store, epoch_,
+                                                node_.replica.view().applied_ts()));
+  if (!complainers.ok()) co_return;
+  const auto content = std::ranges::count_if(
+      downstream_.live_followers(),
+      [&](const Member& member) { return !complainers->contains(member.name); });
+  const auto successor =
+      std::ranges::find_if(*complainers, [](const auto& entry) { return entry.second; });
+  if (std::ssize(*complainers) <= content + 1 || successor == complainers->end()) co_return;
+  PROBE("leader.yields_to_complaints");
+  spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complainers->size(),
+               successor->first);
+  sequencer_.HandOver(successor->first);
+}
+
+}  // namespace varve

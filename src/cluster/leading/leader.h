@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/context/context.h"
+#include "cluster/leading/downstream.h"
+#include "cluster/leading/lulls.h"
+#include "sequencer/checkpointer.h"
+#include "sequencer/collector.h"
+#include "sequencer/sequencer.h"
+
+namespace varve {
+
+// One epoch of leadership: the sequencer, checkpointer and collector, joined to the replica and the
+// followers. Destroying it cancels them all, and leaves nothing for the node to reconcile.
+class Leader : public Role {
+ public:
+  // The replica has just applied this node's fence.
+  explicit Leader(NodeContext& node);
+  ~Leader() override;
+
+  // Runs until the epoch is over, and says why it is.
+  Task<std::string> Run() { return sequencer_.Run(); }
+
+  void OnLayersChanged() override;
+  void OnRetire() override;
+
+ private:
+  void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
+  void OnFollowersForward(Forward forward);
+  void OnForward(Forward forward);
+  Task<> WatchReach();
+  Task<> YieldIfUnreachable();
+
+  NodeContext& node_;
+  const Epoch epoch_;
+  bool established_ = false;
+  // The last sequence taken from each origin.
+  std::map<uint64_t, uint64_t> sequences_;
+  Downstream downstream_;
+  Reserve reserve_;
+  Sequencer sequencer_;
+  Lulls lulls_;
+  Collector collector_;
+  Checkpointer checkpointer_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,63 @@
+#include "cluster/leading/lulls.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter lulls("lulls", "Times this node, as leader, has promised to confirm nothing for a moment");
+
+constexpr Duration kCountingTime = 20ms;
+// Few reads wait during lulls, so one is enough to keep them going for this long.
+constexpr Duration kLinger = 100ms;
+
+}  // namespace
+
+Lulls::Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant)> announce)
+    : node_(node), sequencer_(sequencer), announce_(std::move(announce)) {
+  tasks_.Spawn(Run());
+}
+
+void Lulls::OnReadWaited(const std::string& follower) {
+  const Instant now = Now();
+  if (now >= counted_since_ + kCountingTime) {
+    counted_since_ = now;
+    probes_ = 0;
+    last_counted_.clear();
+  }
+  if (!wanted()) {
+    // One client that polls can cause any number of probes, and must not slow every write.
+    if (std::exchange(last_counted_, follower) == follower) return;
+    if (++probes_ < node_.shared.tuning.probes_for_lulls) return;
+  }
+  wanted_until_ = now + kLinger;
+  wanted_.Notify();
+}
+
+Task<> Lulls::Run() {
+  const Duration length = node_.shared.tuning.lull;
+  for (Instant end = kLongAgo;;) {
+    const bool over = Now() >= end;
+    if (over) {
+      sequencer_.Release();
+      while (!wanted()) co_await wanted_.Wait();
+    }
+    const Instant now = Now();
+    // Only the lease keeps other nodes from confirming.
+    const Instant next_end = std::min(now + length, node_.replica.view().freshness.lease_until);
+    // When no write would wait for it, the next lull starts before this one ends.
+    if (wanted() && (over || sequencer_.idle()) && next_end > now && sequencer_.Hold()) {
+      PROBE(over ? "lulls.began" : "lulls.extended");
+      lulls.Add();
+      end = next_end;
+      announce_(end);
+    }
+    const Instant halfway = now + length / 2;
+    co_await SleepUntil(now < end ? std::min(halfway, end) : halfway);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,23 @@
+#include "cluster/messages/member.h"
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+
+namespace varve {
+
+Status ValidateNodeName(std::string_view name) {
+  constexpr size_t kMaxNameBytes = 64;
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
+  };
+  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, allowed)) {
+    return kOk;
+  }
+  return MakeError(
+      ErrorCode::kInvalid,
+      "{} is not a node name: use 1 to {} letters, digits, dots, dashes and underscores",
+      Quoted(name), kMaxNameBytes);
+}
+
+}  // namespace varve

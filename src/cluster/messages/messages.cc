@@ -1,0 +1,55 @@
+#include "cluster/messages/messages.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace varve {
+namespace {
+
+// A commit that broke a rule would reach the log, and no node could apply it.
+bool IsSound(const Forward& forward) {
+  return std::ranges::all_of(
+      forward.proposals, [](const Proposal& proposal) { return Validate(proposal.command).ok(); });
+}
+
+bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok(); }
+bool IsSound(const Probe& probe) {
+  return varve::IsSound(probe.wall_time) && varve::IsSound(probe.cluster_time);
+}
+bool IsSound(LeaderTime time) {
+  return time.since_start >= 0s && time.since_start <= std::chrono::years(100);
+}
+// Its record is checked as a stored one is, but a follower counts on from its slot before that.
+bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
+bool IsSound(const Lull& lull) {
+  return IsSound(lull.end) && lull.length >= 0s && lull.length <= kLongestLease;
+}
+bool IsSound(const ProbeReply& reply) {
+  return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min &&
+         IsSound(reply.sent_at);
+}
+// The rest can hold nothing impossible.
+template <typename Body>
+bool IsSound(const Body& /*body*/) {
+  return true;
+}
+
+template <typename Message>
+Result<Message> DecodeSound(const Bytes& bytes) {
+  Result<Message> message = Decode<Message>(bytes);
+  if (message.ok() && !std::visit([](const auto& body) { return IsSound(body); }, *message)) {
+    return Error{ErrorCode::kCorrupt, "impossible message"};
+  }
+  return message;
+}
+
+}  // namespace
+
+Result<ToLeader> DecodeToLeader(const Bytes& message) { return DecodeSound<ToLeader>(message); }
+
+Result<ToFollower> DecodeToFollower(const Bytes& message) {
+  return DecodeSound<ToFollower>(message);
+}
+
+}  // namespace varve

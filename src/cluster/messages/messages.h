@@ -1,0 +1,102 @@
+// What a follower and the leader say over the link that the follower dials. A relay sends only
+// pushes and lulls.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/messages/member.h"
+#include "layers/holds.h"
+#include "proposal/proposal.h"
+
+namespace varve {
+
+// The first message on a link. It subscribes too.
+struct Hello {
+  Member member;
+  Slot next_slot;
+};
+
+// Asks what the leaseholder has confirmed, and reports on the sender.
+struct Probe {
+  uint64_t id = 0;
+  Holds holds;
+  Timestamp wall_time;
+  bool for_read = false;
+  Slot applied;
+  // How much longer than their least the sender's round trips now take.
+  Duration queued{};
+  // The cluster's clock had reached this when `wall_time` was read.
+  Timestamp cluster_time;
+};
+
+// Every link carries all of its origin's undecided proposals, in order of sequence. So the leader
+// can drop any whose sequence it has already passed.
+struct Forward {
+  Epoch epoch;  // Any other epoch drops them (W4).
+  std::vector<Proposal> proposals;
+};
+
+// Asks for the records from this slot on, as far back as the leader has them.
+struct Subscribe {
+  Slot next_slot;
+};
+
+// The sender's relay has begun to feed it.
+struct Unsubscribe {};
+
+struct RelayFailed {
+  std::string address;
+};
+
+using ToLeader = std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed>;
+
+// A confirmed record, as it is stored.
+struct Push {
+  LogPosition position;
+  Bytes object;
+};
+
+// A reading of one leader's monotonic clock, rounded down.
+struct LeaderTime {
+  Epoch epoch;
+  Duration since_start{};
+};
+
+// Sent only under a lease that was checked after the probe arrived (F3).
+struct ProbeReply {
+  uint64_t id = 0;
+  Slot confirmed;
+  ClusterTime clock;
+  // The least time to leave between packets, so that many followers cannot swamp the leader.
+  Duration spacing{};
+  LeaderTime sent_at;
+  // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
+  bool backed_up = false;
+};
+
+// No node will learn before `end` that any later slot is confirmed (F8).
+struct Lull {
+  Slot confirmed;
+  LeaderTime end;
+  // It was announced this long before its end.
+  Duration length{};
+};
+
+struct Roster {
+  std::vector<Member> members;
+};
+
+// Names the peer that the follower should take records from. Empty for the leader.
+struct UseRelay {
+  std::string address;
+};
+
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull>;
+
+// These fail with kCorrupt unless a sound node could have sent the message.
+Result<ToLeader> DecodeToLeader(const Bytes& message);
+Result<ToFollower> DecodeToFollower(const Bytes& message);
+
+}  // namespace varve

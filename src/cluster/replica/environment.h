@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "base/executor.h"
+#include "base/transport.h"
+#include "cluster/replica/freezes.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// All that a node touches outside itself. In the simulator the executors may be one and the same.
+struct NodeEnvironment {
+  Storage storage;
+  Transport* transport = nullptr;
+  // Runs the log, replication and elections, and owns the transport.
+  Executor* protocol = nullptr;
+  // Runs pickups, packs blobs, and frees pruned generations.
+  Executor* background = nullptr;
+  // Run the leader's flushes and sweeps, and its compactions.
+  Executor* flush = nullptr;
+  Executor* compaction = nullptr;
+  // Help with both when writes are heavy. There may be none.
+  std::vector<Executor*> compressors;
+  HostClock host_clock;  // May be null.
+};
+
+}  // namespace varve

@@ -1,0 +1,87 @@
+#include "cluster/replica/freezes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+Counter freezes_noticed("freezes_noticed",
+                        "Times this node found that its machine's clock had stood still");
+
+// A stamp can be this much ahead of the reference with no freeze, if that came from the store.
+constexpr Duration kStampSlack = 1s;
+// The host's clock may gain this much between two comparisons, and this share of their distance.
+constexpr Duration kHostSlack = 100us;
+constexpr int kHostDriftDivisor = 50;
+// So that serving threads seldom write to memory that they share.
+constexpr Duration kComparisonLife = 1ms;
+// A node that is not known to be current takes no clients for this long after its start.
+constexpr Duration kTimeWithoutClients = 1s;
+
+}  // namespace
+
+void Freezes::CompareWithHost() {
+  const Instant before = Now();
+  const Timestamp host = host_clock_();
+  const Instant after = Now();
+  const auto gained = [&] { return host - Elapsed({}, after) - host_origin_.load(); };
+  if (after < compared_at_.load() + kComparisonLife && gained() <= kHostSlack) return;
+
+  const std::lock_guard lock(mutex_);
+  if (before < compared_at_.load() && gained() <= kHostSlack) return;
+  const Duration slack = kHostSlack + Elapsed(compared_at_, after) / kHostDriftDivisor;
+  if (compared_at_.load() != kLongAgo && gained() > slack) {
+    PROBE("freezes.shown_by_host");
+    ReportLocked(gained());
+  }
+  host_origin_ = host - Elapsed({}, before);
+  compared_at_ = after;
+}
+
+void Freezes::CheckStamp(ClusterTime time) {
+  const std::lock_guard lock(mutex_);
+  if (!reference_) return;
+  const Timestamp expected =
+      reference_->steady + Elapsed(reference_->at, Now()) + lost_since_reference_;
+  if (time.steady() <= expected + kStampSlack || PLANTED_BUG("freeze_unnoticed")) return;
+  PROBE("freezes.shown_by_stamp");
+  ReportLocked(time.steady() - expected);
+}
+
+void Freezes::SetReference(ClusterTime time, Instant at) {
+  const std::lock_guard lock(mutex_);
+  if (at <= noticed_at_.load()) return;
+  // Until now, nothing could have shown a freeze.
+  if (!reference_ && Now() >= made_at_ + kTimeWithoutClients) long_noticed_at_ = Now();
+  reference_ = {time.steady(), at};
+  lost_since_reference_ = {};
+}
+
+bool Freezes::has_reference() const {
+  const std::lock_guard lock(mutex_);
+  return reference_.has_value();
+}
+
+void Freezes::Report(Duration lost) {
+  const std::lock_guard lock(mutex_);
+  ReportLocked(lost);
+}
+
+void Freezes::ReportLocked(Duration lost) {
+  const Instant now = Now();
+  freezes_noticed.Add();
+  const bool was_long = lost_since_reference_ > kLongPause;
+  lost_since_reference_ += lost;
+  noticed_at_ = now;
+  if (lost_since_reference_ > kLongPause) {
+    long_noticed_at_ = now;
+    if (!was_long) spdlog::warn("this machine was frozen, and its clock missed the time");
+  }
+  views_.Age(now, lost);
+}
+
+}  // namespace varve

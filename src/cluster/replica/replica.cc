@@ -1,0 +1,221 @@
+#include "cluster/replica/replica.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter pruned_bytes("pruned_bytes", "Bytes of ingest that pickups have pruned");
+Counter pickup_time("pickup_microseconds", "Time spent loading and warming checkpoints");
+Counter jumps("checkpoint_jumps",
+              "Times this node skipped part of the log by loading a checkpoint");
+
+// Another handle on `object`, with its own count. When the last copy goes, `executor` lets go of
+// the object, so that no serving thread pays for freeing it (V3).
+template <typename T>
+std::shared_ptr<T> ReleasedOn(Executor& executor, std::shared_ptr<T> object) {
+  T* const pointer = object.get();
+  return {pointer, [&executor, object = std::move(object)](T* /*unused*/) mutable {
+            executor.Post([object = std::move(object)] {});
+          }};
+}
+
+// `prepared` and `previous` may be null.
+Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
+                                     CheckpointPtr previous) {
+  CheckpointPtr checkpoint = std::move(prepared);
+  if (!checkpoint || checkpoint->manifest().ref != ref) {
+    CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
+    checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
+  }
+  storage.cache->ExpectTables(checkpoint->WholeTables());
+  if (previous) co_await checkpoint->Warm(*previous);
+  co_return checkpoint;
+}
+
+}  // namespace
+
+Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views,
+                 Roots& roots, Handlers handlers)
+    : environment_(environment),
+      tuning_(tuning),
+      views_(views),
+      roots_(roots),
+      handlers_(std::move(handlers)),
+      tailer_(
+          *environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
+          [this](const Record& record, Instant read_at) { return Apply(record, read_at); },
+          environment.storage.cache) {
+  tasks_.Spawn(PickupLoop());
+}
+
+bool Replica::full() const {
+  return view_.checkpoint->id() < view_.committed_checkpoint.id &&
+         view_.ingest_bytes() >= tuning_.ingest_bytes;
+}
+
+CheckpointId Replica::OldestHeld() {
+  std::erase_if(adopted_, [](const auto& entry) { return entry.second.expired(); });
+  return adopted_.front().first;
+}
+
+void Replica::SetLeading(bool leading) {
+  view_.leading = leading;
+  view_.freshness.lease_until = kLongAgo;
+  Publish();
+}
+
+void Replica::SetDamage(std::optional<Error> damage) {
+  if (!damage && !view_.damage) return;
+  view_.damage = std::move(damage);
+  Publish();
+}
+
+void Replica::Publish() { views_.Publish(std::make_shared<const View>(view_)); }
+
+Status Replica::Apply(const Record& record, Instant read_at) {
+  INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
+  ASSIGN_OR_RETURN(std::optional<Batch> batch, assembler_.Add(record));
+  if (batch && !CanFollow(*batch, view_.applied_ts())) {
+    return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
+                     RecordName(record.position), view_.applied_ts());
+  }
+  applied_slot_ = record.position.slot;
+  view_.damage.reset();
+  if (const Fence* fence = record.fence()) {
+    view_.leadership = std::make_shared<const Leadership>(fence->successor);
+    Publish();
+    handlers_.on_fence();
+  } else if (batch) {
+    ApplyBatch(*batch);
+    view_.applied_by = read_at;
+    Publish();
+    handlers_.on_verdicts(batch->verdicts);
+    if (batch->cut) handlers_.on_layers_changed();
+  } else {
+    Publish();
+  }
+  return kOk;
+}
+
+void Replica::ApplyBatch(Batch& batch) {
+  for (const Space space : {Space::kRows, Space::kTokens}) {
+    open_generation_->Add(space, RowsOf(batch, space));
+  }
+  handlers_.on_stamp(batch.closed);
+  view_.applied = batch.closed;
+  if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
+  if (batch.cut) {
+    StartGeneration(std::make_shared<const Cut>(
+        Cut{applied_slot_, batch.closed, *view_.leadership, *view_.state}));
+  }
+  if (batch.checkpoint && batch.checkpoint->id > view_.committed_checkpoint.id) {
+    view_.committed_checkpoint = *batch.checkpoint;
+    committed_.Notify();
+  }
+}
+
+void Replica::StartGeneration(std::shared_ptr<const Cut> cut) {
+  auto generation =
+      ReleasedOn(*environment_.background, std::make_shared<Generation>(cut->time.ts));
+  open_generation_ = generation.get();
+  view_.generations.push_back(std::move(generation));
+  view_.last_cut = std::move(cut);
+}
+
+Task<> Replica::PickupLoop() {
+  for (;;) {
+    co_await committed_.Wait();
+    for (Backoff backoff(20ms, 1s); view_.checkpoint->id() < view_.committed_checkpoint.id;) {
+      const Instant began = Now();
+      const auto checkpoint = co_await Load(view_.committed_checkpoint);
+      pickup_time.Add(Elapsed(began, Now()) / 1us);
+      PAUSE_POINT("pickup.loaded");
+      const Status adopted = checkpoint.ok() ? Adopt(*checkpoint) : checkpoint.error();
+      if (!adopted.ok() && !pickup_failing_) {
+        PROBE("pickup.failed");
+        spdlog::warn("a pickup failed, and the older checkpoint goes on serving: {}",
+                     adopted.error());
+      }
+      pickup_failing_ = !adopted.ok();
+      if (pickup_failing_) co_await backoff.Wait();
+    }
+    pickup_failing_ = false;
+  }
+}
+
+Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref) {
+  return RunOn(
+      *environment_.background,
+      [storage = environment_.storage, ref, prepared = std::move(prepared_),
+       previous = view_.checkpoint] { return OpenWarm(storage, ref, prepared, previous); });
+}
+
+Task<Status> Replica::LoadNewestRoot() {
+  CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
+  if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint));
+  if (view_.checkpoint && root.cut_slot <= applied_slot_) co_return Adopt(checkpoint);
+  Jump(checkpoint, root);
+  co_return kOk;
+}
+
+Status Replica::Adopt(const CheckpointPtr& checkpoint) {
+  if (checkpoint->id() <= view_.checkpoint->id()) return kOk;
+  const auto first_kept =
+      std::ranges::find(view_.generations, checkpoint->cut_ts(), &Generation::after_ts);
+  if (first_kept == view_.generations.end()) {
+    return MakeError(ErrorCode::kCorrupt, "checkpoint {} does not end at a cut in the log",
+                     checkpoint->id());
+  }
+  const auto covered = static_cast<size_t>(first_kept - view_.generations.begin());
+  ++view_.pickups;
+  Prune(checkpoint, covered);
+  return kOk;
+}
+
+void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
+  const bool first = !view_.checkpoint;
+  const Cut& cut = checkpoint->manifest().cut;
+  applied_slot_ = cut.slot;
+  assembler_ = {};
+  tailer_.Restart(root, cut.leadership.epoch);
+  handlers_.on_stamp(cut.time);
+  view_.applied = cut.time;
+  view_.applied_by = Now();
+  if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
+    view_.state = std::make_shared<const ClusterState>(cut.state);
+  }
+  view_.leadership = std::make_shared<const Leadership>(cut.leadership);
+  view_.damage.reset();
+  view_.pickups += first ? 0 : 1;
+  StartGeneration(std::make_shared<const Cut>(cut));
+  Prune(checkpoint, view_.generations.size() - 1);
+  if (first) return;
+  PROBE("pickup.jumped");
+  jumps.Add();
+  spdlog::info("jumped to checkpoint {}, at slot {}", checkpoint->id(), cut.slot);
+  handlers_.on_skip();
+}
+
+void Replica::Prune(CheckpointPtr checkpoint, size_t covered_generations) {
+  const auto first_kept = view_.generations.begin() + static_cast<ptrdiff_t>(covered_generations);
+  INVARIANT_EQ((*first_kept)->after_ts(), checkpoint->cut_ts(), "ingest must start at the cut");
+  std::for_each(view_.generations.begin(), first_kept,
+                [](const auto& covered) { pruned_bytes.Add(covered->bytes()); });
+  view_.generations.erase(view_.generations.begin(), first_kept);
+  if (checkpoint->id() > view_.committed_checkpoint.id) {
+    view_.committed_checkpoint = checkpoint->manifest().ref;
+  }
+  view_.checkpoint = ReleasedOn(*environment_.background, std::move(checkpoint));
+  adopted_.emplace_back(view_.checkpoint->id(), view_.checkpoint);
+  Publish();
+  handlers_.on_layers_changed();
+}
+
+}  // namespace varve

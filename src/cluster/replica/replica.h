@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/async.h"
+#include "cluster/replica/environment.h"
+#include "layers/view_cell.h"
+#include "flow/tuning.h"
+#include "log/batch.h"
+#include "log/tailer.h"
+
+namespace varve {
+
+// A node's copy of the data, on the leader as on a follower: it applies confirmed records to
+// ingest, picks up checkpoints, prunes, and publishes each result as a View.
+class Replica {
+ public:
+  struct Handlers {
+    // Runs before a View takes on a time from the log.
+    std::function<void(ClusterTime)> on_stamp;
+    // The rest run after the View that shows their event has been published.
+    std::function<void(const std::vector<Verdict>&)> on_verdicts;
+    std::function<void()> on_fence;
+    // Records were passed over by a jump to a checkpoint, so their verdicts will never be seen.
+    std::function<void()> on_skip;
+    // After a cut or a pickup.
+    std::function<void()> on_layers_changed;
+  };
+
+  Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views, Roots& roots,
+          Handlers handlers);
+
+  // Adopts the newest root's checkpoint, jumping ahead in the log if need be. The first call gives
+  // the node its first View. Not for a leader, whose position must not move under it.
+  Task<Status> LoadNewestRoot();
+
+  // Spares the pickup of this checkpoint from reading its manifest back.
+  void Prepare(CheckpointPtr checkpoint) { prepared_ = std::move(checkpoint); }
+
+  Tailer& tailer() { return tailer_; }
+  // The newest View, with any changes that await the next one.
+  const View& view() const { return view_; }
+  Slot applied_slot() const { return applied_slot_; }
+  // True while the committed checkpoint cannot be loaded.
+  bool pickup_failing() const { return pickup_failing_; }
+  // True while ingest must not grow until a pickup prunes it (W7).
+  bool full() const;
+  // The oldest checkpoint that any reader still holds.
+  CheckpointId OldestHeld();
+
+  // Changes appear with the next record, or on Publish.
+  Freshness& freshness() { return view_.freshness; }
+  void SetLeading(bool leading);
+  void SetDamage(std::optional<Error> damage);
+  void Publish();
+
+ private:
+  Status Apply(const Record& record, Instant read_at);
+  void ApplyBatch(Batch& batch);
+  void StartGeneration(std::shared_ptr<const Cut> cut);
+
+  Task<> PickupLoop();
+  Future<Result<CheckpointPtr>> Load(CheckpointRef ref);
+  Status Adopt(const CheckpointPtr& checkpoint);
+  void Jump(const CheckpointPtr& checkpoint, const Root& root);
+  void Prune(CheckpointPtr checkpoint, size_t covered_generations);
+
+  const NodeEnvironment& environment_;
+  const Tuning& tuning_;
+  ViewCell& views_;
+  Roots& roots_;
+  Handlers handlers_;
+
+  View view_;
+  Generation* open_generation_ = nullptr;
+  Slot applied_slot_;
+  BatchAssembler assembler_;
+  Tailer tailer_;
+
+  CheckpointPtr prepared_;
+  std::deque<std::pair<CheckpointId, std::weak_ptr<const Checkpoint>>> adopted_;
+  bool pickup_failing_ = false;
+  Signal committed_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,131 @@
+#include "compaction/blob_plan.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "table/blob_format.h"
+
+namespace varve {
+namespace {
+
+// Dead values are left until they are the first share of the blobs, and then cut to the second. The
+// later, the less is copied, but the store must stay within 1.5 times what is live.
+constexpr uint64_t kMostDeadPercent = 30;
+constexpr uint64_t kDeadPercentAfterDraining = 27;
+// A blob that is this dead frees more than it costs to copy. Such blobs need not wait for that,
+// once they would free as much as any other pass.
+constexpr double kCheapDeadShare = 0.55;
+constexpr uint64_t kLeastFreedPercent = kMostDeadPercent - kDeadPercentAfterDraining;
+// Draining may rewrite every table, so the dead values must also come to this share of those.
+constexpr uint64_t kLeastDeadPercentOfTables = 10;
+
+using Blobs = std::vector<const BlobInfo*>;
+
+double DeadShare(const BlobInfo* blob) {
+  return static_cast<double>(DeadBytes(*blob)) / static_cast<double>(blob->size);
+}
+
+void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
+  uint64_t dead = 0;
+  uint64_t cheap = 0;
+  for (const BlobInfo* blob : candidates) {
+    dead += DeadBytes(*blob);
+    if (DeadShare(blob) >= kCheapDeadShare) cheap += DeadBytes(*blob);
+  }
+  uint64_t stored = 0;
+  for (const BlobInfo& blob : tree.blobs) stored += blob.size;
+  uint64_t tables = 0;
+  for (const Run& run : tree.row_runs) tables += run.bytes();
+  const auto exceeds = [&](uint64_t bytes, uint64_t percent) {
+    return 100 * bytes > std::max(percent * stored, kLeastDeadPercentOfTables * tables);
+  };
+  if (!exceeds(dead, kMostDeadPercent) && !exceeds(cheap, kLeastFreedPercent)) return;
+
+  std::ranges::sort(candidates, std::greater(), DeadShare);
+  for (const BlobInfo* blob : candidates) {
+    if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare) {
+      break;
+    }
+    chosen.push_back(blob);
+    dead -= DeadBytes(*blob);
+    stored -= DeadBytes(*blob);
+  }
+}
+
+// Every blob that goes shortens the manifest as much, so those with the least to copy go first. The
+// young count as larger, since a value that dies in a blob of its own is never copied.
+void ChooseCheapestSmall(Blobs candidates, const StorageTuning& tuning, Blobs& chosen) {
+  std::erase_if(candidates, [&](const BlobInfo* blob) {
+    return blob->repacked || !IsSmallBlob(blob->size, tuning);
+  });
+  if (candidates.size() <= tuning.small_blobs) return;
+  std::vector<std::pair<double, const BlobInfo*>> by_cost;
+  by_cost.reserve(candidates.size());
+  for (const BlobInfo* blob : candidates) {
+    const auto age = static_cast<double>(candidates.size() - by_cost.size());
+    by_cost.emplace_back(static_cast<double>(blob->live_bytes) / age, blob);
+  }
+  std::ranges::sort(by_cost);
+  by_cost.resize(by_cost.size() - tuning.small_blobs * 3 / 4);
+  for (const auto& [cost, blob] : by_cost) chosen.push_back(blob);
+}
+
+}  // namespace
+
+uint64_t DeadBytes(const BlobInfo& blob) {
+  return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
+}
+
+std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
+                                   Room room) {
+  Blobs candidates;
+  for (const BlobInfo& blob : manifest.tree.blobs) {
+    if (!blob.draining && blob.id.ticket <= manifest.cut.state.closed_blob_ticket) {
+      candidates.push_back(&blob);
+    }
+  }
+  Blobs chosen;
+  if (room == Room::kShort) {
+    std::ranges::copy_if(candidates, std::back_inserter(chosen),
+                         [](const BlobInfo* blob) { return DeadBytes(*blob) > 0; });
+    std::ranges::sort(chosen, std::greater(), DeadShare);
+  } else {
+    ChooseEmptiest(candidates, manifest.tree, chosen);
+    ChooseCheapestSmall(std::move(candidates), tuning, chosen);
+  }
+  uint64_t left = room == Room::kAmple ? UINT64_MAX : DrainBytes(Extent::Of(manifest.tree), tuning);
+  std::vector<ObjectId> fitting;
+  for (const BlobInfo* blob : chosen) {
+    if (blob->live_bytes > left) continue;
+    left -= blob->live_bytes;
+    fitting.push_back(blob->id);
+  }
+  return fitting;
+}
+
+bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
+  uint64_t left = 0;
+  for (const BlobInfo& blob : tree.blobs) left += blob.draining ? blob.live_bytes : 0;
+  if (left <= DrainBytes(Extent::Of(tree), tuning)) return false;
+  for (BlobInfo& blob : tree.blobs) blob.draining = false;
+  return true;
+}
+
+void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree) {
+  if (blobs.empty()) return;
+  PROBE("blob.drain_started");
+  for (const ObjectId id : blobs) {
+    std::ranges::lower_bound(tree.blobs, id, {}, &BlobInfo::id)->draining = true;
+  }
+  const Timestamp oldest = std::ranges::find_if(tree.blobs, &BlobInfo::draining)->id.ticket;
+  const bool any_large = std::ranges::any_of(tree.blobs, [&](const BlobInfo& blob) {
+    return blob.draining && !IsSmallBlob(blob.size, tuning);
+  });
+  for (Run& run : tree.row_runs) {
+    for (TableInfo& table : run.tables) {
+      table.due |= table.blob_bytes > 0 && (any_large || table.newest_small_blob >= oldest);
+    }
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,32 @@
+// Which blobs to empty (B3). They are marked as draining, and the tables that may point to them as
+// due. Rewriting those tables then moves the values.
+#pragma once
+
+#include <vector>
+
+#include "layers/manifest.h"
+#include "compaction/room.h"
+#include "table/storage.h"
+
+namespace varve {
+
+inline bool IsSmallBlob(uint64_t size, const StorageTuning& tuning) {
+  return size < tuning.blob_bytes / 4;
+}
+
+// The bytes of the values that no row points to.
+uint64_t DeadBytes(const BlobInfo& blob);
+
+// The emptiest blobs, if dead values are a large share of all blobs, and the small ones that are
+// cheapest to repack, if those are too many. Only blobs whose ticket is closed are chosen (B2), and
+// none twice. A pass frees little before it ends, so without ample room it is kept to DrainBytes.
+std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
+                                   Room room);
+
+// Gives up a pass that has more than DrainBytes left to move, and says whether it did.
+bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree);
+
+// Marks these blobs, and the tables that may point to any draining blob.
+void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree);
+
+}  // namespace varve

@@ -1,0 +1,50 @@
+// The leader's bulk work. Jobs run on background executors, yield often, and change nothing that a
+// reader can see: the checkpointer commits their results. A flush and a compaction may run at once,
+// but never two of a kind.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/task.h"
+#include "layers/checkpoint.h"
+#include "layers/generation.h"
+#include "compaction/room.h"
+#include "compaction/tree_edit.h"
+
+namespace varve {
+
+struct Job {
+  // The newest committed checkpoint when the job began.
+  std::shared_ptr<const Checkpoint> base;
+  // For everything that the job uploads.
+  Timestamp ticket;
+  // Set when nobody wants the result any more.
+  std::shared_ptr<const std::atomic<bool>> cancelled;
+  // Other executors, to share the compression of its tables.
+  std::vector<Executor*> compressors;
+  Lane upload_lane = Lane::kBulk;
+  Room room = Room::kAmple;
+};
+
+// Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.
+Task<Result<TreeEdit>> Flush(Job job, std::vector<std::shared_ptr<const Generation>> sealed,
+                             Cut cut);
+// The same, for rows and tokens that come from elsewhere.
+Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
+                                 std::unique_ptr<RowCursor> new_tokens, Cut cut);
+
+// Whether Compact has something to do: runs to merge, or much history below the horizons to drop.
+bool NeedsCompaction(const Checkpoint& checkpoint, Room room = Room::kAmple);
+// Whether flushes should wait, because reads already cross too many runs. Implies NeedsCompaction.
+bool CompactionIsBehind(const Checkpoint& checkpoint);
+// One bounded step of compaction, at the horizons of the base's cut.
+Task<Result<TreeEdit>> Compact(Job job);
+
+// Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
+// neither it nor any later one can use. A root must already name it, or a later one.
+Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept);
+
+}  // namespace varve

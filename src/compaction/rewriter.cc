@@ -1,0 +1,59 @@
+#include "compaction/rewriter.h"
+
+#include "base/async.h"
+
+namespace varve {
+namespace {
+
+// A turn is about a millisecond of work. A row costs as much as this many bytes, beside its own.
+constexpr size_t kTurnBytes = 512 * kKiB;
+constexpr size_t kRowCostBytes = 128;
+
+}  // namespace
+
+Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
+  RunWriter writer(uploader_, rewrite.space, job_.compressors);
+  size_t turn_bytes = 0;
+  for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
+    if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
+    if (cursor.done() || (rewrite.last_key && cursor.row().key > *rewrite.last_key)) break;
+    const RowView& row = cursor.row();
+    CO_RETURN_IF_ERROR(Pass(row, rewrite, writer));
+    turn_bytes += kRowCostBytes + row.key.size() + row.payload.size();
+    if (turn_bytes >= kTurnBytes || mover_.full()) {
+      turn_bytes = 0;
+      CO_RETURN_IF_ERROR(co_await EndTurn(writer));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await mover_.Release(writer));
+  co_return co_await writer.Finish();
+}
+
+Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
+  if (rewrite.on_read) RETURN_IF_ERROR(rewrite.on_read(row));
+  if (rewrite.filter.Keeps(row)) {
+    if (rewrite.space == Space::kRows) return mover_.Add(row, writer);
+    writer.Add(row);
+  } else if (row.kind == RowKind::kPointer) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+    ledger_.Remove(pointer);
+  }
+  return kOk;
+}
+
+Task<Status> Rewriter::EndTurn(RunWriter& writer) {
+  co_await Yield();
+  if (job_.cancelled && *job_.cancelled) {
+    co_return Error{ErrorCode::kUnavailable, "the job was cancelled"};
+  }
+  if (mover_.full()) CO_RETURN_IF_ERROR(co_await mover_.Release(writer));
+  co_return co_await writer.Advance();
+}
+
+Task<Result<std::vector<BlobEdit>>> Rewriter::Finish(Counter& written_bytes) {
+  CO_RETURN_IF_ERROR(co_await uploader_.Finish());
+  written_bytes.Add(uploader_.table_bytes());
+  co_return ledger_.Edits();
+}
+
+}  // namespace varve

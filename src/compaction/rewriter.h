@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/counter.h"
+#include "compaction/jobs.h"
+#include "compaction/row_filter.h"
+#include "compaction/value_mover.h"
+#include "table/row_cursor.h"
+
+namespace varve {
+
+// One stream of rows to write as tables.
+struct Rewrite {
+  Space space = Space::kRows;
+  std::unique_ptr<RowCursor> rows;
+  RowFilter filter;
+  // Rows of later keys are left unread.
+  std::optional<std::string> last_key;
+  // If set, is shown each row that is read, and may fail the job.
+  std::function<Status(const RowView&)> on_read;
+};
+
+// What a flush and a compaction share: streaming rows into new tables in bounded memory, and
+// counting the pointers that are dropped or moved on the way.
+class Rewriter {
+ public:
+  // `blobs` says which are draining.
+  Rewriter(Job job, const StorageTuning& tuning, const std::vector<BlobInfo>& blobs)
+      : job_(std::move(job)),
+        uploader_(job_.base->storage(), tuning, job_.ticket, job_.upload_lane, job_.room),
+        mover_(uploader_, ledger_, blobs) {}
+
+  // Fails with kUnavailable once the job is cancelled.
+  Task<Result<std::vector<TableInfo>>> Write(Rewrite rewrite);
+
+  BlobLedger& ledger() { return ledger_; }
+
+  // Waits until all that was written is durable, and counts the tables' bytes.
+  Task<Result<std::vector<BlobEdit>>> Finish(Counter& written_bytes);
+
+ private:
+  Status Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer);
+  Task<Status> EndTurn(RunWriter& writer);
+
+  Job job_;
+  Uploader uploader_;
+  BlobLedger ledger_;
+  ValueMover mover_;
+};
+
+}  // namespace varve

@@ -1,0 +1,131 @@
+#include "compaction/run_plan.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/hooks.h"
+#include "compaction/blob_plan.h"
+#include "compaction/row_sampler.h"
+
+namespace varve {
+namespace {
+
+// A merge's growth is its size over that of its largest run. This much is always worth its cost.
+constexpr double kGoodGrowth = 3.5;
+// A purge waits until the store is this wasteful, counting the dead values in blobs. It rewrites
+// the tables, so the dead rows that it drops must also come to this share of those.
+constexpr double kWastedShare = 0.2;
+// Beside large values the tables are tiny, so this keeps purges from following every flush.
+constexpr double kLeastDeadShareOfStore = 0.02;
+
+double SizeOf(const Run& run) { return static_cast<double>(run.bytes()); }
+
+bool HasDueTable(const Run& run) { return std::ranges::any_of(run.tables, &TableInfo::due); }
+
+// The merge among the newest `count` runs with the most growth, if it has more than `least_growth`.
+std::optional<Merge> BestMerge(const std::vector<Run>& runs, size_t count, double least_growth) {
+  std::vector<double> sizes(count);
+  for (size_t i = 0; i < count; ++i) sizes[i] = SizeOf(runs[i]);
+  std::optional<Merge> best;
+  for (size_t first = 0; first < count; ++first) {
+    double total = sizes[first];
+    double largest = sizes[first];
+    for (size_t target = first + 1; target < count; ++target) {
+      total += sizes[target];
+      largest = std::max(largest, sizes[target]);
+      if (total / largest > least_growth) {
+        least_growth = total / largest;
+        best = {first, target};
+      }
+    }
+  }
+  return best;
+}
+
+// Where the table would go in the run, unless it overlaps one there.
+std::optional<ptrdiff_t> PlaceIn(const Run& run, const TableInfo& table) {
+  const auto next = std::ranges::lower_bound(run.tables, table.first_key, {}, &TableInfo::last_key);
+  if (next != run.tables.end() && next->first_key <= table.last_key) return std::nullopt;
+  return next - run.tables.begin();
+}
+
+// False if the table overlaps the first of the runs.
+bool Sink(const TableInfo& table, std::span<Run> beneath) {
+  const auto blocked =
+      std::ranges::find_if(beneath, [&](const Run& run) { return !PlaceIn(run, table); });
+  if (blocked == beneath.begin()) return false;
+  Run& run = blocked[-1];
+  run.tables.insert(run.tables.begin() + PlaceIn(run, table).value(), table);
+  return true;
+}
+
+}  // namespace
+
+std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning& tuning) {
+  const auto index = [&](auto run) { return static_cast<size_t>(run - runs.begin()); };
+  const auto merging = std::ranges::find_if(runs, &Run::merging);
+  const size_t fresh = index(merging);
+  const bool too_many = fresh > (merging == runs.end() ? tuning.runs : tuning.runs / 2);
+  if (const auto merge = BestMerge(runs, fresh, too_many ? 0 : kGoodGrowth)) return merge;
+  if (merging != runs.end()) {
+    return Merge{fresh, index(std::ranges::find(merging, runs.end(), false, &Run::merging))};
+  }
+  const auto due = std::ranges::find_if(runs, HasDueTable);
+  if (due != runs.end()) return Merge{index(due), index(due)};
+  return std::nullopt;
+}
+
+bool AnyTableIsDue(const std::vector<Run>& runs) { return std::ranges::any_of(runs, HasDueTable); }
+
+bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room) {
+  const std::vector<Run>& runs = tree.row_runs;
+  if (std::ranges::any_of(runs, &Run::merging) || AnyTableIsDue(runs)) return false;
+  double tables = 0;
+  double dead_rows = 0;
+  for (const Run& run : runs) {
+    tables += SizeOf(run);
+    for (const TableInfo& table : run.tables) dead_rows += DeadBytes(table, horizon);
+  }
+  if (room == Room::kShort) return dead_rows > 0;
+  double store = tables;
+  double dead_values = 0;
+  for (const BlobInfo& blob : tree.blobs) {
+    store += static_cast<double>(blob.size);
+    dead_values += static_cast<double>(DeadBytes(blob));
+  }
+  return dead_rows + dead_values > kWastedShare * store &&
+         dead_rows > std::max(kWastedShare * tables, kLeastDeadShareOfStore * store);
+}
+
+void StartPurge(std::vector<Run>& runs, Timestamp horizon) {
+  PROBE("compaction.purge_started");
+  for (Run& run : runs) {
+    run.merging = &run != &runs.back();
+    for (TableInfo& table : run.tables) table.due |= DeadBytes(table, horizon) > 0;
+  }
+}
+
+void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
+  if (std::ranges::any_of(runs, &Run::merging)) return;
+  std::vector<Run> sunk = runs;
+  for (size_t i = sunk.size(); i-- > 0;) {
+    // Tiny runs are better merged, or their tables would pile up.
+    if (sunk[i].bytes() < tuning.table_bytes / 4) continue;
+    const std::span<Run> beneath = std::span(sunk).subspan(i + 1);
+    std::erase_if(sunk[i].tables, [&](const TableInfo& table) { return Sink(table, beneath); });
+    if (sunk[i].tables.empty()) sunk.erase(sunk.begin() + static_cast<ptrdiff_t>(i));
+  }
+  if (sunk.size() == runs.size()) return;
+  PROBE("compaction.tables_sunk");
+  runs = std::move(sunk);
+}
+
+void RemoveEmptyRuns(std::vector<Run>& runs) {
+  for (size_t i = runs.size(); i-- > 0;) {
+    if (!runs[i].tables.empty()) continue;
+    if (i > 0 && !runs[i].merging) runs[i - 1].merging = false;
+    runs.erase(runs.begin() + static_cast<ptrdiff_t>(i));
+  }
+}
+
+}  // namespace varve

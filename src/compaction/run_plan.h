@@ -1,0 +1,38 @@
+// Which runs to merge. Runs of like size are merged, so a row is rewritten about once each time the
+// data grows fourfold. All are merged, in a purge, only when that would free much.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "layers/tree.h"
+#include "compaction/room.h"
+#include "table/storage.h"
+
+namespace varve {
+
+// Neighbouring runs, to be merged into the last of them over one step or many.
+struct Merge {
+  size_t first = 0;
+  size_t target = 0;
+};
+
+// A new merge if one is called for, so that fresh runs do not pile up behind a long merge. Else the
+// newest that is under way. Else one run by itself, to rewrite its due tables.
+std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning& tuning);
+
+bool AnyTableIsDue(const std::vector<Run>& runs);
+
+// Whether enough is dead at this horizon to pay for merging every run. False during any merge.
+bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room);
+void StartPurge(std::vector<Run>& runs, Timestamp horizon);
+
+// Moves tables down, unwritten, to the lowest run that they can reach without meeting their keys.
+// The runs of a load that is nearly in key order overlap only at their ends, and become two. It
+// changes nothing unless that leaves fewer runs.
+void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning);
+
+// A merge whose target is empty goes on into the run above.
+void RemoveEmptyRuns(std::vector<Run>& runs);
+
+}  // namespace varve

@@ -1,0 +1,86 @@
+#include "compaction/run_writer.h"
+
+#include <algorithm>
+
+#include "base/async.h"
+#include "compaction/blob_plan.h"
+#include "table/blob_format.h"
+
+namespace varve {
+namespace {
+
+Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
+  for (DraftBlock& draft : drafts) draft.Compress();
+  co_return drafts;
+}
+
+}  // namespace
+
+RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors)
+    : uploader_(uploader), space_(space), compressors_(std::move(compressors)) {
+  if (compressors_.empty()) compressors_.push_back(&Executor::Current());
+}
+
+void RunWriter::Add(const RowView& row) {
+  const Storage& storage = uploader_.storage();
+  const TableBuilder* open = building_.empty() ? nullptr : &building_.back().builder;
+  const bool shadowed = open != nullptr && row.key == open->last_key();
+  if (open == nullptr || (!shadowed && open->estimated_size() >= storage.tuning.table_bytes)) {
+    building_.push_back({TableBuilder(storage, uploader_.NewId())});
+  }
+  building_.back().builder.Add(row);
+  if (space_ == Space::kRows) Note(row, shadowed);
+}
+
+void RunWriter::Note(const RowView& row, bool shadowed) {
+  Table& table = building_.back();
+  uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
+  if (row.kind == RowKind::kPointer) {
+    const BlobPointer pointer = *DecodeBlobPointer(row.payload);
+    weight += pointer.value_size;
+    table.notes.blob_bytes += StoredValueSize(pointer.value_size);
+    if (IsSmallBlob(pointer.blob_size, uploader_.storage().tuning)) {
+      table.notes.newest_small_blob = std::max(table.notes.newest_small_blob, pointer.blob.ticket);
+    }
+  }
+  const Timestamp shadowed_ts = shadowed ? last_ts_ : Timestamp{};
+  table.sampler.Add(row, weight, row.kind == RowKind::kDelete ? row.ts : shadowed_ts);
+  last_ts_ = row.ts;
+}
+
+Task<Status> RunWriter::Advance(size_t open_tables) {
+  for (; building_.size() > open_tables; building_.pop_front()) {
+    co_await Compress(building_.front(), 0);
+    CO_RETURN_IF_ERROR(co_await Upload(building_.front()));
+  }
+  // Enough that no compressor runs dry.
+  if (!building_.empty()) co_await Compress(building_.front(), (2 * compressors_.size()) - 1);
+  co_return kOk;
+}
+
+Task<> RunWriter::Compress(Table& table, size_t most_unplaced) {
+  table.compressing.push_back(RunOn(
+      *compressors_[turn_++ % compressors_.size()],
+      [drafts = table.builder.TakeDrafts()]() mutable { return CompressAll(std::move(drafts)); }));
+  for (; table.compressing.size() > most_unplaced; table.compressing.pop_front()) {
+    const std::vector<DraftBlock> drafts = co_await table.compressing.front();
+    for (const DraftBlock& draft : drafts) table.builder.Place(draft);
+  }
+}
+
+Task<Status> RunWriter::Upload(Table& table) {
+  auto [info, bytes] = std::move(table.builder).Finish();
+  info.blob_bytes = table.notes.blob_bytes;
+  info.newest_small_blob = table.notes.newest_small_blob;
+  info.due = table.notes.due;
+  info.samples = table.sampler.Take(info);
+  return uploader_.Begin(ObjectKind::kTable, tables_.emplace_back(std::move(info)).id,
+                         std::move(bytes));
+}
+
+Task<Result<std::vector<TableInfo>>> RunWriter::Finish() {
+  CO_RETURN_IF_ERROR(co_await Advance(/*open_tables=*/0));
+  co_return std::move(tables_);
+}
+
+}  // namespace varve

@@ -1,0 +1,89 @@
+#include "compaction/slice_plan.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+struct Placed {
+  const TableInfo* table = nullptr;
+  bool upper = false;
+  bool small = false;
+  bool overlaps = false;
+
+  const std::string& first_key() const { return table->first_key; }
+  const std::string& last_key() const { return table->last_key; }
+};
+
+// Every table of the merge, by first key.
+std::vector<Placed> Place(std::span<Run> merge, const StorageTuning& tuning) {
+  std::vector<Placed> tables;
+  for (const Run& run : merge) {
+    for (const TableInfo& table : run.tables) {
+      tables.push_back({&table, &run != &merge.back(), table.size < tuning.table_bytes / 4});
+    }
+  }
+  std::ranges::sort(tables, {}, &Placed::first_key);
+  Placed* furthest = nullptr;
+  for (Placed& placed : tables) {
+    if (furthest != nullptr && placed.first_key() <= furthest->last_key()) {
+      placed.overlaps = furthest->overlaps = true;
+    }
+    if (furthest == nullptr || placed.last_key() > furthest->last_key()) furthest = &placed;
+  }
+  return tables;
+}
+
+}  // namespace
+
+void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning) {
+  absl::flat_hash_set<ObjectId> lone;
+  std::vector<TableInfo> target;
+  for (const Placed& placed : Place(merge, tuning)) {
+    const bool moves = placed.upper && !placed.small && !placed.overlaps;
+    if (moves) lone.insert(placed.table->id);
+    if (moves || !placed.upper) target.push_back(*placed.table);
+  }
+  if (!lone.empty()) PROBE("compaction.table_moved_whole");
+  for (Run& run : merge) {
+    std::erase_if(run.tables, [&](const TableInfo& table) { return lone.contains(table.id); });
+  }
+  merge.back().tables = std::move(target);
+}
+
+std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning) {
+  const bool alone = merge.size() == 1;
+  const auto wanted = [&](const Placed& placed) {
+    return alone ? placed.table->due : placed.upper;
+  };
+  std::vector<Placed> tables = Place(merge, tuning);
+  const auto first_wanted = std::ranges::find_if(tables, wanted);
+  if (first_wanted == tables.end()) return std::nullopt;
+
+  // What comes before is in the target, so at most one table of it overlaps.
+  auto begin = first_wanted;
+  if (begin != tables.begin() && begin[-1].last_key() >= begin->first_key()) --begin;
+  const auto counted = begin;
+  if (begin != tables.begin() && begin[-1].small) --begin;
+  const auto end = std::find_if(first_wanted, tables.end(), [&](const Placed& placed) {
+    return !wanted(placed) && !placed.overlaps && !placed.small;
+  });
+
+  // Only tables that the step uses up count, so that it always gets somewhere. A due table may have
+  // values to move.
+  Slice slice{begin->first_key()};
+  std::ranges::sort(counted, end, {}, &Placed::last_key);
+  uint64_t bytes = 0;
+  for (auto placed = counted; placed != end && bytes < tuning.step_bytes; ++placed) {
+    bytes += placed->table->size + (alone ? placed->table->blob_bytes : 0);
+    slice.last_key = placed->last_key();
+  }
+  return slice;
+}
+
+}  // namespace varve

@@ -1,0 +1,80 @@
+#include "compaction/tree_edit.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace varve {
+namespace {
+
+template <typename Visit>
+void ForEachSample(std::span<Run> runs, Visit visit) {
+  for (Run& run : runs) {
+    for (TableInfo& table : run.tables) std::ranges::for_each(table.samples, visit);
+  }
+}
+
+void EditRuns(const RunsEdit& edit, std::vector<Run>& runs) {
+  INVARIANT_LE(edit.replaced, runs.size(), "only compaction removes runs");
+  runs.resize(runs.size() - edit.replaced);
+  runs.insert(runs.end(), edit.replacements.begin(), edit.replacements.end());
+  if (!edit.added.tables.empty()) runs.insert(runs.begin(), edit.added);
+}
+
+// A rewritten row is likely to be drawn again, but compaction did not see what killed it if that is
+// in a newer run. So what was known of the old samples is carried over.
+void EditRowRuns(const TreeEdit& edit, std::vector<Run>& runs) {
+  absl::flat_hash_map<std::pair<uint64_t, Timestamp>, Timestamp> dead;
+  ForEachSample(runs, [&](const RowSample& sample) {
+    if (sample.dead_ts != Timestamp{}) dead[{sample.key_hash, sample.ts}] = sample.dead_ts;
+  });
+  EditRuns(edit.rows, runs);
+  if (runs.empty()) return;
+  // Nothing is newer than the first run, so a false mark, from keys of equal hash, ends there.
+  ForEachSample(std::span(runs).subspan(1), [&](RowSample& sample) {
+    if (sample.dead_ts != Timestamp{}) return;
+    if (const auto known = dead.find({sample.key_hash, sample.ts}); known != dead.end()) {
+      sample.dead_ts = known->second;
+    } else if (const auto write = edit.overwritten.find(sample.key_hash);
+               write != edit.overwritten.end() && write->second > sample.ts) {
+      sample.dead_ts = write->second;
+    }
+  });
+}
+
+// A blob leaves the list with its last pointer, and comes back if its open ticket brings another.
+std::vector<BlobInfo> EditBlobs(const TreeEdit& edit, const std::vector<BlobInfo>& before) {
+  std::vector<BlobInfo> after;
+  after.reserve(before.size() + edit.blobs.size());
+  auto next = before.begin();
+  for (const auto& [listing, live_change] : edit.blobs) {
+    while (next != before.end() && next->id < listing.id) after.push_back(*next++);
+    BlobInfo blob = next != before.end() && next->id == listing.id ? *next++ : listing;
+    const int64_t live_bytes = static_cast<int64_t>(blob.live_bytes) + live_change;
+    INVARIANT_LE(0, live_bytes, "a blob loses only pointers that were counted");
+    blob.live_bytes = live_bytes;
+    if (live_bytes > 0) after.push_back(blob);
+  }
+  after.insert(after.end(), next, before.end());
+
+  if (edit.stop_draining) {
+    for (BlobInfo& blob : after) blob.draining = false;
+  }
+  for (const ObjectId id : edit.start_draining) {
+    const auto blob = std::ranges::lower_bound(after, id, {}, &BlobInfo::id);
+    if (blob != after.end() && blob->id == id) blob->draining = true;
+  }
+  return after;
+}
+
+}  // namespace
+
+void ApplyEdit(const TreeEdit& edit, Tree& tree) {
+  EditRowRuns(edit, tree.row_runs);
+  EditRuns(edit.tokens, tree.token_runs);
+  tree.blobs = EditBlobs(edit, tree.blobs);
+}
+
+}  // namespace varve

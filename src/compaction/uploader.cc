@@ -1,0 +1,50 @@
+#include "compaction/uploader.h"
+
+#include "base/async.h"
+#include "store/create.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kUploadsInFlight = 3;
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilLeft(kUploadsInFlight - 1));
+  if (kind == ObjectKind::kTable) {
+    table_bytes_ += bytes.size();
+    storage_.cache->Keep(id, bytes);
+  }
+  in_flight_.push_back(Start(scope_, Upload(kind, id, std::move(bytes))));
+  co_return kOk;
+}
+
+Task<Status> Uploader::Upload(ObjectKind kind, ObjectId id, Bytes bytes) {
+  const uint64_t size = bytes.size();
+  CO_RETURN_IF_ERROR(co_await Create(ObjectName(kind, id), std::move(bytes)));
+  if (storage_.uploads != nullptr) ++*storage_.uploads;
+  if (kind == ObjectKind::kTable) storage_.cache->Announce(id, size);
+  co_return kOk;
+}
+
+Task<Status> Uploader::Create(std::string name, Bytes bytes) {
+  // The store may take a moment to free the room that the reserve has given up for this job.
+  const Instant deadline = room_ == Room::kShort ? Now() + kPatience : kLongAgo;
+  for (Backoff backoff(100ms, 500ms);; co_await backoff.Wait()) {
+    const Status created = co_await CreateExactly(*storage_.store, name, bytes, lane_, kPatience);
+    if (!created.Is(ErrorCode::kFull) || Now() >= deadline) co_return created;
+  }
+}
+
+Task<Status> Uploader::WaitUntilLeft(size_t uploads) {
+  while (in_flight_.size() > uploads) {
+    const Future<Status> oldest = std::move(in_flight_.front());
+    in_flight_.pop_front();
+    CO_RETURN_IF_ERROR(co_await oldest);
+  }
+  co_return kOk;
+}
+
+}  // namespace varve

@@ -1,0 +1,76 @@
+#include "log/filler.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/async.h"
+#include "base/counter.h"
+#include "base/split_mix.h"
+
+namespace varve {
+namespace {
+
+Counter written_bytes("reserve_written_bytes", "Bytes of filler written to hold room in the store");
+
+constexpr std::string_view kPrefix = "reserve/";
+
+// Random, or a store that compresses would give them no room.
+Task<Bytes> Draw(uint64_t seed, size_t size) {
+  co_return Bytes::Fill(size, [&](char* out) {
+    SplitMix random(seed);
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      const uint64_t word = random.Next();
+      std::memcpy(out + offset, &word, std::min(sizeof(word), size - offset));
+    }
+  });
+}
+
+}  // namespace
+
+Task<Status> Filler::List() {
+  CO_ASSIGN_OR_RETURN(objects_, co_await store_.List(std::string(kPrefix), "", Lane::kLog));
+  std::ranges::sort(objects_, {}, &ObjectInfo::size);
+  bytes_ = 0;
+  for (const ObjectInfo& object : objects_) bytes_ += object.size;
+  co_return kOk;
+}
+
+Task<Status> Filler::Add(uint64_t bytes, Lane lane, Executor& background) {
+  const uint64_t seed = Executor::Current().Random();
+  ObjectInfo object{fmt::format("{}{:016x}", kPrefix, seed), bytes};
+  Bytes drawn = co_await RunOn(background, [seed, bytes] { return Draw(seed, bytes); });
+  CO_RETURN_IF_ERROR(co_await store_.Create(object.name, std::move(drawn), lane));
+  written_bytes.Add(bytes);
+  bytes_ += bytes;
+  objects_.insert(std::ranges::upper_bound(objects_, bytes, {}, &ObjectInfo::size),
+                  std::move(object));
+  co_return kOk;
+}
+
+// Here and below, what a failed delete leaves is found by the next listing.
+Task<> Filler::Release(uint64_t bytes) {
+  if (objects_.empty()) std::ignore = co_await List();
+  const uint64_t before = bytes_;
+  std::vector<std::string> names;
+  while (!objects_.empty() && (names.empty() || before - bytes_ < bytes)) {
+    names.push_back(Take(objects_.size() - 1));
+  }
+  if (!names.empty()) std::ignore = co_await store_.Delete(std::move(names));
+}
+
+Task<> Filler::ShrinkTo(uint64_t bytes) {
+  std::vector<std::string> names;
+  for (size_t i = objects_.size(); i-- > 0;) {
+    if (bytes_ - objects_[i].size >= bytes) names.push_back(Take(i));
+  }
+  if (!names.empty()) std::ignore = co_await store_.Delete(std::move(names));
+}
+
+std::string Filler::Take(size_t index) {
+  ObjectInfo object = std::move(objects_[index]);
+  objects_.erase(objects_.begin() + static_cast<ptrdiff_t>(index));
+  bytes_ -= object.size;
+  return std::move(object.name);
+}
+
+}  // namespace varve

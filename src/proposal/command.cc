@@ -1,0 +1,93 @@
+#include "proposal/command.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "base/limits.h"
+#include "base/repeats.h"
+#include "layers/cluster_state.h"
+
+namespace varve {
+namespace {
+
+Status Check(const Commit& commit) {
+  if (commit.ops.size() > kMaxCommitOps) {
+    return MakeError(ErrorCode::kInvalid, "a commit has at most {} ops, not {}", kMaxCommitOps,
+                     commit.ops.size());
+  }
+  if (commit.token.size() > kMaxTokenBytes) {
+    return MakeError(ErrorCode::kInvalid, "a token is at most {} bytes, not {}", kMaxTokenBytes,
+                     commit.token.size());
+  }
+  size_t value_bytes = 0;
+  for (const Op& op : commit.ops) {
+    if (op.key.empty() || op.key.size() > kMaxKeyBytes) {
+      return MakeError(ErrorCode::kInvalid, "a key is 1 to {} bytes, not {}", kMaxKeyBytes,
+                       op.key.size());
+    }
+    value_bytes += op.value.size();
+  }
+  if (const auto key = FirstRepeat(
+          commit.ops | std::views::filter([](const Op& op) { return op.kind != OpKind::kCheck; }) |
+          std::views::transform([](const Op& op) { return std::string_view(op.key); }))) {
+    return MakeError(ErrorCode::kInvalid, "the commit writes key {} twice", Quoted(*key));
+  }
+  if (value_bytes > kMaxValueBytes) {
+    return MakeError(ErrorCode::kInvalid, "a commit's values are at most {} bytes, not {}",
+                     kMaxValueBytes, value_bytes);
+  }
+  return kOk;
+}
+
+Status CheckLifetime(Duration lifetime) {
+  if (lifetime > 0s && lifetime <= kMaxPinLifetime) return kOk;
+  return MakeError(ErrorCode::kInvalid, "a pin lasts from 1 to {} seconds at a time",
+                   kMaxPinLifetime / 1s);
+}
+
+}  // namespace
+
+Status Validate(const Command& command) {
+  if (const auto* commit = std::get_if<Commit>(&command)) return Check(*commit);
+  if (const auto* pin = std::get_if<AddPin>(&command)) return CheckLifetime(pin->lifetime);
+  if (const auto* pin = std::get_if<RenewPin>(&command)) return CheckLifetime(pin->lifetime);
+  if (const auto* setting = std::get_if<SetSetting>(&command)) {
+    Settings scratch;
+    return ChangeSetting(scratch, setting->name, setting->value);
+  }
+  return kOk;
+}
+
+bool WritesValues(const Commit& commit) {
+  return std::ranges::any_of(commit.ops, [](const Op& op) {
+    return op.kind != OpKind::kDelete && op.kind != OpKind::kDel && op.kind != OpKind::kCheck;
+  });
+}
+
+Error StoreIsFull() {
+  return {ErrorCode::kFull,
+          "the store is full; nothing was applied. UNPIN, delete keys, lower the retention or give "
+          "the store more room"};
+}
+
+std::optional<int64_t> ParseInteger(std::string_view text) {
+  int64_t number = 0;
+  const auto [end, failure] = std::from_chars(text.begin(), text.end(), number);
+  const bool padded = text.starts_with("-0") || (text.starts_with('0') && text.size() > 1);
+  if (failure != std::errc() || end != text.end() || padded) return std::nullopt;
+  return number;
+}
+
+Result<int64_t> Incremented(bool present, std::optional<int64_t> number, int64_t delta) {
+  if (present && !number) {
+    return Error{ErrorCode::kInvalid, "value is not an integer or out of range"};
+  }
+  int64_t sum = 0;
+  if (__builtin_add_overflow(number.value_or(0), delta, &sum)) {
+    return Error{ErrorCode::kInvalid, "increment or decrement would overflow"};
+  }
+  return sum;
+}
+
+}  // namespace varve

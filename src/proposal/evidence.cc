@@ -1,0 +1,112 @@
+#include "proposal/evidence.h"
+
+#include <algorithm>
+#include <ranges>
+#include <span>
+#include <vector>
+
+#include "base/async.h"
+#include "base/envelope.h"
+#include "base/hooks.h"
+#include "layers/snapshot.h"
+
+namespace varve {
+namespace {
+
+// Other connections get a turn after this many.
+constexpr size_t kLookupsPerTurn = 256;
+
+KeyState StateOf(const std::optional<Version>& row) {
+  return row ? varve::StateOf(row->ts, row->kind, row->payload.view()) : KeyState{};
+}
+
+Task<Unit> Finish(Search& search) {
+  co_await search.Finish();
+  co_return kOk;
+}
+
+// Searches memory in groups, and then loads what is missing side by side.
+Task<> FinishAll(std::span<Search> searches) {
+  for (size_t first = 0; first < searches.size(); first += Search::kGroupSize) {
+    Search::Group group;
+    for (Search& search : searches.subspan(first) | std::views::take(Search::kGroupSize)) {
+      group.push_back(&search);
+    }
+    Search::Advance(group);
+  }
+  TaskScope scope;
+  std::vector<Future<Unit>> loads;
+  for (Search& search : searches) {
+    if (!search.over()) loads.push_back(Start(scope, Finish(search)));
+  }
+  for (const Future<Unit>& load : loads) co_await load;
+}
+
+Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {
+  std::vector<Search> searches;
+  searches.reserve(std::min(commit.ops.size(), kLookupsInFlight));
+  for (auto op = commit.ops.begin(); op != commit.ops.end(); searches.clear()) {
+    for (; op != commit.ops.end() && searches.size() < kLookupsInFlight; ++op) {
+      if (HasCondition(commit, *op)) searches.push_back(snapshot.NewSearch(op->key));
+    }
+    co_await FinishAll(searches);
+    for (Search& search : searches) {
+      CO_RETURN_IF_ERROR(search.outcome());
+      evidence.keys.push_back(StateOf(*search.outcome()));
+    }
+    if (op != commit.ops.end() && evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
+  }
+  co_return kOk;
+}
+
+}  // namespace
+
+bool HasCondition(const Commit& commit, const Op& op) {
+  return op.kind != OpKind::kPut || op.if_version || op.read_at || commit.read_at;
+}
+
+bool NeedsEvidence(const Commit& commit) {
+  return !commit.token.empty() ||
+         std::ranges::any_of(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+}
+
+KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload) {
+  return {ts, kind != RowKind::kDelete,
+          kind == RowKind::kInline ? ParseInteger(payload) : std::nullopt};
+}
+
+Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
+  Evidence evidence{.as_of = view->applied_ts()};
+  // Looking at the client's timestamp hides a newer delete.
+  const Timestamp at = PLANTED_BUG("write_judged_at_old_timestamp")
+                           ? std::min(commit.read_at.value_or(evidence.as_of), evidence.as_of)
+                           : evidence.as_of;
+  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, Snapshot::At(std::move(view), at));
+
+  if (commit.ops.size() != 1) {
+    CO_RETURN_IF_ERROR(co_await LookUpMany(snapshot, commit, evidence));
+  } else if (const Op& op = commit.ops.front(); HasCondition(commit, op)) {
+    CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kRows, op.key));
+    evidence.keys.push_back(StateOf(row));
+  }
+
+  if (!commit.token.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kTokens, commit.token));
+    if (row) {
+      CO_ASSIGN_OR_RETURN(evidence.token, Decode<TokenUse>(row->payload));
+    }
+  }
+  co_return evidence;
+}
+
+uint64_t Fingerprint(const Commit& commit) {
+  uint64_t hash = Checksum(Encode(commit.read_at).view());
+  for (const Op& op : commit.ops) {
+    Op without_value = op;
+    without_value.value = {};
+    hash = Checksum(op.value.view(), Checksum(Encode(without_value).view(), hash));
+  }
+  return hash;
+}
+
+}  // namespace varve

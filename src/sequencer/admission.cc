@@ -1,0 +1,90 @@
+#include "sequencer/admission.h"
+
+#include "base/async.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+#include "sequencer/judge.h"
+
+namespace varve {
+
+void Admission::Add(Proposal proposal) {
+  if (bytes_ >= limit_bytes_) {
+    PROBE("admission.full");
+    handlers_.refuse(
+        proposal.id,
+        {ErrorCode::kOverloaded,
+         "the leader's queue of writes is full; nothing was applied. Send it again later"});
+    return;
+  }
+  bytes_ += proposal.bytes();
+  queue_.push_back(std::move(proposal));
+}
+
+std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
+  for (Expire(now); !queue_.empty(); Expire(now)) {
+    const Connection connection(queue_.front().id.origin, queue_.front().session);
+    const bool parked = parked_.contains(connection);
+    if (!parked && Judge::CanDecide(queue_.front(), view)) return TakeFront();
+    parked_[connection].push_back(std::move(queue_.front()));
+    queue_.pop_front();
+    if (!parked) tasks_.Spawn(LookAgain(connection));
+  }
+  return std::nullopt;
+}
+
+void Admission::Expire(ClusterTime now) {
+  while (!queue_.empty() && queue_.front().steady_deadline < now.steady()) {
+    PROBE("admission.deadline_passed");
+    handlers_.refuse(
+        TakeFront().id,
+        {ErrorCode::kOverloaded,
+         "the leader could not take the write in time; nothing was applied. Send it again later"});
+  }
+}
+
+Task<> Admission::LookAgain(Connection connection) {
+  PROBE("admission.looked_again");
+  co_await Yield();
+  std::deque<Proposal>& parked = parked_[connection];
+  // Elements of a deque stay in place while more are added behind them.
+  for (size_t i = 0; i < parked.size();) {
+    Proposal& proposal = parked[i];
+    if (!Judge::CanDecide(proposal, *views_.Load())) {
+      const CheckpointId tried = views_.Load()->checkpoint->id();
+      const Instant deadline = Now() + kRequestTimeout / 2;
+      Result<Evidence> evidence =
+          co_await Within(deadline, Gather(views_.Load(), std::get<Commit>(proposal.command)));
+      if (evidence.Is(ErrorCode::kNotFound)) {
+        // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
+        // newest.
+        const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
+        while (!moved_on() && views_.Load()->committed_checkpoint.id > tried && Now() < deadline) {
+          co_await Sleep(10ms);
+        }
+        if (moved_on()) continue;
+        evidence = Error{ErrorCode::kUnavailable, evidence.error().message};
+      }
+      if (!evidence.ok()) {
+        bytes_ -= proposal.bytes();
+        handlers_.refuse(proposal.id, evidence.error());
+        parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
+        continue;
+      }
+      proposal.evidence = *std::move(evidence);
+    }
+    ++i;
+  }
+  queue_.insert(queue_.begin(), std::make_move_iterator(parked.begin()),
+                std::make_move_iterator(parked.end()));
+  parked_.erase(connection);
+  handlers_.on_ready();
+}
+
+Proposal Admission::TakeFront() {
+  Proposal proposal = std::move(queue_.front());
+  queue_.pop_front();
+  bytes_ -= proposal.bytes();
+  return proposal;
+}
+
+}  // namespace varve

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "base/task.h"
+#include "layers/view_cell.h"
+#include "proposal/proposal.h"
+
+namespace varve {
+
+// The commits that wait to be judged. It is bounded in bytes (W7), and keeps each connection's
+// commits in order (W5). A commit whose evidence is too old is looked up again, and only its own
+// connection waits for that (W3).
+class Admission {
+ public:
+  struct Handlers {
+    std::function<void(WriteId, Error)> refuse;
+    // Next may now give more.
+    std::function<void()> on_ready;
+  };
+
+  Admission(const ViewCell& views, size_t limit_bytes, Handlers handlers)
+      : views_(views), limit_bytes_(limit_bytes), handlers_(std::move(handlers)) {}
+
+  void Add(Proposal proposal);
+
+  // The next commit that the judge CanDecide in `view`, if any.
+  std::optional<Proposal> Next(const View& view, ClusterTime now);
+
+  // Refuses the commits at the front whose deadline has passed (W4).
+  void Expire(ClusterTime now);
+
+  bool empty() const { return queue_.empty(); }
+
+ private:
+  using Connection = std::pair<uint64_t, uint64_t>;
+
+  Task<> LookAgain(Connection connection);
+  Proposal TakeFront();
+
+  const ViewCell& views_;
+  size_t limit_bytes_;
+  Handlers handlers_;
+  size_t bytes_ = 0;
+  std::deque<Proposal> queue_;
+  // Each began ahead of all of its connection's commits that are still in `queue_`.
+  std::map<Connection, std::deque<Proposal>> parked_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

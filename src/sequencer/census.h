@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+#include "layers/holds.h"
+
+namespace varve {
+
+// Bounds on how far a wall clock is ahead of the cluster's.
+struct ClockLead {
+  Duration least{};
+  Duration most{};
+};
+
+// What the leader knows about the live nodes, itself included. Safety never rests on it.
+class Census {
+ public:
+  virtual ~Census() = default;
+
+  // False early in an epoch, while nodes are still finding the new leader.
+  virtual bool settled() const = 0;
+  // The oldest of every node's.
+  virtual Holds holds() const = 0;
+  // One for each node, while the cluster's clock says `now`.
+  virtual std::vector<ClockLead> clock_leads(Timestamp now) const = 0;
+  // The named node if it may lead, or for an empty name any other node that may. Fails with
+  // kNoLeader if there is none so far, but the census is not settled.
+  virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,213 @@
+#include "sequencer/checkpointer.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "compaction/upload_need.h"
+
+namespace varve {
+namespace {
+
+Counter published("checkpoints_published", "Checkpoints that this node has committed as leader");
+Counter failures("checkpoint_failures",
+                 "Flushes, compactions and manifests that failed, and were tried again");
+
+constexpr Duration kPaceInterval = 100ms;
+
+Backoff RetryPauses() { return {50ms, 5s}; }
+Backoff FullPauses() { return {50ms, 5min}; }
+
+double FillBytesPerSecond(const Generation& generation, Timestamp until) {
+  return static_cast<double>(generation.bytes()) / ((until - generation.after_ts()) / 1.0s);
+}
+
+// How fast the large values of a flush were written.
+double BlobBytesPerSecond(const TreeEdit& flush, Duration span) {
+  int64_t bytes = 0;
+  for (const BlobEdit& blob : flush.blobs) bytes += blob.live_change;
+  return static_cast<double>(bytes) / (span / 1.0s);
+}
+
+void Report(std::string_view what, const Error& error) {
+  PROBE("checkpoint.job_failed");
+  failures.Add();
+  spdlog::warn("{} failed, and will be tried again: {}", what, error);
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(const ViewCell& views, Options options)
+    : views_(views), options_(std::move(options)) {
+  tasks_.Spawn(Begin());
+}
+
+Checkpointer::~Checkpointer() { *cancelled_ = true; }
+
+Task<> Checkpointer::Begin() {
+  // An older base could name tables that the last committed checkpoint has condemned.
+  while (views_.Load()->checkpoint->id() != views_.Load()->committed_checkpoint.id) {
+    PROBE("checkpoint.waits_for_pickup");
+    co_await changed_.Wait();
+  }
+  // A copy, because the View's own counts as held by a reader.
+  const CheckpointPtr adopted = views_.Load()->checkpoint;
+  base_ = std::make_shared<const Checkpoint>(adopted->storage(), adopted->manifest());
+  options_.on_committed(base_);
+  tasks_.Spawn(FlushLoop());
+  tasks_.Spawn(CompactLoop());
+}
+
+Task<> Checkpointer::FlushLoop() {
+  for (Backoff backoff = RetryPauses();;) {
+    while (views_.Load()->generations.size() == 1 ||
+           (CompactionIsBehind(*base_) && !compaction_failing_)) {
+      co_await changed_.Wait();
+    }
+    ViewPtr view = views_.Load();
+    const std::shared_ptr<const Cut> cut = view->last_cut;
+    fill_bytes_per_second_ = FillBytesPerSecond(*view->generations.end()[-2], cut->time.ts);
+    Work flush = [cut,
+                  sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
+                     Job job) { return Flush(std::move(job), sealed, *cut); };
+    view.reset();
+    flushing_since_ = Now();
+    const Status done = co_await RunJob(*options_.flush, std::move(flush), cut);
+    flushing_since_.reset();
+    if (done.ok()) {
+      backoff = RetryPauses();
+    } else {
+      Report("a flush", done.error());
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Task<> Checkpointer::CompactLoop() {
+  Backoff full_backoff = FullPauses();
+  for (Backoff backoff = RetryPauses();;) {
+    while (!NeedsCompaction(*base_, options_.reserve->room())) {
+      compacting_since_.reset();
+      co_await changed_.Wait();
+    }
+    if (!compacting_since_ || compaction_failing_) compacting_since_ = Now();
+    const Status done = co_await RunJob(*options_.compaction, Compact, nullptr);
+    // A damaged table may stop compaction for good, but must not stop writes.
+    compaction_failing_ = !done.ok();
+    if (done.ok()) {
+      full_backoff = FullPauses();
+      backoff = RetryPauses();
+    } else {
+      Report("a compaction", done.error());
+      changed_.Notify();
+      // Each try in a full store leaves a root.
+      co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
+    }
+  }
+}
+
+Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
+  Reserve& reserve = *options_.reserve;
+  co_await reserve.BeginJob(/*flush=*/cut != nullptr);
+  const Timestamp began = views_.Load()->applied_ts();
+  const auto ticket = open_tickets_.insert(began);
+  Job job{.base = base_, .ticket = began, .cancelled = cancelled_, .room = reserve.room()};
+  if (!cut) job.upload_lane = Lane::kCompaction;
+  if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
+    PROBE("checkpoint.job_hurried");
+    job.compressors = options_.compressors;
+  }
+  TaskScope pacing;
+  pacing.Spawn(PaceUploads());
+  const Result<TreeEdit> edit = co_await RunOn(
+      executor, [work = std::move(work), job = std::move(job)] { return work(job); });
+  if (edit.ok()) {
+    PAUSE_POINT("checkpoint.flushed");
+    while (publishing_) co_await changed_.Wait();
+  }
+  open_tickets_.erase(ticket);
+  if (edit.ok()) {
+    if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
+    co_await Commit(*edit, cut.get());
+  } else if (edit.Is(ErrorCode::kFull)) {
+    reserve.SetFull(true);
+    co_await Abandon(began);
+  }
+  reserve.EndJob(base_->id());
+  CO_RETURN_IF_ERROR(edit);
+  co_return kOk;
+}
+
+Task<> Checkpointer::Abandon(Timestamp ticket) {
+  PROBE("checkpoint.job_abandoned");
+  // A manifest closes only the tickets before the applied timestamp.
+  while (views_.Load()->applied_ts() == ticket) co_await Sleep(kPaceInterval);
+  while (publishing_) co_await changed_.Wait();
+  co_await Commit({}, nullptr);
+}
+
+Task<> Checkpointer::Commit(const TreeEdit& edit, const Cut* cut) {
+  publishing_ = true;
+  co_await Publish(NextManifest(edit, cut));
+  publishing_ = false;
+  changed_.Notify();
+}
+
+Task<> Checkpointer::PaceUploads() {
+  for (;; co_await Sleep(kPaceInterval)) {
+    const ViewPtr view = views_.Load();
+    const Storage& storage = base_->storage();
+    const Tree& tree = base_->manifest().tree;
+    // A load may have begun late in the sealed generation. The open one is measured over a little
+    // more than its age, since it is not empty when it is new.
+    const double filling =
+        FillBytesPerSecond(*view->generations.back(), view->applied_ts() + 500ms);
+    const Backlog backlog{
+        .inflow_bytes_per_second =
+            std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
+        .ingest_bytes = view->ingest_bytes(),
+        .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
+                           view->state->settings.checkpoint_interval,
+        .runs_share = static_cast<double>(std::max(tree.row_runs.size(), tree.token_runs.size())) /
+                      static_cast<double>(storage.tuning.runs),
+        .compacting = Elapsed(compacting_since_.value_or(Now()), Now())};
+    storage.store->PaceBulk(UploadNeed(backlog, *options_.tuning));
+  }
+}
+
+Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const {
+  Manifest manifest = base_->manifest();
+  manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
+  if (cut != nullptr) manifest.cut = *cut;
+  ApplyEdit(edit, manifest.tree);
+  const Timestamp oldest_open =
+      open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
+  manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
+  return manifest;
+}
+
+Task<> Checkpointer::Publish(Manifest manifest) {
+  const auto checkpoint = std::make_shared<const Checkpoint>(base_->storage(), std::move(manifest));
+  for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
+    const Status saved = co_await RunOn(*options_.flush, [checkpoint] {
+      return SaveManifest(checkpoint->storage(), checkpoint->manifest());
+    });
+    if (saved.ok()) break;
+    if (saved.Is(ErrorCode::kFull)) {
+      co_await options_.reserve->MakeRoom(Extent::Of(checkpoint->manifest().tree).manifest);
+    } else {
+      Report("saving a manifest", saved.error());
+    }
+  }
+  PAUSE_POINT("checkpoint.manifest_saved");
+  options_.announce(checkpoint);
+  while (views_.Load()->checkpoint->id() < checkpoint->id()) co_await changed_.Wait();
+  base_ = checkpoint;
+  published.Add();
+  PAUSE_POINT("checkpoint.committed");
+  options_.on_committed(checkpoint);
+}
+
+}  // namespace varve

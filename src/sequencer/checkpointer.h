@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "base/async.h"
+#include "layers/view_cell.h"
+#include "compaction/jobs.h"
+#include "sequencer/reserve.h"
+#include "flow/tuning.h"
+
+namespace varve {
+
+// Turns sealed generations and compactions into a chain of checkpoints, each made from the last
+// committed one.
+class Checkpointer {
+ public:
+  struct Options {
+    Executor* flush = nullptr;
+    Executor* compaction = nullptr;
+    // Jobs use these too while generations fill faster than `hurry_bytes_per_second`.
+    std::vector<Executor*> compressors;
+    const Tuning* tuning = nullptr;
+    Reserve* reserve = nullptr;
+    // Has the log commit a checkpoint whose manifest is durable.
+    std::function<void(CheckpointPtr)> announce;
+    // Told of the checkpoint that the epoch began with, and of each later one once it is committed.
+    std::function<void(CheckpointPtr)> on_committed;
+  };
+
+  Checkpointer(const ViewCell& views, Options options);
+  ~Checkpointer();
+
+  // Call after each cut and each pickup, and when the reserve changes.
+  void Wake() { changed_.Notify(); }
+
+ private:
+  using Work = std::function<Task<Result<TreeEdit>>(Job)>;
+
+  Task<> Begin();
+  Task<> FlushLoop();
+  Task<> CompactLoop();
+  // Runs a job and commits its result, with a new cut if one is given.
+  Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
+  // Commits a checkpoint that condemns what a failed job has uploaded.
+  Task<> Abandon(Timestamp ticket);
+  Task<> Commit(const TreeEdit& edit, const Cut* cut);
+  // Keeps telling the store how fast the running jobs need to upload, until it is cancelled.
+  Task<> PaceUploads();
+  Manifest NextManifest(const TreeEdit& edit, const Cut* cut) const;
+  Task<> Publish(Manifest manifest);
+
+  const ViewCell& views_;
+  Options options_;
+  CheckpointPtr base_;
+  std::multiset<Timestamp> open_tickets_;
+  // As of the newest flush.
+  double fill_bytes_per_second_ = 0;
+  double blob_bytes_per_second_ = 0;
+  std::optional<Instant> flushing_since_;
+  std::optional<Instant> compacting_since_;
+  bool publishing_ = false;
+  bool compaction_failing_ = false;
+  std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

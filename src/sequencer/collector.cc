@@ -1,0 +1,117 @@
+#include "sequencer/collector.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "compaction/jobs.h"
+#include "log/collect.h"
+
+namespace varve {
+namespace {
+
+// How often to look whether the nodes have let go of a checkpoint.
+constexpr Duration kRetireCheckInterval = 100ms;
+constexpr Duration kRetryPause = 1s;
+
+Task<Status> Collect(CheckpointPtr oldest_kept, Epoch epoch, Slot floor) {
+  const Storage& storage = oldest_kept->storage();
+  PAUSE_POINT("collect.before_sweep");
+  CO_RETURN_IF_ERROR(co_await Sweep(oldest_kept));
+  co_return co_await CollectLog(*storage.store, storage.cluster, epoch, floor);
+}
+
+}  // namespace
+
+Collector::Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor,
+                     Epoch epoch, Duration patience)
+    : roots_(roots),
+      census_(census),
+      reserve_(reserve),
+      executor_(executor),
+      epoch_(epoch),
+      patience_(patience) {
+  tasks_.Spawn(RootLoop());
+  tasks_.Spawn(SweepLoop());
+}
+
+void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
+  // While roots cannot be written, only the newest of those that wait for one matters.
+  constexpr size_t kMostKept = 256;
+  if (kept_.size() == kMostKept) kept_.pop_back();
+  kept_.push_back({std::move(checkpoint), confirmed, Now()});
+  added_.Notify();
+}
+
+Task<> Collector::RootLoop() {
+  for (;;) {
+    while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
+    // A root's floor is behind its own cut unless it waits for the nodes. A full store cannot leave
+    // that much of the log until the next root.
+    while (reserve_.full() && !Reached(kept_.back())) co_await Sleep(kRetireCheckInterval);
+    Retire();
+    const Manifest& newest = kept_.back().checkpoint->manifest();
+    const Slot oldest_needed =
+        (reserve_.full() ? newest : kept_.front().checkpoint->manifest()).cut.slot;
+    const Root root{.checkpoint = newest.ref,
+                    .cut_slot = newest.cut.slot,
+                    .confirmed = kept_.back().confirmed,
+                    .floor = inherited_retired_ ? oldest_needed : Slot{}};
+    const Result<Root> standing = co_await roots_.Publish(root);
+    if (!standing.ok()) {
+      if (standing.Is(ErrorCode::kFull)) {
+        co_await reserve_.MakeRoom(0);
+      } else {
+        spdlog::warn("writing a root failed, and will be tried again: {}", standing.error());
+      }
+      co_await Sleep(kRetryPause);
+      continue;
+    }
+    PAUSE_POINT("checkpoint.root_written");
+    rooted_ = root.checkpoint.id;
+    // A successor's floor may be past this epoch's fence.
+    floor_ = std::min(root.floor, standing->floor);
+    root_written_.Notify();
+  }
+}
+
+Task<> Collector::SweepLoop() {
+  while (!rooted_) co_await root_written_.Wait();
+  for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
+  for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
+    Retire();
+    const std::pair goal(kept_.front().checkpoint->id(), floor_);
+    if (swept == goal) {
+      co_await root_written_.WaitUntil(kept_.size() > 1 ? Now() + kRetireCheckInterval
+                                                        : Instant::max());
+      continue;
+    }
+    const Status done =
+        co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
+                                   floor = floor_] { return Collect(oldest, epoch, floor); });
+    if (done.ok()) {
+      swept = goal;
+      reserve_.OnSwept(goal.first);
+    } else {
+      spdlog::warn("collection failed, and will be tried again: {}", done.error());
+      co_await Sleep(kRetryPause);
+    }
+  }
+}
+
+bool Collector::Reached(const Committed& committed) const {
+  if (census_.holds().oldest_checkpoint >= committed.checkpoint->id()) return true;
+  if (Now() < committed.at + patience_) return false;
+  PROBE("collect.slow_node_left_behind");
+  return true;
+}
+
+void Collector::Retire() {
+  inherited_retired_ = inherited_retired_ || Reached(kept_.front());
+  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ && Reached(kept_[1])) {
+    kept_.pop_front();
+  }
+}
+
+}  // namespace varve

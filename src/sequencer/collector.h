@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/async.h"
+#include "layers/checkpoint.h"
+#include "sequencer/census.h"
+#include "sequencer/reserve.h"
+#include "log/roots.h"
+
+namespace varve {
+
+// Retires checkpoints: it writes a root for each new one, waits for nodes to let go of the old
+// ones, and deletes what only those needed. All that it deletes was condemned by a checkpoint that
+// its own leader applied (G1), so it does no harm after that leader is deposed.
+class Collector {
+ public:
+  // Sweeps run on `executor`.
+  Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor, Epoch epoch,
+            Duration patience);
+
+  // Takes each committed checkpoint in turn, and a confirmed slot at or after the one that
+  // committed it.
+  void Add(CheckpointPtr checkpoint, Slot confirmed);
+
+ private:
+  struct Committed {
+    CheckpointPtr checkpoint;
+    Slot confirmed;
+    Instant at;
+  };
+
+  Task<> RootLoop();
+  Task<> SweepLoop();
+  // Whether nobody is waited for any more on account of the checkpoints before this one.
+  bool Reached(const Committed& committed) const;
+  // Forgets the checkpoints that nobody is waited for any more, as far as a root allows.
+  void Retire();
+
+  Roots& roots_;
+  const Census& census_;
+  Reserve& reserve_;
+  Executor& executor_;
+  Epoch epoch_;
+  Duration patience_;
+  std::deque<Committed> kept_;
+  std::optional<CheckpointId> rooted_;
+  Slot floor_;
+  // Nobody is waited for any more on account of the checkpoints before this epoch's first.
+  bool inherited_retired_ = false;
+  Signal added_;
+  Signal root_written_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,255 @@
+#include "sequencer/reserve.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "proposal/command.h"
+
+namespace varve {
+namespace {
+
+// The log's share and that of deletes are each an eighth of the data, up to these. A longer log
+// needs fewer roots, which are never deleted.
+constexpr uint64_t kSharesInData = 8;
+constexpr uint64_t kMostLogBytes = 64 * kMiB;
+constexpr uint64_t kMostDeleteBytes = 128 * kMiB;
+// The one in use, the next, and one that a failed leader left.
+constexpr uint64_t kManifestsAtOnce = 3;
+// A file system gives the smallest record a whole block.
+constexpr uint64_t kRecordFootprint = 4 * kKiB;
+constexpr uint64_t kMostFillerBytes = 8 * kMiB;
+
+constexpr Duration kRetryPause = 500ms;
+// A store may be slow to free what was deleted, and the whole reserve must not go meanwhile.
+constexpr Duration kReleaseInterval = 100ms;
+// A deleted file keeps its room until every node has closed it.
+constexpr Duration kFreeingTime = 1500ms;
+// How often a full store is tried for room that somebody else has made.
+constexpr Duration kMeasureInterval = 1s;
+// Ingest rises and falls with each checkpoint, so the reserve shrinks only to its peak over these.
+constexpr int kIntervalsBeforeShrinking = 4;
+
+}  // namespace
+
+Reserve::Reserve(const ViewCell& views, const Census& census, const Tuning& tuning,
+                 Executor& background, std::function<void()> on_change)
+    : views_(views),
+      census_(census),
+      tuning_(tuning),
+      background_(background),
+      on_change_(std::move(on_change)),
+      filler_(*views.Load()->checkpoint->storage().store),
+      full_(views.Load()->state->added->store_full) {
+  tasks_.Spawn(Run());
+}
+
+Room Reserve::room() const {
+  if (full_ || uploads_fail_) return Room::kShort;
+  return ran_short_ ? Room::kScarce : Room::kAmple;
+}
+
+Reserve::Shares Reserve::shares() const {
+  const ViewPtr view = views_.Load();
+  const Checkpoint& checkpoint = *view->checkpoint;
+  if (!extent_ || extent_->first != checkpoint.id()) {
+    extent_.emplace(checkpoint.id(), Extent::Of(checkpoint.manifest().tree));
+  }
+  Extent extent = extent_->second;
+  // What is not yet applied may still need room in the log too.
+  uint64_t flush = 2 * unapplied_bytes_;
+  for (const auto& generation : view->generations) {
+    flush += generation->sizes().flushed;
+    extent.Add(*generation, checkpoint.storage().tuning);
+  }
+  const uint64_t share = extent.stored() / kSharesInData;
+  return {.log = std::max(std::min(share, kMostLogBytes), tuning_.reserve_bytes) +
+                 kManifestsAtOnce * extent.manifest,
+          .flush = flush,
+          .step = StepBytes(extent, checkpoint.storage().tuning),
+          .deletes = std::max(std::min(share, kMostDeleteBytes), tuning_.reserve_bytes / 2)};
+}
+
+double Reserve::LogShareUsed(int64_t records) const {
+  const Shares wanted = shares();
+  return static_cast<double>(records * kRecordFootprint + wanted.flush) /
+         static_cast<double>(wanted.log);
+}
+
+Task<> Reserve::MakeRoom(uint64_t bytes) {
+  ++shortages_;
+  if (Now() < released_at_ + kReleaseInterval) co_return;
+  released_at_ = Now();
+  co_await filler_.Release(bytes);
+  if (filler_.bytes() < shares().all()) SetFull(true);
+}
+
+bool Reserve::Covers() {
+  if (full() || !listed_) return true;
+  const Shares wanted = shares();
+  if (filler_.bytes() < wanted.all()) wake_.Notify();
+  // The first writes of a new cluster do not wait.
+  commits_wait_ = wanted.flush + wanted.log / 2 > std::max(filler_.bytes(), wanted.log);
+  return !commits_wait_;
+}
+
+Status Reserve::Admit(const Verdict& verdict) {
+  if (!full()) return kOk;
+  uint64_t bytes = 0;
+  for (const Mutation& mutation : verdict.mutations) {
+    if (mutation.space == Space::kRows && mutation.kind != RowKind::kDelete) return StoreIsFull();
+    bytes += 2 * FlushedBytes(mutation.At({}));  // In the log, and then in a table too.
+  }
+  // Or a store with less room than the reserve wants could never be freed.
+  if (views_.Load()->horizon() > overdrawn_ts_) overdraft_ = tuning_.reserve_bytes / 4;
+  if (bytes <= delete_allowance_) {
+    delete_allowance_ -= bytes;
+  } else if (bytes <= overdraft_) {
+    overdraft_ -= bytes;
+    overdrawn_ts_ = verdict.receipt.ts;
+  } else {
+    return Error{ErrorCode::kFull,
+                 "the store is full, and deletes take room until the horizon has passed them; "
+                 "nothing was applied. UNPIN or lower the retention, and send it again"};
+  }
+  return kOk;
+}
+
+Task<> Reserve::BeginJob(bool flush) {
+  while (full() && !measured_) co_await turn_.Wait();
+  measured_ = false;
+  ++jobs_;
+  if (!full()) co_return;
+  const Shares wanted = shares();
+  if (flush) {
+    // Only a flush can shorten the log, so it may take most of the log's share too.
+    const uint64_t needed = std::min(2 * wanted.flush + wanted.log / 4, filler_.bytes());
+    co_await filler_.ShrinkTo(std::max(filler_.bytes() - needed, wanted.log / 4));
+  } else {
+    co_await filler_.ShrinkTo(wanted.log);
+  }
+}
+
+void Reserve::EndJob(CheckpointId committed) {
+  --jobs_;
+  committed_ = committed;
+  busy_at_ = Now();
+  wake_.Notify();
+}
+
+void Reserve::OnSwept(CheckpointId checkpoint) {
+  swept_ = checkpoint;
+  busy_at_ = Now();
+  wake_.Notify();
+}
+
+void Reserve::SetFull(bool full) {
+  if (std::exchange(full_, full) == full) return;
+  if (full) {
+    PROBE("reserve.store_full");
+    spdlog::warn("the store is full: until there is room, the only writes are deletes");
+    ran_short_ = true;
+    SetDeleteAllowance();
+  } else {
+    PROBE("reserve.rebuilt");
+    spdlog::info("the store has room again");
+  }
+  measured_ = false;
+  wake_.Notify();
+  turn_.Notify();
+  on_change_();
+}
+
+void Reserve::SetDeleteAllowance() {
+  delete_allowance_ = filler_.bytes() - std::min(filler_.bytes(), shares().work());
+}
+
+Task<> Reserve::Run() {
+  for (;;) {
+    co_await KeepWhole();
+    co_await Rebuild();
+  }
+}
+
+Task<> Reserve::KeepWhole() {
+  uint64_t peak = 0;
+  for (Instant peak_since = Now(); !full();) {
+    if (uploads_fail_ != census_.holds().uploads_fail) {
+      uploads_fail_ = !uploads_fail_;
+      ran_short_ = true;
+      on_change_();
+    }
+    const uint64_t wanted = shares().all();
+    peak = std::max(peak, wanted);
+    const Instant shrink_time =
+        peak_since + kIntervalsBeforeShrinking * views_.Load()->state->settings.checkpoint_interval;
+    Status done = kOk;
+    if (!listed_) {
+      done = co_await filler_.List();
+    } else if (filler_.bytes() < wanted) {
+      done = co_await AddFiller(commits_wait_ ? Lane::kClient : Lane::kBulk);
+    } else if (Now() >= shrink_time) {
+      co_await filler_.ShrinkTo(std::exchange(peak, 0));
+      peak_since = Now();
+      done = co_await filler_.List();
+    } else {
+      co_await wake_.WaitUntil(Now() + kRetryPause);
+    }
+    // Commits never wait for a store that fails, since the log may yet get through.
+    listed_ = done.ok();
+    if (std::exchange(commits_wait_, false)) on_change_();
+    if (done.Is(ErrorCode::kFull)) SetFull(true);
+    if (!done.ok() && !full()) co_await Sleep(kRetryPause);
+  }
+}
+
+Task<> Reserve::Rebuild() {
+  for (Instant next_time = kLongAgo; full();) {
+    // Collection may be stuck, and jobs must not be.
+    const Instant sweep_deadline = busy_at_ + 2 * tuning_.retire_patience;
+    if (jobs_ > 0) {
+      co_await wake_.WaitUntil(Instant::max());
+    } else if (swept_ < committed_ && Now() < sweep_deadline) {
+      co_await wake_.WaitUntil(sweep_deadline);
+    } else if (measured_ && Now() < next_time) {
+      co_await wake_.WaitUntil(next_time);
+    } else {
+      measured_ = false;
+      const Result<bool> enough = co_await TakeRoom();
+      if (enough.ok() && *enough) {
+        SetFull(false);
+      } else if (filler_.bytes() < shares().all() && Now() < busy_at_ + kFreeingTime) {
+        co_await Sleep(kRetryPause);
+      } else {
+        if (enough.ok()) SetDeleteAllowance();
+        next_time = Now() + kMeasureInterval;
+        measured_ = true;
+        turn_.Notify();
+      }
+    }
+  }
+}
+
+Task<Result<bool>> Reserve::TakeRoom() {
+  CO_RETURN_IF_ERROR(co_await filler_.List());
+  // With no room beyond the reserve, the first write would fill the store again.
+  for (const uint64_t shortages = shortages_;
+       filler_.bytes() < shares().all() + shares().log / 2;) {
+    // It must not take back what the log has just been given.
+    if (shortages != shortages_) co_return false;
+    const Status added = co_await AddFiller(Lane::kBulk);
+    if (added.Is(ErrorCode::kFull)) co_return false;
+    CO_RETURN_IF_ERROR(added);
+  }
+  co_await filler_.ShrinkTo(shares().all());
+  co_return true;
+}
+
+// A small reserve is in small pieces, so that it can be spent and measured finely.
+Task<Status> Reserve::AddFiller(Lane lane) {
+  const uint64_t bytes = std::max(filler_.bytes() / 8, tuning_.reserve_bytes / 16);
+  return filler_.Add(std::clamp<uint64_t>(bytes, 1, kMostFillerBytes), lane, background_);
+}
+
+}  // namespace varve

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "base/async.h"
+#include "layers/view_cell.h"
+#include "sequencer/census.h"
+#include "log/filler.h"
+#include "compaction/room.h"
+#include "flow/tuning.h"
+#include "log/batch.h"
+
+namespace varve {
+
+// Holds room in the store for all that must go on once it is full: the log, a flush of ingest, a
+// step of compaction, and some deletes. The store counts as full from when the reserve cannot be
+// kept whole until it has been rebuilt. Meanwhile jobs take turns to borrow from it, and between
+// them it takes back whatever room there is, which is how it measures that room.
+class Reserve {
+ public:
+  // Calls `on_change` when commits that waited may go, and when the room changes.
+  Reserve(const ViewCell& views, const Census& census, const Tuning& tuning, Executor& background,
+          std::function<void()> on_change);
+
+  bool full() const { return full_; }
+  Room room() const;
+
+  void SetFull(bool full);
+  // A create of this size has failed for lack of room. Gives it some.
+  Task<> MakeRoom(uint64_t bytes);
+
+  // The size of the verdicts that are not yet in ingest.
+  void SetUnapplied(uint64_t bytes) { unapplied_bytes_ = bytes; }
+  // Whether more commits may be judged. They wait while the reserve could not flush them.
+  bool Covers();
+  // Fails with kFull if there is no room for a verdict's mutations.
+  Status Admit(const Verdict& verdict);
+  // How much of the log's share this many records take, with the rows that are in ingest.
+  double LogShareUsed(int64_t records) const;
+
+  // Waits until a job may run, and leaves it room.
+  Task<> BeginJob(bool flush);
+  // `committed` is the newest checkpoint.
+  void EndJob(CheckpointId committed);
+  // All that this checkpoint condemns has been deleted.
+  void OnSwept(CheckpointId checkpoint);
+
+ private:
+  // The parts of the reserve, in bytes.
+  struct Shares {
+    uint64_t work() const { return log + flush + step; }
+    uint64_t all() const { return work() + deletes; }
+
+    uint64_t log = 0;  // With manifests and roots.
+    uint64_t flush = 0;
+    uint64_t step = 0;
+    uint64_t deletes = 0;
+  };
+
+  Shares shares() const;
+  void SetDeleteAllowance();
+  Task<> Run();
+  // These return when the store becomes full, and when it no longer is.
+  Task<> KeepWhole();
+  Task<> Rebuild();
+  // Takes what room there is, and says whether that was enough for writes to go on.
+  Task<Result<bool>> TakeRoom();
+  Task<Status> AddFiller(Lane lane);
+
+  const ViewCell& views_;
+  const Census& census_;
+  const Tuning& tuning_;
+  Executor& background_;
+  std::function<void()> on_change_;
+  Filler filler_;
+  bool full_;
+  bool uploads_fail_ = false;
+  bool ran_short_ = full_;
+  bool listed_ = false;
+  uint64_t unapplied_bytes_ = 0;
+  bool commits_wait_ = false;
+  uint64_t delete_allowance_ = 0;
+  // What deletes may take beyond that. It is renewed once the horizon has passed the last to use
+  // it.
+  uint64_t overdraft_ = tuning_.reserve_bytes / 4;
+  Timestamp overdrawn_ts_;
+  uint64_t shortages_ = 0;
+  Instant released_at_ = kLongAgo;
+
+  size_t jobs_ = 0;
+  // The room has been measured since the last job.
+  bool measured_ = false;
+  CheckpointId committed_;
+  CheckpointId swept_;
+  Instant busy_at_ = kLongAgo;  // When a job or a sweep last ended.
+
+  // The adopted checkpoint's, which is too dear to work out for every batch.
+  mutable std::optional<std::pair<CheckpointId, Extent>> extent_;
+
+  Signal wake_;
+  Signal turn_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve

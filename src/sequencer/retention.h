@@ -1,0 +1,18 @@
+// The rules that move pins and horizons. They change the state that the leader has sequenced, so
+// they take effect in log order (V5).
+#pragma once
+
+#include "layers/cluster_state.h"
+#include "proposal/command.h"
+
+namespace varve {
+
+// The new pin's id is `now.ts`.
+Status Apply(const AddPin& command, ClusterTime now, ClusterState& state);
+Status Apply(const RenewPin& command, ClusterTime now, ClusterState& state);
+Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
+
+// Drops expired pins, and moves the horizons as far as retention, pins and the last step allow.
+void AdvanceHorizons(ClusterTime now, ClusterState& state);
+
+}  // namespace varve

@@ -1,0 +1,316 @@
+#include "sequencer/sequencer.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "base/quantities.h"
+#include "sequencer/retention.h"
+#include "store/date.h"
+
+namespace varve {
+namespace {
+
+Counter commits("commits", "Commands that this node has accepted as leader");
+Counter refusals("refusals", "Commands that this node has refused as leader");
+
+// Even under a long lease, since a read just ahead of the last record waits for the next.
+constexpr Duration kLongestHeartbeat = 500ms;
+// A leader whose log has stalled for this long beyond its lease steps down.
+constexpr Duration kStallPatience = 5s;
+constexpr Duration kClockCheckInterval = 250ms;
+// While the store is full, garbage is looked for this often.
+constexpr Duration kFullHorizonInterval = 2s;
+// Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
+constexpr size_t kMaxGenerations = 8;
+// Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
+constexpr int64_t kNodesPerSpacing = 2;
+constexpr int64_t kMostSpacings = 8;
+// The judge's index of recent writes is sized for a few full records of small rows.
+constexpr size_t kRecordBytesPerBucket = 48;
+
+}  // namespace
+
+Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
+                     const Census& census, Reserve& reserve, const Tuning& tuning,
+                     LogPosition first, Handlers handlers)
+    : store_(*storage.store),
+      views_(views),
+      census_(census),
+      reserve_(reserve),
+      tuning_(tuning),
+      epoch_(first.epoch),
+      handlers_(std::move(handlers)),
+      clock_(*views.Load()),
+      state_(*views.Load()->state),
+      judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
+             [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
+      throttle_(tuning),
+      admission_(
+          views, tuning.queue_bytes,
+          {.refuse = [this](WriteId id,
+                            Error error) { AddVerdict({.id = id, .refusal = std::move(error)}); },
+           .on_ready = [this] { Wake(); }}),
+      writer_(
+          *storage.store, storage.cluster, first,
+          {.record_bytes = tuning.record_bytes,
+           .records_in_flight = tuning.records_in_flight,
+           .compress = tuning.compress_records,
+           .background = &background,
+           .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
+           .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
+           .on_deposed =
+               [this](const Error& error) {
+                 ending_ =
+                     error.code == ErrorCode::kExists ? "another node took over" : error.message;
+                 Wake();
+               }}) {
+  clock_.Resume(EarlierDate(store_), *views.Load(), state_);
+}
+
+Task<std::string> Sequencer::Run() {
+  while (!ending_) {
+    const Instant admit_time = Admit();
+    const Instant seal_time = SealTime();
+    const Duration patience = state_.settings.lease + kStallPatience;
+    const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
+    if (Now() >= give_up_time) {
+      PROBE("sequencer.log_stalled");
+      co_return fmt::format("the store took no record for {}", FormatDuration(patience));
+    }
+    if (Now() >= seal_time) {
+      Seal();
+    } else {
+      co_await wake_.WaitUntil(std::min({admit_time, seal_time, give_up_time}));
+    }
+  }
+  co_return *ending_;
+}
+
+void Sequencer::Propose(Proposal proposal) {
+  if (successor_) return;  // Its origin will see the fence, and send it to the next leader.
+  if (std::holds_alternative<Commit>(proposal.command)) {
+    admission_.Add(std::move(proposal));
+  } else if (proposal.steady_deadline < clock_.Read().steady()) {
+    AddVerdict(
+        {.id = proposal.id,
+         .refusal =
+             Error{ErrorCode::kOverloaded,
+                   "the command reached the leader too late; nothing was applied. Send it again"}});
+  } else if (const Result<Receipt> receipt = Administer(proposal.command); receipt.ok()) {
+    // These skip the queue, so that a pin can be renewed while ingest is full.
+    AddVerdict({.id = proposal.id, .receipt = *receipt});
+  } else {
+    AddVerdict({.id = proposal.id, .refusal = receipt.error()});
+  }
+  Wake();
+}
+
+void Sequencer::Announce(CheckpointRef checkpoint) {
+  open_.checkpoint = checkpoint;
+  Wake();
+}
+
+void Sequencer::HandOver(std::string successor) {
+  if (!successor_) successor_ = std::move(successor);
+  Wake();
+}
+
+bool Sequencer::Hold() {
+  if (!successor_) writer_.Hold();
+  return !successor_;
+}
+
+void Sequencer::Release() {
+  writer_.Release();
+  Wake();
+}
+
+void Sequencer::OnLayersChanged() {
+  throttle_.Reset();
+  Wake();
+}
+
+Result<Receipt> Sequencer::Administer(const Command& command) {
+  const ClusterTime now = clock_.Next();
+  Receipt receipt{now.ts};
+  if (std::holds_alternative<CutNow>(command)) {
+    cut_wanted_ = true;
+    return receipt;
+  }
+  if (const auto* handover = std::get_if<varve::HandOver>(&command)) {
+    if (handover->successor == views_.Load()->leadership->name) return receipt;
+    ASSIGN_OR_RETURN(std::string successor, census_.ChooseSuccessor(handover->successor));
+    HandOver(std::move(successor));
+    receipt.number = epoch_.number;
+    return receipt;
+  }
+
+  state_changed_ = true;
+  if (const auto* add = std::get_if<AddPin>(&command)) {
+    RETURN_IF_ERROR(Apply(*add, now, state_));
+    receipt.number = state_.pins.back().id;
+  } else if (const auto* renew = std::get_if<RenewPin>(&command)) {
+    RETURN_IF_ERROR(Apply(*renew, now, state_));
+  } else if (const auto* remove = std::get_if<RemovePin>(&command)) {
+    RETURN_IF_ERROR(Apply(*remove, now, state_));
+  } else if (const auto* setting = std::get_if<SetSetting>(&command)) {
+    RETURN_IF_ERROR(ChangeSetting(state_.settings, setting->name, setting->value));
+  }
+  return receipt;
+}
+
+Instant Sequencer::Admit() {
+  if (successor_ || admission_.empty()) return Instant::max();
+  const ViewPtr view = views_.Load();
+  const ClusterTime now = clock_.Read();
+  admission_.Expire(now);
+  if (throttle_.IsFull(*view)) {
+    PROBE("sequencer.ingest_full");
+    return Instant::max();
+  }
+  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  if (!reserve_.Covers()) return Instant::max();
+  if (Now() < throttle_.open_at()) return throttle_.open_at();
+  const size_t bytes_before = open_bytes_;
+  while (open_bytes_ < tuning_.record_bytes) {
+    std::optional<Proposal> proposal = admission_.Next(*view, now);
+    if (!proposal) break;
+    AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
+  }
+  throttle_.Charge(open_bytes_ - bytes_before, *view, now.ts);
+  return Instant::max();
+}
+
+void Sequencer::AddVerdict(Verdict verdict) {
+  (verdict.refusal ? refusals : commits).Add();
+  open_bytes_ += sizeof(Verdict) + (verdict.refusal ? verdict.refusal->message.size() : 0);
+  for (const Mutation& mutation : verdict.mutations) {
+    open_bytes_ += sizeof(Mutation) + mutation.key.size() + mutation.payload.size();
+  }
+  open_.verdicts.push_back(std::move(verdict));
+}
+
+Instant Sequencer::SealTime() const {
+  if (sealed_last_ || !writer_.has_room()) return Instant::max();
+  // The successor may confirm records as soon as it has read the handover.
+  if (successor_ && writer_.held() && !PLANTED_BUG("handover_within_lull")) {
+    PROBE("sequencer.handover_waits_for_lull");
+    return Instant::max();
+  }
+  if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
+  const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
+  // In a full store, a log that has nearly used its share grows no faster than it must.
+  const bool sparing =
+      reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) > 0.75;
+  if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint ||
+      reserve_.full() != state_.added->store_full) {
+    const Duration spacing =
+        std::min(heartbeat, tuning_.record_spacing *
+                                std::clamp<int64_t>(nodes_ / kNodesPerSpacing, 1, kMostSpacings));
+    // Spread the creates in flight evenly, so that a write never waits long for the next one.
+    const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
+    return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
+  }
+  return std::min(sealed_at_ + heartbeat, horizons_moved_at_ + horizon_interval());
+}
+
+double Sequencer::LogShareUsed(const Cut& since) const {
+  return reserve_.LogShareUsed(writer_.next_slot().value - since.slot.value);
+}
+
+Duration Sequencer::horizon_interval() const {
+  const Duration interval = state_.settings.checkpoint_interval;
+  return reserve_.full() ? std::min(interval, kFullHorizonInterval) : interval;
+}
+
+void Sequencer::Seal() {
+  sealed_at_ = Now();
+  FollowWallClocks();
+  open_.closed = clock_.Next();
+  const Instant closed_at = Now();
+  if (state_.added->store_full != reserve_.full()) {
+    state_.added->store_full = reserve_.full();
+    state_changed_ = true;
+    cuts_since_full_ = 0;
+    cut_wanted_ |= reserve_.full();
+  }
+  MarkCut(*views_.Load());
+  if (std::exchange(state_changed_, false)) open_.state = state_;
+
+  const Bytes encoded = Encode(open_);
+  in_flight_.emplace_back(std::exchange(open_, {}), closed_at);
+  in_flight_bytes_ += encoded.size();
+  open_bytes_ = 0;
+  if (successor_) {
+    sealed_last_ = true;
+    handlers_.on_handover();
+    writer_.HandOver(encoded, *successor_);
+  } else {
+    writer_.Append(encoded, state_.settings.lease);
+  }
+}
+
+void Sequencer::FollowWallClocks() {
+  if (sealed_at_ - followed_at_ < kClockCheckInterval) return;
+  followed_at_ = sealed_at_;
+  const Timestamp now = clock_.Read().ts;
+  std::vector<ClockLead> leads = census_.clock_leads(now);
+  nodes_ = std::ssize(leads);
+  // Fewer than three clocks cannot outvote a wrong one.
+  if (const auto date = StoreDate(store_); date && nodes_ < 3) {
+    leads.push_back({*date - now, *date - now});
+  }
+  state_changed_ |= clock_.Follow(std::move(leads), census_.settled(), state_);
+}
+
+void Sequencer::MarkCut(const View& view) {
+  const bool overfull = cuts_in_flight_ == 0 && !open_.verdicts.empty() &&
+                        view.generations.back()->bytes() >= tuning_.generation_bytes;
+  if (sealed_at_ >= horizons_moved_at_ + horizon_interval() || overfull || cut_wanted_) {
+    horizons_moved_at_ = sealed_at_;
+    AdvanceHorizons(open_.closed, state_);
+    Timestamp oldest_open = census_.holds().oldest_blob_ticket;
+    // A ticket from before a step only looks old (F7).
+    const Timestamp overdue = open_.closed.ts - tuning_.ticket_patience;
+    if (overdue >= state_.last_step_ts) oldest_open = std::max(oldest_open, overdue);
+    state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
+    state_changed_ = true;
+    if (!overfull && !cut_wanted_ && !IsWorthCutting(view)) return;
+    ++cuts_since_full_;
+    open_.cut = view.generations.size() + cuts_in_flight_ < kMaxGenerations;
+    cut_wanted_ = !open_.cut;
+    cuts_in_flight_ += open_.cut ? 1 : 0;
+  }
+}
+
+// Each checkpoint leaves a root for ever, so a full store gets only those that free something.
+bool Sequencer::IsWorthCutting(const View& view) const {
+  // The second condemns the blobs of the writes that were refused at first.
+  if (!reserve_.full() || cuts_since_full_ < 2) return true;
+  if (view.generations.size() > 1 || cuts_in_flight_ > 0) return false;
+  const Cut& last = *view.last_cut;
+  const Tree& tree = view.checkpoint->manifest().tree;
+  return LogShareUsed(last) > 0.5 ||
+         (view.generations.back()->sizes().flushed > 0 && state_.horizon > last.time.ts) ||
+         GarbageBytes(tree, state_) > GarbageBytes(tree, last.state);
+}
+
+void Sequencer::OnConfirmed(const Confirmation& confirmation) {
+  create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
+  const auto& [batch, closed_at] = in_flight_.front();
+  handlers_.on_confirmed(confirmation, batch.closed, closed_at);
+  const auto& part = std::get<BatchPart>(confirmation.record.body);
+  in_flight_bytes_ -= part.bytes.size();
+  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  if (part.last) {
+    for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
+    cuts_in_flight_ -= batch.cut ? 1 : 0;
+    in_flight_.pop_front();
+  }
+  if (confirmation.record.handover) ending_ = "it handed over";
+  Wake();
+}
+
+}  // namespace varve

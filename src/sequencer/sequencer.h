@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/async.h"
+#include "layers/view_cell.h"
+#include "sequencer/admission.h"
+#include "sequencer/census.h"
+#include "sequencer/cluster_clock.h"
+#include "sequencer/judge.h"
+#include "sequencer/reserve.h"
+#include "sequencer/throttle.h"
+#include "flow/tuning.h"
+#include "log/log_writer.h"
+
+namespace varve {
+
+// Puts one epoch's commands in order: it has each judged, gathers the verdicts into batches, marks
+// cuts, and keeps the lease alive with empty batches.
+class Sequencer {
+ public:
+  struct Handlers {
+    // Must apply the record and publish the View. `closed` is its batch's time, as the clock
+    // gave it at `closed_at`.
+    std::function<void(const Confirmation&, ClusterTime closed, Instant closed_at)> on_confirmed;
+    // Must stop all use of the lease.
+    std::function<void()> on_handover;
+  };
+
+  // The newest View must have applied the fence just before `first`.
+  Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
+            const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
+            Handlers handlers);
+
+  // Runs until the epoch is over, and says why it is.
+  Task<std::string> Run();
+
+  // Its verdict will be in the log, unless the epoch ends first.
+  void Propose(Proposal proposal);
+  // Commits a checkpoint with the next batch.
+  void Announce(CheckpointRef checkpoint);
+  // Makes the next batch the last. An empty name lets any node take over.
+  void HandOver(std::string successor);
+  // Until Release, nothing is confirmed and no handover is written. Refused once one is due.
+  bool Hold();
+  void Release();
+  // Whether no verdict awaits its confirmation.
+  bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
+  // Call after a pickup, which may have made room in ingest, and when the reserve changes.
+  void OnLayersChanged();
+
+ private:
+  void Wake() { wake_.Notify(); }
+  Result<Receipt> Administer(const Command& command);
+  // Judges the commits that may go now, and says when the throttle will let more go.
+  Instant Admit();
+  void AddVerdict(Verdict verdict);
+  Instant SealTime() const;
+  void Seal();
+  void FollowWallClocks();
+  double LogShareUsed(const Cut& since) const;
+  // How often the horizons move.
+  Duration horizon_interval() const;
+  void MarkCut(const View& view);
+  bool IsWorthCutting(const View& view) const;
+  void OnConfirmed(const Confirmation& confirmation);
+
+  const Store& store_;
+  const ViewCell& views_;
+  const Census& census_;
+  Reserve& reserve_;
+  const Tuning& tuning_;
+  const Epoch epoch_;
+  Handlers handlers_;
+
+  ClusterClock clock_;
+  ClusterState state_;  // As sequenced: ahead of the View's.
+  bool state_changed_ = false;
+  Judge judge_;
+  Throttle throttle_;
+
+  Batch open_;
+  size_t open_bytes_ = 0;
+  std::deque<std::pair<Batch, Instant>> in_flight_;  // With when each was closed.
+  size_t in_flight_bytes_ = 0;
+  Instant sealed_at_ = kLongAgo;
+  int64_t nodes_ = 1;
+  Duration create_time_{};  // A moving average.
+  Instant followed_at_ = kLongAgo;
+  Instant horizons_moved_at_ = kLongAgo;
+  bool cut_wanted_ = false;
+  size_t cuts_in_flight_ = 0;
+  int64_t cuts_since_full_ = 0;
+
+  std::optional<std::string> successor_;
+  bool sealed_last_ = false;
+  std::optional<std::string> ending_;
+  Signal wake_;
+  Admission admission_;
+  LogWriter writer_;
+};
+
+}  // namespace varve

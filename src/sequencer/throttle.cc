@@ -1,0 +1,32 @@
+#include "sequencer/throttle.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/executor.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter throttled_time(
+    "throttled_microseconds",
+    "Time for which this node has slowed writes as leader, to let a flush catch up");
+
+// Well within a write's deadline, whatever the guess.
+constexpr Duration kLongestPause = 250ms;
+
+}  // namespace
+
+void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
+  const size_t room = limit_bytes_ - std::min(view.ingest_bytes(), limit_bytes_ - 1);
+  if (bytes == 0 || view.generations.size() == 1 || room >= slow_room_bytes_) return;
+  PROBE("sequencer.throttled");
+  const Duration flushing = now - view.generations[1]->after_ts();
+  const double share = static_cast<double>(bytes) / static_cast<double>(std::max(room, bytes));
+  const Duration pause = std::min(std::chrono::ceil<Duration>(2 * flushing * share), kLongestPause);
+  throttled_time.Add(pause / 1us);
+  open_at_ = Now() + pause;
+}
+
+}  // namespace varve

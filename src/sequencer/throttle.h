@@ -1,0 +1,36 @@
+#pragma once
+
+#include "layers/view.h"
+#include "flow/tuning.h"
+
+namespace varve {
+
+// Slows commits as ingest nears its limit, so that they seldom meet the limit itself and time out
+// there (W7). Nobody knows when the flush will end, so it spreads the room that is left over twice
+// the time that the flush has taken so far. The room then halves each time that time quadruples.
+class Throttle {
+ public:
+  explicit Throttle(const Tuning& tuning)
+      : limit_bytes_(tuning.ingest_bytes),
+        slow_room_bytes_((tuning.ingest_bytes - tuning.generation_bytes) / 2) {}
+
+  // Whether ingest has no room at all, until a pickup.
+  bool IsFull(const View& view) const {
+    return view.generations.size() > 1 && view.ingest_bytes() >= limit_bytes_;
+  }
+
+  // No commit should be admitted before this.
+  Instant open_at() const { return open_at_; }
+
+  // Accounts for commits of this size, admitted when the cluster's clock said `now`.
+  void Charge(size_t bytes, const View& view, Timestamp now);
+  // A pickup may have made room.
+  void Reset() { open_at_ = kLongAgo; }
+
+ private:
+  size_t limit_bytes_;
+  size_t slow_room_bytes_;
+  Instant open_at_ = kLongAgo;
+};
+
+}  // namespace varve

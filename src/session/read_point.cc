@@ -1,0 +1,82 @@
+#include "session/read_point.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/hooks.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+// Short enough to need no allocation: most LATEST reads meet it once.
+Error NotYet() { return {ErrorCode::kNotYet, "not yet"}; }
+
+// Waits while the node has been in touch within kMaxLag, and refuses after that.
+Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
+  if (view.damage) return *view.damage;
+  const Duration lag = Elapsed(std::max(in_touch_at, request.node_started), now);
+  if (lag <= kMaxLag) return NotYet();
+  PROBE("read.lagging");
+  return MakeError(ErrorCode::kLagging,
+                   "this node has not been current with a leader for {} ms, and the limit is {} "
+                   "ms. Try another node, or an older timestamp",
+                   lag / 1ms, kMaxLag / 1ms);
+}
+
+Error DoubtfulDate(Timestamp date, TimeSpan doubtful) {
+  const char* const why = doubtful.until == Timestamp::Max()
+                              ? "is ahead of the machines' clocks"
+                              : "was off the machines' clocks at that date";
+  return MakeError(ErrorCode::kInvalid,
+                   "the cluster's clock {}, so timestamp {} may not be the state at that date. "
+                   "Give a timestamp, or an age such as -30s",
+                   why, date);
+}
+
+// Until a leader has spoken to this node, only a log that is growing tells the time. A fence alone
+// does not: the batch before it is as old as the failover was long.
+std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
+  if (view.freshness.clock) {
+    return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
+  }
+  const bool leader_has_written = view.last_cut->leadership.epoch == view.leadership->epoch;
+  if (view.Lag(now) > kMaxLag || !leader_has_written) return std::nullopt;
+  return view.applied_ts() + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
+}
+
+}  // namespace
+
+Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now) {
+  const Freshness& freshness = view.freshness;
+  const bool is_latest = now < freshness.lease_until ||
+                         request.arrived < std::max(freshness.vouched_at, freshness.lull_until);
+  Timestamp ts = request.when.ts;
+  switch (request.when.kind) {
+    case When::Kind::kLatest:
+      if (is_latest) return view.applied_ts();
+      return WaitOrRefuse(request, view, freshness.vouched_at, now);
+    case When::Kind::kRecent:
+      if (view.Lag(now) <= kMaxLag || PLANTED_BUG("lag_ignored")) return view.applied_ts();
+      return WaitOrRefuse(request, view, freshness.fresh_at, now);
+    case When::Kind::kAgo:
+      if (const std::optional<Timestamp> clock = ClockAtArrival(request, view, now)) {
+        ts = request.aged_ts = std::min(request.aged_ts, *clock - request.when.ago);
+        break;
+      }
+      return WaitOrRefuse(request, view, freshness.fresh_at, now);
+    case When::Kind::kAt:
+      if (request.when.is_date && view.state->added->doubtful_dates.Contains(ts)) {
+        return DoubtfulDate(ts, view.state->added->doubtful_dates);
+      }
+      break;
+  }
+  if (ts <= view.applied_ts()) return ts;
+  // A View that is older than the request may lack a step of the clock.
+  if (const Timestamp clock = view.EstimateTime(now).ts; ts > clock + kMaxFuture && is_latest) {
+    return TooNew(ts, clock);
+  }
+  return WaitOrRefuse(request, view, freshness.fresh_at, now);
+}
+
+}  // namespace varve

@@ -1,0 +1,141 @@
+#include "session/write_pipeline.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+#include "base/limits.h"
+#include "cluster/context/context.h"
+
+namespace varve {
+namespace {
+
+// After this, the leader does the lookup.
+constexpr Duration kLookupPatience = 1s;
+// An upload that starts with less of its write's time left would probably be wasted.
+constexpr Duration kUploadAndCommitTime = 1500ms;
+
+// The size from which this commit's values go to a blob.
+size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
+  const bool bulky = proposal.bytes() > node.tuning.inline_commit_bytes;
+  return std::max(kNeverSeparatedBytes + 1,
+                  bulky ? node.environment.storage.tuning.large_value_bytes / 4
+                        : node.environment.storage.tuning.large_value_bytes);
+}
+
+// A node that lags may only be replaying a time when it was.
+bool KnowsStoreIsFull(const View& view) {
+  return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
+}
+
+}  // namespace
+
+Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until) {
+  if (const Status valid = Validate(command); !valid.ok()) {
+    return Future<Result<Receipt>>::Ready(valid.error());
+  }
+  return Start(tasks_, Write(std::move(command), awaited_until));
+}
+
+Task<> WritePipeline::Drain() {
+  while (!idle()) co_await drained_.Wait();
+}
+
+Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until) {
+  const Instant now = Now();
+  const absl::Cleanup answered = [this, place = unanswered_.Add(now, awaited_until)] {
+    unanswered_.Remove(place);
+    if (idle()) drained_.Notify();
+  };
+  Turn& turn = turns_.emplace_back();
+  NodeShared& node = gateway_.shared();
+  Submission submission{.proposal = {.session = session_, .command = std::move(command)},
+                        .arrived = arrived_.value_or(now)};
+  Proposal& proposal = submission.proposal;
+  // Its turn comes only after the writes before it.
+  const Instant turn_deadline = unanswered_.size() > 1
+                                    ? std::max(last_deadline_, now + kRequestTimeout)
+                                    : now + kRequestTimeout;
+  const Duration transfer = TransferTime(proposal.bytes());
+  submission.deadline = turn.latest = last_deadline_ =
+      std::min(turn_deadline + transfer, now + kTransferTimeout);
+  turn.allowed = kRequestTimeout + transfer;
+  if (turns_.size() == 1) turn.began = now;
+
+  std::optional<OpenTickets::Hold> ticket;
+  Status prepared = kOk;
+  if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
+    // An empty commit stands in for reads.
+    submission.surplus = unanswered_.surplus() && !commit->ops.empty();
+    if (!commit->token.empty()) proposal.fingerprint = Fingerprint(*commit);
+    const size_t threshold = SeparationThreshold(proposal, node);
+    const bool uploads = std::ranges::any_of(
+        commit->ops, [&](const Op& op) { return op.value.size() >= threshold; });
+    // An upload, or the leader's refusal in the log, would take room.
+    const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
+    if (uploads && !no_room) {
+      ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
+      prepared = co_await Within(
+          [&turn] { return turn.Deadline(); },
+          Separate(proposal, threshold, submission.deadline - kUploadAndCommitTime));
+      PAUSE_POINT("write.uploaded");
+    }
+    if (prepared.ok() && NeedsEvidence(*commit)) {
+      ReadBudget::Reservation reservation(budget_);
+      Result<Evidence> evidence =
+          co_await Within(std::min(submission.deadline, Now() + kLookupPatience),
+                          reservation.Run([&] { return LookUp(*commit, reservation); }));
+      if (evidence.ok()) proposal.evidence = *std::move(evidence);
+      PAUSE_POINT("write.observed");
+    }
+    // A copy of a write that has committed still gets its receipt.
+    if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
+  }
+
+  const auto answer = submission.answer.future();
+  turn.prepared = true;
+  if (prepared.ok()) turn.submission = std::move(submission);
+  Release();
+  CO_RETURN_IF_ERROR(prepared);
+  co_return co_await answer;
+}
+
+Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {
+  std::vector<std::pair<Op*, Future<Result<BlobPointer>>>> uploads;
+  for (Op& op : std::get<Commit>(proposal.command).ops) {
+    if (op.value.size() >= threshold) {
+      uploads.emplace_back(&op, gateway_.shared().packer->Add(op.value, start_by));
+    }
+  }
+  for (const auto& [op, upload] : uploads) {
+    CO_ASSIGN_OR_RETURN(const BlobPointer pointer, co_await upload);
+    op->value = Encode(pointer);
+    op->separated = true;
+    proposal.ticket = std::min(proposal.ticket.value_or(Timestamp::Max()), pointer.blob.ticket);
+  }
+  co_return kOk;
+}
+
+Task<Result<Evidence>> WritePipeline::LookUp(const Commit& commit,
+                                             ReadBudget::Reservation& reservation) {
+  const size_t lookups =
+      std::ranges::count_if(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+  CO_RETURN_IF_ERROR(
+      reservation.Charge(std::min(lookups, kLookupsInFlight) * ReadBudget::kLookupBytes));
+  co_return co_await Gather(gateway_.TakeView(), commit);
+}
+
+void WritePipeline::Release() {
+  while (!turns_.empty() && turns_.front().prepared) {
+    if (std::optional<Submission>& submission = turns_.front().submission) {
+      submission->deadline = turns_.front().Deadline();
+      gateway_.Submit(*std::move(submission));
+    }
+    turns_.pop_front();
+    if (!turns_.empty()) turns_.front().began = Now();
+  }
+}
+
+}  // namespace varve

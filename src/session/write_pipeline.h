@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <optional>
+
+#include "base/async.h"
+#include "base/read_budget.h"
+#include "cluster/forwarding/forwarder.h"
+#include "session/gateway.h"
+#include "session/pipeline_depth.h"
+
+namespace varve {
+
+// Prepares one connection's commands for the leader: it uploads their large values and gathers
+// their evidence side by side, but lets them go only in the order given (W5).
+class WritePipeline {
+ public:
+  WritePipeline(Gateway& gateway, ReadBudget& budget)
+      : gateway_(gateway), budget_(budget), session_(gateway.NextSessionId()) {}
+
+  // Every command up to the next such call has now reached this process.
+  void MarkArrival(Instant now) { arrived_ = now; }
+  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
+
+  bool idle() const { return unanswered_.size() == 0; }
+  // Waits until every command has its answer.
+  Task<> Drain();
+
+ private:
+  struct Turn {
+    // The writes before it may use less time than they were allowed, and it does not get the rest.
+    Instant Deadline() const { return std::min(latest, std::min(began, Now()) + allowed); }
+
+    Instant latest;
+    Duration allowed{};
+    Instant began = Instant::max();  // When the writes before it had been let go.
+    bool prepared = false;
+    std::optional<Submission> submission;  // Unset if preparing it failed.
+  };
+
+  Task<Result<Receipt>> Write(Command command, Instant awaited_until);
+  Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
+  Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
+  void Release();
+
+  Gateway& gateway_;
+  ReadBudget& budget_;
+  uint64_t session_;
+  std::list<Turn> turns_;
+  std::optional<Instant> arrived_;
+  Instant last_deadline_ = kLongAgo;
+  PipelineDepth unanswered_;
+  Signal drained_;
+  TaskScope tasks_;
+};
+
+}  // namespace varve
