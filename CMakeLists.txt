@@ -1,7 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(varve VERSION 0.1.0 LANGUAGES CXX)
 
-option(VARVE_TESTING "Build the tests, with pause points, probes and planted bugs" OFF)
+option(VARVE_TESTING "Build the tests, with pause points, marked branches and planted bugs" OFF)
 option(VARVE_PEERS "Build the load generator that bench/compare uses" OFF)
 set(VARVE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize")
 

@@ -57,7 +57,7 @@ fuzz: configure-fuzz
 
 lint: packages-lint packages-test
 	cmake --preset check -DVARVE_PEERS=ON --log-level=WARNING
-	cmake --build --preset check --target sim/probes.inc
+	cmake --build --preset check --target sim/branches.inc
 	JOBS=$(JOBS) scripts/lint
 
 deb: all packages-deb

@@ -8,27 +8,27 @@ target_link_libraries(varve_sim PUBLIC varve_sim_world varve_session)
 
 # The real stores, the disk cache and the server do not run in the simulator.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB_RECURSE probed_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/*
+file(GLOB_RECURSE simulated_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/*
      ${src}/table/* ${src}/layers/* ${src}/log/* ${src}/proposal/* ${src}/compaction/*
      ${src}/sequencer/* ${src}/cluster/* ${src}/session/*)
-list(FILTER probed_sources EXCLUDE REGEX /cache/disk/)
+list(FILTER simulated_sources EXCLUDE REGEX /cache/disk/)
 add_custom_command(
-  OUTPUT probes.inc
-  COMMAND ${CMAKE_COMMAND} "-DSOURCES=${probed_sources}" -DOUTPUT=probes.inc
-          -P ${CMAKE_CURRENT_SOURCE_DIR}/probes.cmake
-  DEPENDS ${probed_sources} probes.cmake
+  OUTPUT branches.inc
+  COMMAND ${CMAKE_COMMAND} "-DSOURCES=${simulated_sources}" -DOUTPUT=branches.inc
+          -P ${CMAKE_CURRENT_SOURCE_DIR}/branches.cmake
+  DEPENDS ${simulated_sources} branches.cmake
   VERBATIM)
 
 file(GLOB run_sources CONFIGURE_DEPENDS run/*.cc)
-add_executable(varve-sim ${run_sources} probes.inc)
+add_executable(varve-sim ${run_sources} branches.inc)
 target_include_directories(varve-sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(varve-sim PRIVATE varve_sim CLI11::CLI11)
 
-# A sanitizer leaves time for too few seeds to reach every probe.
+# A sanitizer leaves time for too few seeds to reach every marked branch.
 if(VARVE_SANITIZE)
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 200)
 else()
-  add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-probes)
+  add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
   add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
 endif()
 set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)

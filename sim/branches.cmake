@@ -1,8 +1,8 @@
-# Writes to OUTPUT the name of each PROBE in SOURCES.
+# Writes to OUTPUT the name of each branch that REACHED marks in SOURCES.
 set(names "")
 foreach(source IN LISTS SOURCES)
   file(READ ${source} text)
-  string(REGEX MATCHALL "PROBE\\([^;]+" calls "${text}")
+  string(REGEX MATCHALL "REACHED\\([^;]+" calls "${text}")
   string(REGEX MATCHALL "\"[a-z_.]+\"" found "${calls}")
   list(APPEND names ${found})
 endforeach()

@@ -3,8 +3,8 @@
 #include <deque>
 #include <memory>
 
-#include "layers/snapshot.h"
 #include "compaction/jobs.h"
+#include "layers/snapshot.h"
 
 namespace varve::bench {
 

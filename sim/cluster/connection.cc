@@ -7,7 +7,7 @@ namespace varve::sim {
 struct Connection::Socket {
   std::vector<Request> requests;
   Signal readable;
-  Promise<Unit> hung_up;
+  Promise<Done> hung_up;
 };
 
 Connection::Connection(Machine& machine) : machine_(machine) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cache/cache.h"
-#include "layers/cluster_state.h"
 #include "flow/tuning.h"
+#include "layers/cluster_state.h"
 #include "sim/cluster/sim_hooks.h"
 #include "sim/world/sim_network.h"
 #include "sim/world/sim_store.h"

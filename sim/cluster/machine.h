@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "session/gateway.h"
 #include "cluster/node.h"
+#include "session/gateway.h"
 #include "sim/cluster/deployment.h"
 #include "sim/world/sim_disk.h"
 

@@ -4,7 +4,7 @@
 
 namespace varve::sim {
 
-Future<Unit> SimHooks::Pause(std::string_view point) {
+Future<Done> SimHooks::Pause(std::string_view point) {
   Process& process = Process::Current();
   for (sim::Pause* pause : pauses_) {
     if (pause->point_ != point || pause->parked_ == pause->limit_) continue;
@@ -15,12 +15,12 @@ Future<Unit> SimHooks::Pause(std::string_view point) {
   }
   const Duration stall = stall_ ? stall_(process) : 0s;
   if (stall > 0s && watcher_) watcher_(process, point, stall);
-  return stall > 0s ? Sleep(stall) : Future<Unit>::Ready({});
+  return stall > 0s ? Sleep(stall) : Future<Done>::Ready({});
 }
 
-void SimHooks::Probe(std::string_view name) {
-  auto found = probes_.find(name);
-  if (found == probes_.end()) found = probes_.emplace(name, 0).first;
+void SimHooks::Reached(std::string_view name) {
+  auto found = branches_.find(name);
+  if (found == branches_.end()) found = branches_.emplace(name, 0).first;
   ++found->second;
 }
 

@@ -13,19 +13,19 @@ namespace varve::sim {
 
 class Pause;
 
-// Counts probes and serves pause points, for as long as it lives.
+// Counts marked branches and serves pause points, for as long as it lives.
 class SimHooks : public Hooks {
  public:
-  using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
+  using BranchCounts = std::map<std::string, uint64_t, std::less<>>;
   using StallWatcher = std::function<void(Process&, std::string_view point, Duration stall)>;
 
   explicit SimHooks(World& world) : world_(world) { installed = this; }
   ~SimHooks() override { installed = nullptr; }
 
-  Future<Unit> Pause(std::string_view point) override;
-  void Probe(std::string_view name) override;
+  Future<Done> Pause(std::string_view point) override;
+  void Reached(std::string_view name) override;
 
-  const ProbeCounts& probes() const { return probes_; }
+  const BranchCounts& branches() const { return branches_; }
   // `stall` says how long to hold each task that no Pause object parks.
   void SetStalls(std::function<Duration(Process&)> stall) { stall_ = std::move(stall); }
   // `watcher` is told of each task that is so held.
@@ -38,7 +38,7 @@ class SimHooks : public Hooks {
   std::list<sim::Pause*> pauses_;
   std::function<Duration(Process&)> stall_;
   StallWatcher watcher_;
-  ProbeCounts probes_;
+  BranchCounts branches_;
 };
 
 // Parks the first `limit` tasks that reach a pause point, on the named node or on any. Declare it

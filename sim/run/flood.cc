@@ -58,7 +58,7 @@ Task<> Flood::KeepOneInFlight(Client& client) {
   co_await Sleep(1s);
   while (stage_.world().now() < stage_.plan.duration) {
     // Or a node that is not overloaded would commit thousands.
-    const Future<Unit> rested = Sleep(2s);
+    const Future<Done> rested = Sleep(2s);
     if (!client.connected()) client.MoveTo(stage_.AnyMachine());
     if (client.connected()) co_await client.Send(AnyWrite(client));
     co_await rested;

@@ -78,7 +78,7 @@ struct CheckpointCall {
 
 struct StepDownCall {
   std::string successor;
-  Unit answer;
+  Done answer;
 };
 
 using Call = std::variant<CommitCall, AdminCall, GetCall, RangeCall, HashCall, HistoryCall,

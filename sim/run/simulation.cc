@@ -91,7 +91,7 @@ RunReport Simulate(uint64_t seed, size_t nodes) {
     }
   }
   return {history.violations, stage.world().trace(),
-          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().probes(),
+          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().branches(),
           errors};
 }
 

@@ -22,7 +22,7 @@ struct RunReport {
   std::vector<std::string> violations;
   uint64_t trace = 0;
   Totals totals;
-  SimHooks::ProbeCounts probes;
+  SimHooks::BranchCounts branches;
   ErrorTally errors;
 };
 

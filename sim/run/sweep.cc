@@ -19,8 +19,8 @@ namespace varve::sim {
 namespace {
 
 // Written by sim/branches.cmake.
-constexpr auto kProbes = std::to_array<std::string_view>({
-#include "probes.inc"
+constexpr auto kBranches = std::to_array<std::string_view>({
+#include "branches.inc"
 });
 
 constexpr rlim_t kCpuSecondsPerNode = 20;
@@ -29,7 +29,7 @@ constexpr int kViolationStatus = 3;
 // In memory that the seeds' processes share.
 struct Tally {
   Totals totals;
-  std::array<uint64_t, std::size(kProbes)> seeds_by_probe;
+  std::array<uint64_t, std::size(kBranches)> seeds_by_branch;
   ErrorTally errors;
 };
 
@@ -37,8 +37,8 @@ void Add(Tally& tally, const RunReport& report) {
   boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<Totals>>>([&](auto i) {
     std::atomic_ref(boost::pfr::get<i>(tally.totals)) += boost::pfr::get<i>(report.totals);
   });
-  for (size_t i = 0; i < std::size(kProbes); ++i) {
-    if (report.probes.contains(kProbes[i])) ++std::atomic_ref(tally.seeds_by_probe.at(i));
+  for (size_t i = 0; i < std::size(kBranches); ++i) {
+    if (report.branches.contains(kBranches[i])) ++std::atomic_ref(tally.seeds_by_branch.at(i));
   }
   tally.errors.AddAtomically(report.errors);
 }
@@ -70,12 +70,12 @@ bool Reap(std::map<pid_t, uint64_t>& running) {
   return status == 0;
 }
 
-bool AllProbesFired(const Tally& tally) {
-  for (size_t i = 0; i < std::size(kProbes); ++i) {
-    const uint64_t seeds = tally.seeds_by_probe.at(i);
-    fmt::print("{:>8} seeds reached {}{}\n", seeds, kProbes[i], seeds == 0 ? "  <- NEVER" : "");
+bool AllBranchesReached(const Tally& tally) {
+  for (size_t i = 0; i < std::size(kBranches); ++i) {
+    const uint64_t seeds = tally.seeds_by_branch.at(i);
+    fmt::print("{:>8} seeds reached {}{}\n", seeds, kBranches[i], seeds == 0 ? "  <- NEVER" : "");
   }
-  return std::ranges::count(tally.seeds_by_probe, 0) == 0;
+  return std::ranges::count(tally.seeds_by_branch, 0) == 0;
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ bool Sweep(const SweepOptions& options) {
   while (!running.empty()) failures += Reap(running) ? 0 : 1;
 
   if (options.show_excuses) tally.errors.Print();
-  const bool covered = !options.require_probes || AllProbesFired(tally);
+  const bool covered = !options.require_branches || AllBranchesReached(tally);
   const Totals& totals = tally.totals;
   fmt::print(
       "{} seeds, {} failed: {} requests, {} commits, {} faults, {} epochs, {} checkpoints, "

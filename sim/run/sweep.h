@@ -12,8 +12,8 @@ struct SweepOptions {
   size_t jobs = 1;
   // Seeds that this divides run twice, and must leave the same trace.
   uint64_t replay_every = 16;
-  // Fail unless every probe that the simulator can reach fires.
-  bool require_probes = false;
+  // Fail unless every marked branch of the simulated code is reached.
+  bool require_branches = false;
   // Print what excused each kind of error.
   bool show_excuses = false;
   size_t most_failures = 20;

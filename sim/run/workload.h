@@ -24,7 +24,7 @@ class Workload {
   // Null if the call failed, or the client lost patience and moved to another node.
   Task<const Operation*> Try(Client& client, Call call);
   Task<const Operation*> Await(Client& client, Future<const Operation*> answer);
-  Future<Unit> Think() { return Sleep(random_.Between(0s, stage_.plan.think)); }
+  Future<Done> Think() { return Sleep(random_.Between(0s, stage_.plan.think)); }
   Task<> ScanAt(Client& client, When when);
 
   Task<> Read(Client& client);

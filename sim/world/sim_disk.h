@@ -32,7 +32,7 @@ class SimDisk : public UnitStore {
     while (bytes_ > budget_) Erase(units_.begin());
   }
 
-  Future<Unit> Written() override { return Answer(Unit()); }
+  Future<Done> Written() override { return Answer(Done()); }
 
   void Discard(const Piece& unit) override {
     if (const auto found = Find(unit); found != units_.end()) Erase(found);

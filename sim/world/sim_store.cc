@@ -31,7 +31,7 @@ class SimStore::Client : public Store {
 
   Future<Status> Create(std::string name, Bytes bytes, Lane /*lane*/) override {
     store_.world_.Note(Checksum(bytes.view()));
-    return store_.Submit<Unit>(store_.Admit(process_, StoreOp::kCreate, {name}),
+    return store_.Submit<Done>(store_.Admit(process_, StoreOp::kCreate, {name}),
                                [&store = store_, name, bytes](Request& request) {
                                  return store.Create(request, name, bytes);
                                });
@@ -51,7 +51,7 @@ class SimStore::Client : public Store {
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {
-    return store_.Submit<Unit>(store_.Admit(process_, StoreOp::kDelete, names),
+    return store_.Submit<Done>(store_.Admit(process_, StoreOp::kDelete, names),
                                [&store = store_, names](Request&) { return store.Delete(names); });
   }
 
@@ -129,12 +129,12 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
   std::ignore = co_await effect(request);
 }
 
-Future<Unit> SimStore::Hold(Request& request) {
+Future<Done> SimStore::Hold(Request& request) {
   if (request.trap_released) return std::move(*request.trap_released);
   return Sleep(world_.random().Spread(1ms, conditions_.longest_hold));
 }
 
-Future<Unit> SimStore::Travel(size_t bytes) {
+Future<Done> SimStore::Travel(size_t bytes) {
   return Sleep(world_.random().Between(conditions_.least_latency, conditions_.most_latency) / 2 +
                Duration(bytes * 1'000'000 / conditions_.bytes_per_second));
 }

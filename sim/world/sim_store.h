@@ -123,7 +123,7 @@ class SimStore {
   struct Request {
     const Process* client = nullptr;
     Fate fate = Fate::kNormal;
-    std::optional<Future<Unit>> trap_released;
+    std::optional<Future<Done>> trap_released;
   };
 
   Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);
@@ -131,8 +131,8 @@ class SimStore {
   Future<Result<T>> Submit(Request request, Effect effect);
   template <typename T, typename Effect>
   Task<> Serve(Request request, Effect effect, Promise<Result<T>> reply);
-  Future<Unit> Hold(Request& request);
-  Future<Unit> Travel(size_t bytes = 0);
+  Future<Done> Hold(Request& request);
+  Future<Done> Travel(size_t bytes = 0);
 
   Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);

@@ -52,8 +52,8 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
   const Result<ClusterId> found = co_await LoadBackupId(store);
   if (found.ok()) {
     // It may have changed since the last backup. If it is full, this backup's sweep may free room.
-    const Status probed = co_await ProbeStore(store);
-    if (!probed.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(probed);
+    const Status tried = co_await TryOutStore(store);
+    if (!tried.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(tried);
   }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
   const Result<Identity> cluster = co_await LoadIdentity(store);
@@ -64,7 +64,7 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
   }
   if (!cluster.Is(ErrorCode::kNotFound)) co_return cluster.error();
 
-  CO_RETURN_IF_ERROR(co_await ProbeStore(store));
+  CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   const ClusterId id{Executor::Current().Random()};
   CO_RETURN_IF_ERROR(co_await CreateExactly(store, std::string(kBackupIdName),
                                             Seal({}, kBackupIdName, id), Lane::kClient, 10s));

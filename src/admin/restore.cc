@@ -93,9 +93,9 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts,
     co_return MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}", at,
                         fmt::join(source.timestamps, ", "));
   }
-  // The probe writes, so it must not run in a store that holds something else.
+  // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
-  CO_RETURN_IF_ERROR(co_await ProbeStore(store));
+  CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
   CO_RETURN_IF_ERROR(co_await SaveOrigin(store, identity.id, {source.storage.get().cluster, at}));
 

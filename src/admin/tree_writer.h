@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/async.h"
+#include "compaction/tree_edit.h"
 #include "layers/arena.h"
 #include "layers/checkpoint.h"
-#include "compaction/tree_edit.h"
 #include "net/event_loop.h"
 #include "table/row.h"
 

@@ -15,12 +15,12 @@
 
 namespace varve {
 
-inline Future<Unit> SleepUntil(Instant when) { return Promise<Unit>().future().OrAt(when, {}); }
-inline Future<Unit> Sleep(Duration duration) { return SleepUntil(Now() + duration); }
+inline Future<Done> SleepUntil(Instant when) { return Promise<Done>().future().OrAt(when, {}); }
+inline Future<Done> Sleep(Duration duration) { return SleepUntil(Now() + duration); }
 
 // Lets the work that is already posted to this executor run first.
-inline Future<Unit> Yield() {
-  const Promise<Unit> promise;
+inline Future<Done> Yield() {
+  const Promise<Done> promise;
   Executor::Current().Post([promise] { promise.Set({}); });
   return promise.future();
 }
@@ -38,7 +38,7 @@ Task<> CallAndForward(Function function, Promise<T> promise) {
 }
 
 template <typename T>
-Task<> Keep(Task<T> task, std::optional<T>& result, const std::optional<Promise<Unit>>& done) {
+Task<> Keep(Task<T> task, std::optional<T>& result, const std::optional<Promise<Done>>& done) {
   result.emplace(co_await task);
   if (done) done->Set({});
 }
@@ -73,7 +73,7 @@ inline Error TimedOut() {
 template <typename T, std::invocable Deadline>
 Task<Result<T>> Within(Deadline deadline, Task<Result<T>> task) {
   std::optional<Result<T>> result;
-  std::optional<Promise<Unit>> done;
+  std::optional<Promise<Done>> done;
   TaskScope scope;
   scope.Spawn(internal::Keep(std::move(task), result, done));
   while (!result) {
@@ -93,10 +93,10 @@ Task<Result<T>> Within(Instant deadline, Task<Result<T>> task) {
 // Wakes the tasks of one thread when something that they watch may have changed.
 class Signal {
  public:
-  Future<Unit> Wait() { return state_->waiters.emplace_back().future(); }
+  Future<Done> Wait() { return state_->waiters.emplace_back().future(); }
 
   // For a signal with one waiter, which waits again and again. The waits share one timer.
-  Future<Unit> WaitUntil(Instant deadline) {
+  Future<Done> WaitUntil(Instant deadline) {
     state_->waiters.clear();
     state_->deadline = deadline;
     Arm(state_);
@@ -108,12 +108,12 @@ class Signal {
  private:
   struct State {
     void Notify() {
-      for (const Promise<Unit>& waiter : waiters) waiter.Set({});
+      for (const Promise<Done>& waiter : waiters) waiter.Set({});
       waiters.clear();
       deadline = Instant::max();
     }
 
-    std::vector<Promise<Unit>> waiters;
+    std::vector<Promise<Done>> waiters;
     Instant deadline = Instant::max();
     Instant armed = Instant::max();
   };
@@ -138,7 +138,7 @@ class Backoff {
  public:
   Backoff(Duration first, Duration longest) : next_(first), longest_(longest) {}
 
-  Future<Unit> Wait() {
+  Future<Done> Wait() {
     const Duration pause = std::exchange(next_, std::min(2 * next_, longest_));
     return Sleep(pause / 2 + Jitter(pause / 2));
   }

@@ -16,8 +16,8 @@ class Hooks {
   virtual ~Hooks() = default;
 
   // The task that reached the pause point goes on when the future is ready.
-  virtual Future<Unit> Pause(std::string_view point) = 0;
-  virtual void Probe(std::string_view name) = 0;
+  virtual Future<Done> Pause(std::string_view point) = 0;
+  virtual void Reached(std::string_view name) = 0;
 
   static inline Hooks* installed = nullptr;
 };
@@ -32,15 +32,16 @@ bool IsPlanted(std::string_view bug);
   do {                                                                               \
     if (::varve::Hooks::installed) co_await ::varve::Hooks::installed->Pause(point); \
   } while (false)
-// Counts a rare branch, so that a sweep can show that it was taken.
-#define PROBE(name) (::varve::Hooks::installed ? ::varve::Hooks::installed->Probe(name) : void())
+// Marks and counts a rare branch, so that a sweep can show that it was taken.
+#define REACHED(name) \
+  (::varve::Hooks::installed ? ::varve::Hooks::installed->Reached(name) : void())
 // True when a test has switched this bug on, to show that the checks catch it.
 #define PLANTED_BUG(bug) ::varve::IsPlanted(bug)
 
 #else
 
 #define PAUSE_POINT(point) void()
-#define PROBE(name) void()
+#define REACHED(name) void()
 #define PLANTED_BUG(bug) false
 
 #endif

@@ -121,7 +121,7 @@ Task<Status> ReadBudget::Reservation::Wait(Instant deadline) {
   for (bool moving = true; !waiter.admitted && moving && Now() < deadline;) {
     const uint64_t admissions = line.admissions;
     waiter.wake = {};
-    Future<Unit> woken = waiter.wake.future();
+    Future<Done> woken = waiter.wake.future();
     lock.unlock();
     co_await std::move(woken).OrAt(std::min(deadline, Now() + kTransferTimeout), {});
     lock.lock();

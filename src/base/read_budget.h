@@ -94,7 +94,7 @@ class ReadBudget {
   struct Waiter {
     size_t bytes = 0;
     bool admitted = false;
-    Promise<Unit> wake;
+    Promise<Done> wake;
   };
 
   // Reads of one range of sizes, which share some room and are admitted in order.

@@ -81,9 +81,9 @@ class [[nodiscard]] Result {
   std::variant<T, Error> state_;
 };
 
-using Unit = std::monostate;
-using Status = Result<Unit>;
-inline constexpr Unit kOk;
+using Done = std::monostate;
+using Status = Result<Done>;
+inline constexpr Done kOk;
 
 }  // namespace varve
 

@@ -171,9 +171,9 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
 
 Task<> Traffic::Avoid(size_t node) {
   avoided_[node] = true;
-  client::Connection& probe =
+  client::Connection& watcher =
       lanes_.back().spares[std::ranges::find(serving_, node) - serving_.begin()];
-  while (!(co_await probe.Call({"PING"})).ok()) co_await Sleep(200ms);
+  while (!(co_await watcher.Call({"PING"})).ok()) co_await Sleep(200ms);
   avoided_[node] = false;
 }
 

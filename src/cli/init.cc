@@ -27,9 +27,9 @@ Task<Status> Init(Store& store, InitOptions options) {
     fmt::print("{} already holds a cluster, which keeps its settings.\n", options.store.url);
     co_return kOk;
   }
-  // The probe writes, so it must not run in a store that holds something else.
+  // The trial writes, so it must not run in a store that holds something else.
   if (!found.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(found);
-  CO_RETURN_IF_ERROR(co_await ProbeStore(store));
+  CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
   const Settings& settings = options.settings;
   CO_RETURN_IF_ERROR(co_await InitCluster(store, identity, settings));

@@ -38,7 +38,7 @@ Task<HttpReply> Monitor::Page() {
 }
 
 Task<HttpReply> Monitor::ClusterStatus() {
-  Future<Unit> surveyed = surveyed_.Wait();
+  Future<Done> surveyed = surveyed_.Wait();
   if (surveying_.empty()) surveying_.Spawn(Survey());
   co_await surveyed;
   co_return HttpReply{200, report_, "application/json"};

@@ -24,7 +24,7 @@ constexpr Duration kReplayStall = 1s;
 constexpr Duration kLongestReplay = 30s;
 constexpr Duration kReplayCheckInterval = 5ms;
 
-Task<Unit> RetireNode(Node& node) {
+Task<Done> RetireNode(Node& node) {
   co_await node.Retire();
   co_return kOk;
 }
@@ -77,25 +77,25 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
                         Quoted(options_.store.url));
   }
   CO_RETURN_IF_ERROR(identity);
-  const Status probed = co_await ProbeStore(*store_);
-  probed_ = probed.ok();
-  // Only a running node can make room. The store passed a probe when its cluster was made.
-  if (probed.Is(ErrorCode::kFull)) {
-    spdlog::warn("the store is full, and will be probed once it has room: {}",
-                 probed.error().message);
+  const Status tried = co_await TryOutStore(*store_);
+  tried_out_ = tried.ok();
+  // Only a running node can make room. The store passed a trial when its cluster was made.
+  if (tried.Is(ErrorCode::kFull)) {
+    spdlog::warn("the store is full, and will be tried out once it has room: {}",
+                 tried.error().message);
     co_return identity;
   }
-  CO_RETURN_IF_ERROR(probed);
+  CO_RETURN_IF_ERROR(tried);
   co_return identity;
 }
 
-Task<Status> NodeProcess::FinishProbe() {
-  for (Backoff backoff(1s, 5s); !probed_;) {
+Task<Status> NodeProcess::FinishTrial() {
+  for (Backoff backoff(1s, 5s); !tried_out_;) {
     co_await backoff.Wait();
-    const Status probed = co_await ProbeStore(*store_);
-    if (probed.Is(ErrorCode::kInvalid)) co_return probed;
-    probed_ = probed.ok();
-    if (probed_) spdlog::info("the store has passed its probe");
+    const Status tried = co_await TryOutStore(*store_);
+    if (tried.Is(ErrorCode::kInvalid)) co_return tried;
+    tried_out_ = tried.ok();
+    if (tried_out_) spdlog::info("the store has passed its trial");
   }
   co_return kOk;
 }
@@ -133,7 +133,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
-  CO_RETURN_IF_ERROR(co_await OutwaitOutage<Unit>(
+  CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   co_await AwaitReplay(*node_);
 

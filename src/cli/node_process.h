@@ -21,9 +21,9 @@ class NodeProcess {
 
   // Succeeds once clients are served, however long the store is down. It may be cancelled.
   Task<Status> Start(NodePorts ports);
-  // For after Start. If the store was too full for its probe then, probes it once it has room, and
-  // fails if it is unsafe. It may be cancelled.
-  Task<Status> FinishProbe();
+  // For after Start. If the store was too full for its trial then, tries it out once it has room,
+  // and fails if it is unsafe. It may be cancelled.
+  Task<Status> FinishTrial();
   // Hands over leadership, answers what clients have sent, and closes their connections.
   Task<> Drain();
   // Ends all threads. Await it before destroying the process, however far Start got.
@@ -56,7 +56,7 @@ class NodeProcess {
   std::unique_ptr<Cache> cache_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
-  bool probed_ = false;
+  bool tried_out_ = false;
   bool draining_ = false;
 };
 

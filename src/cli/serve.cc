@@ -25,7 +25,7 @@ size_t FitConnections(size_t wanted) {
 
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   Status started = co_await process.Start(std::move(ports));
-  if (started.ok()) started = co_await process.FinishProbe();
+  if (started.ok()) started = co_await process.FinishTrial();
   if (!started.ok()) end.Set(started);
 }
 

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "cluster/leading/checkpoint_watch.h"
 #include "cluster/context/context.h"
 #include "cluster/following/follower.h"
+#include "cluster/leading/checkpoint_watch.h"
 #include "cluster/leading/leader.h"
 
 namespace varve {

@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "base/async.h"
-#include "cluster/replica/environment.h"
 #include "cluster/messages/member.h"
-#include "layers/view.h"
+#include "cluster/replica/environment.h"
 #include "flow/tuning.h"
+#include "layers/view.h"
 
 namespace varve {
 

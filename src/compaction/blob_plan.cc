@@ -113,7 +113,7 @@ bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
 
 void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree) {
   if (blobs.empty()) return;
-  PROBE("blob.drain_started");
+  REACHED("blob.drain_started");
   for (const ObjectId id : blobs) {
     std::ranges::lower_bound(tree.blobs, id, {}, &BlobInfo::id)->draining = true;
   }

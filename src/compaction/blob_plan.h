@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "layers/manifest.h"
 #include "compaction/room.h"
+#include "layers/manifest.h"
 #include "table/storage.h"
 
 namespace varve {

@@ -2,8 +2,8 @@
 #include <span>
 
 #include "base/hooks.h"
-#include "compaction/jobs.h"
 #include "compaction/blob_plan.h"
+#include "compaction/jobs.h"
 #include "compaction/rewriter.h"
 #include "compaction/run_plan.h"
 #include "compaction/slice_plan.h"
@@ -85,7 +85,7 @@ class MergeStep {
   // The part of the last input that lies beyond the slice stays in its run, as it is.
   Task<Result<Tables>> WriteRest(std::span<const TableInfo> inputs, const Slice& slice) {
     if (inputs.empty() || inputs.back().last_key <= slice.last_key) co_return Tables();
-    PROBE("compaction.table_split");
+    REACHED("compaction.table_split");
     co_return co_await rewriter_.Write(
         {space_, NewRunCursor(storage_, inputs.last(1), {slice.last_key, Timestamp{}})});
   }
@@ -127,7 +127,7 @@ Task<Result<TreeEdit>> Compact(Job job) {
 
   for (Run& run : tree.token_runs) {
     if (std::erase_if(run.tables, IsExpired(base.cut.state)) > 0) {
-      PROBE("compaction.tokens_expired");
+      REACHED("compaction.tokens_expired");
     }
   }
   RemoveEmptyRuns(tree.token_runs);

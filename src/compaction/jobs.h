@@ -9,10 +9,10 @@
 
 #include "base/executor.h"
 #include "base/task.h"
-#include "layers/checkpoint.h"
-#include "layers/generation.h"
 #include "compaction/room.h"
 #include "compaction/tree_edit.h"
+#include "layers/checkpoint.h"
+#include "layers/generation.h"
 
 namespace varve {
 

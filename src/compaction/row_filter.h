@@ -25,7 +25,7 @@ class RowFilter {
     if (!keeps_value_at_horizon_ || row.key == settled_key_) return false;
     settled_key_ = row.key;
     if (row.kind != RowKind::kDelete) return true;
-    if (!keeps_delete_at_horizon_) PROBE("compaction.delete_dropped");
+    if (!keeps_delete_at_horizon_) REACHED("compaction.delete_dropped");
     return keeps_delete_at_horizon_;
   }
 

@@ -98,7 +98,7 @@ bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room) {
 }
 
 void StartPurge(std::vector<Run>& runs, Timestamp horizon) {
-  PROBE("compaction.purge_started");
+  REACHED("compaction.purge_started");
   for (Run& run : runs) {
     run.merging = &run != &runs.back();
     for (TableInfo& table : run.tables) table.due |= DeadBytes(table, horizon) > 0;
@@ -116,7 +116,7 @@ void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
     if (sunk[i].tables.empty()) sunk.erase(sunk.begin() + static_cast<ptrdiff_t>(i));
   }
   if (sunk.size() == runs.size()) return;
-  PROBE("compaction.tables_sunk");
+  REACHED("compaction.tables_sunk");
   runs = std::move(sunk);
 }
 

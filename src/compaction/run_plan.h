@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "layers/tree.h"
 #include "compaction/room.h"
+#include "layers/tree.h"
 #include "table/storage.h"
 
 namespace varve {

@@ -3,9 +3,9 @@
 #include <deque>
 #include <vector>
 
-#include "layers/space.h"
 #include "compaction/row_sampler.h"
 #include "compaction/uploader.h"
+#include "layers/space.h"
 #include "table/table_builder.h"
 
 namespace varve {

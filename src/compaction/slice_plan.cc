@@ -49,7 +49,7 @@ void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning) {
     if (moves) lone.insert(placed.table->id);
     if (moves || !placed.upper) target.push_back(*placed.table);
   }
-  if (!lone.empty()) PROBE("compaction.table_moved_whole");
+  if (!lone.empty()) REACHED("compaction.table_moved_whole");
   for (Run& run : merge) {
     std::erase_if(run.tables, [&](const TableInfo& table) { return lone.contains(table.id); });
   }

@@ -92,7 +92,7 @@ void CondemnBlobs(const Manifest& kept, const std::vector<ObjectId>& blobs, Name
     if (id.ticket <= closed) {
       condemned.push_back(ObjectName(ObjectKind::kBlob, id));
     } else {
-      PROBE("sweep.open_ticket_spared");
+      REACHED("sweep.open_ticket_spared");
     }
   }
 }

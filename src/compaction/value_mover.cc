@@ -91,12 +91,12 @@ Task<> ValueMover::Fetch() {
   for (size_t i = 0; i < rows.size(); ++i) {
     HeldRow& row = *rows[i];
     if (values[i].ok()) {
-      if (row.move == Move::kIntoRow) PROBE("blob.value_moved_into_row");
+      if (row.move == Move::kIntoRow) REACHED("blob.value_moved_into_row");
       ledger_.Remove(pointers[i]);
       row.kind = RowKind::kInline;
       row.payload = *std::move(values[i]);
     } else {
-      PROBE("blob.unreadable_value_left");
+      REACHED("blob.unreadable_value_left");
       if (!std::exchange(warned, true)) {
         spdlog::warn("cannot move the value of {}: {}", Quoted(row.key), values[i].error().message);
       }
@@ -112,7 +112,7 @@ Task<Status> ValueMover::Repack() {
   }
   if (size == kBlobHeaderBytes) co_return kOk;
 
-  PROBE("blob.repacked");
+  REACHED("blob.repacked");
   const ObjectId id = uploader_.NewId();
   BlobBuilder builder(uploader_.storage().cluster, id, size);
   for (HeldRow& row : held_) {

@@ -134,7 +134,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
                       steps >= storage.tuning.page_steps || slow;
     // A page ends only between keys, and after at least one, so `next` always advances.
     if (full && steps > 0 && row.key != last_key) {
-      if (rows.count() == 0) PROBE("scan.empty_page");
+      if (rows.count() == 0) REACHED("scan.empty_page");
       page.next = std::move(last_key);
       break;
     }

@@ -30,7 +30,7 @@ Task<> Search::Finish() {
   for (Advance({this}); !over();) {
     const Result<Bytes> block = co_await cache().Load(lookup_.wanted().value(), Block::Decode);
     const bool missing = block.Is(ErrorCode::kNotFound);
-    if (missing) PROBE("snapshot.table_missing");
+    if (missing) REACHED("snapshot.table_missing");
     stopped_ = false;
     if (block.ok()) {
       Feed(block->view());

@@ -37,10 +37,10 @@ void ViewCell::Age(Instant noticed_at, Duration lost) {
 
 void ViewCell::Replace(ViewPtr view, std::unique_lock<std::mutex> lock) {
   view_.swap(view);
-  const std::vector<Promise<Unit>> watchers = std::exchange(watchers_, {});
+  const std::vector<Promise<Done>> watchers = std::exchange(watchers_, {});
   version_.fetch_add(1);
   lock.unlock();
-  for (const Promise<Unit>& watcher : watchers) watcher.Set({});
+  for (const Promise<Done>& watcher : watchers) watcher.Set({});
 }
 
 ViewPtr ViewCell::Load() const {
@@ -48,9 +48,9 @@ ViewPtr ViewCell::Load() const {
   return view_;
 }
 
-Future<Unit> ViewCell::Changed(uint64_t seen) {
+Future<Done> ViewCell::Changed(uint64_t seen) {
   const std::lock_guard lock(mutex_);
-  return version() > seen ? Future<Unit>::Ready({}) : watchers_.emplace_back().future();
+  return version() > seen ? Future<Done>::Ready({}) : watchers_.emplace_back().future();
 }
 
 }  // namespace varve

@@ -24,7 +24,7 @@ class ViewCell {
   // Rises with each View. A Load after this call gives that View or a newer one.
   uint64_t version() const { return version_.load(std::memory_order_acquire); }
   // Ready once the version is past `seen`.
-  Future<Unit> Changed(uint64_t seen);
+  Future<Done> Changed(uint64_t seen);
 
  private:
   struct Freeze {
@@ -38,7 +38,7 @@ class ViewCell {
   mutable std::mutex mutex_;
   std::vector<Freeze> freezes_;  // Oldest first.
   ViewPtr view_;
-  std::vector<Promise<Unit>> watchers_;
+  std::vector<Promise<Done>> watchers_;
   alignas(64) std::atomic<uint64_t> version_ = 0;
 };
 

@@ -40,7 +40,7 @@ std::vector<RowView> RowsOf(const Batch& batch, Space space) {
 Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
   const auto* part = std::get_if<BatchPart>(&record.body);
   if (part == nullptr) {
-    if (!earlier_parts_.empty()) PROBE("log.fence_discards_parts");
+    if (!earlier_parts_.empty()) REACHED("log.fence_discards_parts");
     earlier_parts_ = std::string();
     return std::nullopt;
   }

@@ -21,7 +21,7 @@ Task<Status> SpareFence(Store& store, ClusterId cluster, std::vector<LogPosition
     CO_RETURN_IF_ERROR(object);
     const Result<Record> record = UnsealRecord(cluster, *next, *object);
     if (record.ok() && record->fence() == nullptr) {
-      PROBE("collect.record_past_fence");
+      REACHED("collect.record_past_fence");
       continue;
     }
     next = records.erase(next);

@@ -19,7 +19,7 @@ Task<Error> ExplainAbsence(Store& store) {
   const auto under = [](std::string_view prefix) {
     return [prefix](const ObjectInfo& object) { return object.name.starts_with(prefix); };
   };
-  std::erase_if(objects, under("probes/"));  // A start-up probe may have left them.
+  std::erase_if(objects, under("probes/"));  // A start-up trial may have left them.
   if (objects.empty()) {
     co_return Error{ErrorCode::kNotFound, "the store is empty; make a cluster with `varve init`"};
   }

@@ -50,7 +50,7 @@ void LogWriter::HandOver(const Bytes& batch, std::string successor) {
 void LogWriter::Split(const Bytes& batch, Duration lease) {
   for (size_t offset = 0; offset < batch.size(); offset += options_.record_bytes) {
     const bool last = batch.size() - offset <= options_.record_bytes;
-    if (!last) PROBE("log.batch_split");
+    if (!last) REACHED("log.batch_split");
     waiting_.push_back(
         {.lease = lease, .body = BatchPart{batch.Slice(offset, options_.record_bytes), last}});
   }
@@ -82,7 +82,7 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
   if (options_.background == nullptr || record.bytes() < options_.record_bytes / 2) {
     co_return SealRecord(cluster_, options_.compress ? Compressed(record) : record);
   }
-  PROBE("log.sealed_in_background");
+  REACHED("log.sealed_in_background");
   co_return co_await RunOn(*options_.background, [cluster = cluster_, record] {
     return SealCompressed(cluster, record);
   });
@@ -106,7 +106,7 @@ Task<> LogWriter::Create(Attempt& attempt) {
   const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;
   if (deposed_) co_return;
   if (!created.ok()) {
-    PROBE("log.writer_deposed");
+    REACHED("log.writer_deposed");
     deposed_ = true;
     options_.on_deposed(created.error());
     co_return;

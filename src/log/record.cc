@@ -64,7 +64,7 @@ Record Compressed(Record record) {
     used = ZSTD_compress(out, room, part.bytes.data(), size, kZstdLevel);
   });
   if (ZSTD_isError(used) != 0) return record;
-  PROBE("log.record_compressed");
+  REACHED("log.record_compressed");
   record.body = CompressedPart{{frame.Slice(0, used), part.last}};
   return record;
 }

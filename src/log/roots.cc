@@ -95,7 +95,7 @@ Task<Result<Root>> Roots::Publish(Root root) {
     const Status created =
         co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {
-      PROBE("roots.number_taken");
+      REACHED("roots.number_taken");
     } else {
       CO_RETURN_IF_ERROR(created);
       Remember(root);

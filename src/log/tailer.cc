@@ -45,7 +45,7 @@ void Tailer::Offer(Record record) {
   if (record.position == next_ && !failure_) {
     Append(std::move(record));
   } else if (slot > next_.slot && ahead_bytes_ < buffer_bytes_ && !ahead_.contains(slot)) {
-    PROBE("tailer.push_ahead_of_gap");
+    REACHED("tailer.push_ahead_of_gap");
     ahead_bytes_ += record.bytes();
     ahead_.emplace(slot, std::move(record));
   }
@@ -84,7 +84,7 @@ Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
   if (far_behind && cache_ != nullptr) {
     if (const std::optional<Bytes> shared = co_await cache_->FindRecord(name)) {
       Result<Record> record = UnsealRecord(cluster_, position, *shared);
-      PROBE("tailer.record_was_shared");
+      REACHED("tailer.record_was_shared");
       if (record.ok()) co_return record;
     }
   }
@@ -109,7 +109,7 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
     CO_ASSIGN_OR_RETURN(const Root root, co_await (record ? roots_.Newest() : roots_.Advance()));
     if (position != next_) co_return Found::kMore;
     if (position.slot <= root.floor) {
-      PROBE(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
+      REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
       co_return Found::kCollected;
     }
     confirmed_ = std::max(confirmed_, root.confirmed);
@@ -144,7 +144,7 @@ Task<Status> Tailer::LookBeyond() {
     if (bytes.Is(ErrorCode::kNotFound)) continue;
     CO_RETURN_IF_ERROR(bytes);
     if (const Result<Record> record = UnsealRecord(cluster_, position, *bytes); record.ok()) {
-      PROBE("tailer.record_beyond_tail");
+      REACHED("tailer.record_beyond_tail");
       confirmed_ = std::max(confirmed_, record->confirmed);
     }
   }

@@ -67,8 +67,8 @@ class TcpLink final : public Link, private Stream::Handler {
   const PeerService asked_ = {};
   const PeerSecurity security_;
   Verdict verdict_;  // Empty once it is given.
-  std::shared_ptr<Unit> unproven_ =
-      std::make_shared<Unit>();  // Its timer runs only while this lives.
+  std::shared_ptr<Done> unproven_ =
+      std::make_shared<Done>();  // Its timer runs only while this lives.
   std::string peer_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<PeerHandshake> handshake_;

@@ -20,7 +20,7 @@ KeyState StateOf(const std::optional<Version>& row) {
   return row ? varve::StateOf(row->ts, row->kind, row->payload.view()) : KeyState{};
 }
 
-Task<Unit> Finish(Search& search) {
+Task<Done> Finish(Search& search) {
   co_await search.Finish();
   co_return kOk;
 }
@@ -35,11 +35,11 @@ Task<> FinishAll(std::span<Search> searches) {
     Search::Advance(group);
   }
   TaskScope scope;
-  std::vector<Future<Unit>> loads;
+  std::vector<Future<Done>> loads;
   for (Search& search : searches) {
     if (!search.over()) loads.push_back(Start(scope, Finish(search)));
   }
-  for (const Future<Unit>& load : loads) co_await load;
+  for (const Future<Done>& load : loads) co_await load;
 }
 
 Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {

@@ -9,8 +9,8 @@
 
 #include "base/task.h"
 #include "layers/view.h"
-#include "proposal/command.h"
 #include "log/receipt.h"
+#include "proposal/command.h"
 
 namespace varve {
 

@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "log/batch.h"
 #include "proposal/command.h"
 #include "proposal/evidence.h"
-#include "log/batch.h"
 
 namespace varve {
 

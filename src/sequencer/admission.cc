@@ -9,7 +9,7 @@ namespace varve {
 
 void Admission::Add(Proposal proposal) {
   if (bytes_ >= limit_bytes_) {
-    PROBE("admission.full");
+    REACHED("admission.full");
     handlers_.refuse(
         proposal.id,
         {ErrorCode::kOverloaded,
@@ -34,7 +34,7 @@ std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
 
 void Admission::Expire(ClusterTime now) {
   while (!queue_.empty() && queue_.front().steady_deadline < now.steady()) {
-    PROBE("admission.deadline_passed");
+    REACHED("admission.deadline_passed");
     handlers_.refuse(
         TakeFront().id,
         {ErrorCode::kOverloaded,
@@ -43,7 +43,7 @@ void Admission::Expire(ClusterTime now) {
 }
 
 Task<> Admission::LookAgain(Connection connection) {
-  PROBE("admission.looked_again");
+  REACHED("admission.looked_again");
   co_await Yield();
   std::deque<Proposal>& parked = parked_[connection];
   // Elements of a deque stay in place while more are added behind them.

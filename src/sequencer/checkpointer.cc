@@ -32,7 +32,7 @@ double BlobBytesPerSecond(const TreeEdit& flush, Duration span) {
 }
 
 void Report(std::string_view what, const Error& error) {
-  PROBE("checkpoint.job_failed");
+  REACHED("checkpoint.job_failed");
   failures.Add();
   spdlog::warn("{} failed, and will be tried again: {}", what, error);
 }
@@ -49,7 +49,7 @@ Checkpointer::~Checkpointer() { *cancelled_ = true; }
 Task<> Checkpointer::Begin() {
   // An older base could name tables that the last committed checkpoint has condemned.
   while (views_.Load()->checkpoint->id() != views_.Load()->committed_checkpoint.id) {
-    PROBE("checkpoint.waits_for_pickup");
+    REACHED("checkpoint.waits_for_pickup");
     co_await changed_.Wait();
   }
   // A copy, because the View's own counts as held by a reader.
@@ -116,7 +116,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   Job job{.base = base_, .ticket = began, .cancelled = cancelled_, .room = reserve.room()};
   if (!cut) job.upload_lane = Lane::kCompaction;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
-    PROBE("checkpoint.job_hurried");
+    REACHED("checkpoint.job_hurried");
     job.compressors = options_.compressors;
   }
   TaskScope pacing;
@@ -141,7 +141,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
 }
 
 Task<> Checkpointer::Abandon(Timestamp ticket) {
-  PROBE("checkpoint.job_abandoned");
+  REACHED("checkpoint.job_abandoned");
   // A manifest closes only the tickets before the applied timestamp.
   while (views_.Load()->applied_ts() == ticket) co_await Sleep(kPaceInterval);
   while (publishing_) co_await changed_.Wait();

@@ -7,10 +7,10 @@
 #include <set>
 
 #include "base/async.h"
-#include "layers/view_cell.h"
 #include "compaction/jobs.h"
-#include "sequencer/reserve.h"
 #include "flow/tuning.h"
+#include "layers/view_cell.h"
+#include "sequencer/reserve.h"
 
 namespace varve {
 

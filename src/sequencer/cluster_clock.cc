@@ -51,7 +51,7 @@ void ClusterClock::Resume(Timestamp date, const View& view, ClusterState& state)
     Adjust(behind);
     // Before the first epoch there is no history for the step to put at risk.
     if (view.leadership->epoch.number > 1) {
-      PROBE(cold ? "clock.cold_start_step" : "clock.stall_step");
+      REACHED(cold ? "clock.cold_start_step" : "clock.stall_step");
       state.last_step_ts = Read().ts;
     }
   }
@@ -65,7 +65,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   const TimeSpan before = doubtful;
 
   if (may_step && lead.least > kClockTolerance) {
-    PROBE("clock.majority_step");
+    REACHED("clock.majority_step");
     Adjust(lead.least);
     state.last_step_ts = Read().ts;
     // Commits made while it was behind would be found at dates before they were made.
@@ -79,7 +79,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
     // Nothing shows since when: the wall clocks may have been as wrong until just now.
     doubtful = {{}, Timestamp::Max()};
     if (doubtful == before) return false;
-    PROBE("clock.found_ahead");
+    REACHED("clock.found_ahead");
     spdlog::warn(
         "the cluster's clock is {} ms ahead of most wall clocks, so reads by date are refused",
         -lead.most / 1ms);

@@ -103,7 +103,7 @@ Task<> Collector::SweepLoop() {
 bool Collector::Reached(const Committed& committed) const {
   if (census_.holds().oldest_checkpoint >= committed.checkpoint->id()) return true;
   if (Now() < committed.at + patience_) return false;
-  PROBE("collect.slow_node_left_behind");
+  REACHED("collect.slow_node_left_behind");
   return true;
 }
 

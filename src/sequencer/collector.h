@@ -5,9 +5,9 @@
 
 #include "base/async.h"
 #include "layers/checkpoint.h"
+#include "log/roots.h"
 #include "sequencer/census.h"
 #include "sequencer/reserve.h"
-#include "log/roots.h"
 
 namespace varve {
 

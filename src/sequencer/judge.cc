@@ -104,13 +104,13 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
                        "token {} belongs to a different write, committed at {}",
                        Quoted(commit.token), use->receipt.ts);
     }
-    PROBE("judge.token_repeated");
+    REACHED("judge.token_repeated");
     verdict.receipt = use->receipt;
     return kOk;
   }
   if (proposal.ticket && *proposal.ticket <= state.closed_blob_ticket &&
       !PLANTED_BUG("closed_ticket_accepted")) {
-    PROBE("judge.ticket_closed");
+    REACHED("judge.ticket_closed");
     return Error{ErrorCode::kUnavailable,
                  "the upload of a large value took too long; nothing was applied. Send it again"};
   }
@@ -155,7 +155,7 @@ std::optional<RowView> Judge::WrittenSince(Space space, std::string_view key, Ti
                                            const View& view) const {
   const RecentWrites::Found found = recent_.Find(space, key, since);
   if (found.in_flight && !PLANTED_BUG("writes_in_flight_ignored")) {
-    PROBE("judge.rests_on_write_in_flight");
+    REACHED("judge.rests_on_write_in_flight");
     return found.in_flight;
   }
   if (!found.may_have_changed) return std::nullopt;

@@ -147,12 +147,12 @@ void Reserve::OnSwept(CheckpointId checkpoint) {
 void Reserve::SetFull(bool full) {
   if (std::exchange(full_, full) == full) return;
   if (full) {
-    PROBE("reserve.store_full");
+    REACHED("reserve.store_full");
     spdlog::warn("the store is full: until there is room, the only writes are deletes");
     ran_short_ = true;
     SetDeleteAllowance();
   } else {
-    PROBE("reserve.rebuilt");
+    REACHED("reserve.rebuilt");
     spdlog::info("the store has room again");
   }
   measured_ = false;

@@ -5,12 +5,12 @@
 #include <utility>
 
 #include "base/async.h"
-#include "layers/view_cell.h"
-#include "sequencer/census.h"
-#include "log/filler.h"
 #include "compaction/room.h"
 #include "flow/tuning.h"
+#include "layers/view_cell.h"
 #include "log/batch.h"
+#include "log/filler.h"
+#include "sequencer/census.h"
 
 namespace varve {
 

@@ -17,7 +17,7 @@ void DropExpired(ClusterTime now, ClusterState& state) {
 
 Status Apply(const AddPin& command, ClusterTime now, ClusterState& state) {
   if (command.ts < state.horizon) {
-    PROBE("pins.too_old");
+    REACHED("pins.too_old");
     return TooOld(command.ts, state.horizon);
   }
   if (command.ts > now.ts + kMaxFuture) return TooNew(command.ts, now.ts);

@@ -22,7 +22,7 @@ constexpr Duration kStallPatience = 5s;
 constexpr Duration kClockCheckInterval = 250ms;
 // While the store is full, garbage is looked for this often.
 constexpr Duration kFullHorizonInterval = 2s;
-// Each generation costs every read a probe, so cuts wait while this many await a checkpoint.
+// Each generation costs every read a lookup, so cuts wait while this many await a checkpoint.
 constexpr size_t kMaxGenerations = 8;
 // Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
 constexpr int64_t kNodesPerSpacing = 2;
@@ -76,7 +76,7 @@ Task<std::string> Sequencer::Run() {
     const Duration patience = state_.settings.lease + kStallPatience;
     const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
     if (Now() >= give_up_time) {
-      PROBE("sequencer.log_stalled");
+      REACHED("sequencer.log_stalled");
       co_return fmt::format("the store took no record for {}", FormatDuration(patience));
     }
     if (Now() >= seal_time) {
@@ -167,7 +167,7 @@ Instant Sequencer::Admit() {
   const ClusterTime now = clock_.Read();
   admission_.Expire(now);
   if (throttle_.IsFull(*view)) {
-    PROBE("sequencer.ingest_full");
+    REACHED("sequencer.ingest_full");
     return Instant::max();
   }
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
@@ -196,7 +196,7 @@ Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.has_room()) return Instant::max();
   // The successor may confirm records as soon as it has read the handover.
   if (successor_ && writer_.held() && !PLANTED_BUG("handover_within_lull")) {
-    PROBE("sequencer.handover_waits_for_lull");
+    REACHED("sequencer.handover_waits_for_lull");
     return Instant::max();
   }
   if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;

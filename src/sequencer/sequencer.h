@@ -6,15 +6,15 @@
 #include <string>
 
 #include "base/async.h"
+#include "flow/tuning.h"
 #include "layers/view_cell.h"
+#include "log/log_writer.h"
 #include "sequencer/admission.h"
 #include "sequencer/census.h"
 #include "sequencer/cluster_clock.h"
 #include "sequencer/judge.h"
 #include "sequencer/reserve.h"
 #include "sequencer/throttle.h"
-#include "flow/tuning.h"
-#include "log/log_writer.h"
 
 namespace varve {
 

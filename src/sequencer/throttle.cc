@@ -21,7 +21,7 @@ constexpr Duration kLongestPause = 250ms;
 void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
   const size_t room = limit_bytes_ - std::min(view.ingest_bytes(), limit_bytes_ - 1);
   if (bytes == 0 || view.generations.size() == 1 || room >= slow_room_bytes_) return;
-  PROBE("sequencer.throttled");
+  REACHED("sequencer.throttled");
   const Duration flushing = now - view.generations[1]->after_ts();
   const double share = static_cast<double>(bytes) / static_cast<double>(std::max(room, bytes));
   const Duration pause = std::min(std::chrono::ceil<Duration>(2 * flushing * share), kLongestPause);

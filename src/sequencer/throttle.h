@@ -1,7 +1,7 @@
 #pragma once
 
-#include "layers/view.h"
 #include "flow/tuning.h"
+#include "layers/view.h"
 
 namespace varve {
 

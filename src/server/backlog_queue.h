@@ -13,7 +13,7 @@ class BacklogQueue {
  public:
   BacklogQueue() { tasks_.Spawn(Release()); }
 
-  Future<Unit> Wait() {
+  Future<Done> Wait() {
     joined_.Notify();
     return waiting_.emplace_back().future();
   }
@@ -32,7 +32,7 @@ class BacklogQueue {
     }
   }
 
-  std::deque<Promise<Unit>> waiting_;
+  std::deque<Promise<Done>> waiting_;
   Signal joined_;
   TaskScope tasks_;
 };

@@ -9,15 +9,15 @@ namespace {
 
 // Calls `function` on the loop, with a promise to set when its work is done.
 template <typename Function>
-Future<Unit> Begin(EventLoop& loop, Function function) {
-  const Promise<Unit> done;
+Future<Done> Begin(EventLoop& loop, Function function) {
+  const Promise<Done> done;
   loop.Post([function = std::move(function), done] { function(done); });
   return done.future();
 }
 
 template <typename T>
-Future<Unit> DestroyOn(EventLoop& loop, std::unique_ptr<T>& owner) {
-  return Begin(loop, [&owner](const Promise<Unit>& done) {
+Future<Done> DestroyOn(EventLoop& loop, std::unique_ptr<T>& owner) {
+  return Begin(loop, [&owner](const Promise<Done>& done) {
     owner.reset();
     done.Set({});
   });
@@ -51,14 +51,14 @@ void Server::Assign(Descriptor socket, Instant since) {
 Task<> Server::Drain(Duration patience) {
   const Instant deadline = Now() + patience;
   co_await DestroyOn(*loops_.front(), acceptor_);
-  std::vector<Future<Unit>> drains;
+  std::vector<Future<Done>> drains;
   drains.reserve(loops_.size());
   for (size_t i = 0; i < loops_.size(); ++i) {
-    drains.push_back(Begin(*loops_[i], [this, i](const Promise<Unit>& done) {
+    drains.push_back(Begin(*loops_[i], [this, i](const Promise<Done>& done) {
                        workers_[i]->Drain(done);
                      }).OrAt(deadline, {}));
   }
-  for (const Future<Unit>& drain : drains) co_await drain;
+  for (const Future<Done>& drain : drains) co_await drain;
 }
 
 Task<> Server::Stop() {

@@ -36,7 +36,7 @@ void Worker::Adopt(Descriptor socket, Instant since) {
     connection->DistrustInput();
 }
 
-void Worker::Drain(Promise<Unit> done) {
+void Worker::Drain(Promise<Done> done) {
   if (connections_.empty()) done.Set({});
   drained_ = std::move(done);
   for (const auto& [connection, owner] : connections_) connection->Drain();

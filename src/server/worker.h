@@ -5,11 +5,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "session/gateway.h"
 #include "net/descriptor.h"
 #include "server/backlog_queue.h"
 #include "server/pause_watch.h"
 #include "server/service.h"
+#include "session/gateway.h"
 
 namespace varve::resp {
 
@@ -24,7 +24,7 @@ class Worker {
   // Takes a socket that the service has counted. Its first bytes came no earlier than `since`.
   void Adopt(Descriptor socket, Instant since);
   // Drains every connection, and sets `done` when none is left.
-  void Drain(Promise<Unit> done);
+  void Drain(Promise<Done> done);
 
   // For its connections.
   Service& service() const { return service_; }
@@ -47,7 +47,7 @@ class Worker {
   PauseWatch pauses_;
   BacklogQueue backlog_;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
-  std::optional<Promise<Unit>> drained_;
+  std::optional<Promise<Done>> drained_;
   Signal alarm_;
   Instant last_warning_ = kLongAgo;
   TaskScope tasks_;

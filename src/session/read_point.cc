@@ -17,7 +17,7 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
   if (view.damage) return *view.damage;
   const Duration lag = Elapsed(std::max(in_touch_at, request.node_started), now);
   if (lag <= kMaxLag) return NotYet();
-  PROBE("read.lagging");
+  REACHED("read.lagging");
   return MakeError(ErrorCode::kLagging,
                    "this node has not been current with a leader for {} ms, and the limit is {} "
                    "ms. Try another node, or an older timestamp",

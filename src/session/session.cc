@@ -165,7 +165,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience
     // A stalled reader's View may be stale while the node is not.
     if (view != gateway_.TakeView() && now < deadline) continue;
     if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
-    if (patience == 0s) PROBE("read.no_patience_to_catch_up");
+    if (patience == 0s) REACHED("read.no_patience_to_catch_up");
     if (now >= deadline) co_return Lagging(patience, *view);
     view.reset();
     if (when.kind == When::Kind::kLatest) gateway_.RequestProbe(request.arrived);
@@ -195,7 +195,7 @@ Task<Result<T>> Session::Read(When when, Function read, size_t overhead_bytes) {
     {
       CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await Open(when, began, to_catch_up));
       if (!opened) opened = Now();
-      if (patience == 0s) PROBE("read.no_patience_to_fetch");
+      if (patience == 0s) REACHED("read.no_patience_to_fetch");
       snapshot.ChargeTo(reservation_);
       const auto deadline = [&] {
         return std::max(std::min(*opened + patience, began + kRequestTimeout),
@@ -217,7 +217,7 @@ Task<Result<T>> Session::Read(When when, Function read, size_t overhead_bytes) {
     }
 
     // V6: the object may have been collected because this node was slow to move on.
-    PROBE("read.object_missing");
+    REACHED("read.object_missing");
     reservation_.Refund(reservation_.used() - std::min(charged, reservation_.used()));
     const auto moved_on = [tried](const View& next, Instant /*now*/ = {}) {
       return next.checkpoint->id() > tried;

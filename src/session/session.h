@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "base/task.h"
+#include "layers/snapshot.h"
+#include "log/receipt.h"
+#include "proposal/command.h"
 #include "session/gateway.h"
 #include "session/read_patience.h"
 #include "session/read_point.h"
 #include "session/write_pipeline.h"
-#include "layers/snapshot.h"
-#include "proposal/command.h"
-#include "log/receipt.h"
 
 namespace varve {
 

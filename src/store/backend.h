@@ -40,11 +40,11 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
-  virtual void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) = 0;
+  virtual void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) = 0;
   virtual void Get(std::string name, GetOptions options, Reply<Bytes> reply) = 0;
   virtual void List(std::string prefix, std::string after, Lane lane,
                     Reply<std::vector<ObjectInfo>> reply) = 0;
-  virtual void Delete(std::vector<std::string> names, Reply<Unit> reply) = 0;
+  virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;
   virtual bool outage() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
   virtual std::string_view caveat() const { return ""; }

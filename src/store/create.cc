@@ -13,14 +13,14 @@ Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lan
     if (created.Is(ErrorCode::kExists)) {
       const Result<Bytes> found = co_await store.Get(name, {.lane = lane, .durable = true});
       if (found.ok() && *found == bytes) {
-        PROBE("store.found_own_create");
+        REACHED("store.found_own_create");
         co_return kOk;
       }
       if (found.ok() || found.Is(ErrorCode::kNotFound)) co_return created;
       created = found.error();
     }
     if (!created.Is(ErrorCode::kUnavailable) || Now() >= deadline) co_return created;
-    PROBE("store.create_retried");
+    REACHED("store.create_retried");
   }
 }
 

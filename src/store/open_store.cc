@@ -28,7 +28,7 @@ class BackedStore : public Store {
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     creates.Add();
     written_bytes.Add(bytes.size());
-    return Send<Unit>(&Backend::Create, std::move(name), std::move(bytes), lane);
+    return Send<Done>(&Backend::Create, std::move(name), std::move(bytes), lane);
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
@@ -44,7 +44,7 @@ class BackedStore : public Store {
 
   Future<Status> Delete(std::vector<std::string> names) override {
     deletes.Add(names.size());
-    return Send<Unit>(&Backend::Delete, std::move(names));
+    return Send<Done>(&Backend::Delete, std::move(names));
   }
 
   bool outage() const override { return backend_->outage(); }

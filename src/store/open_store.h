@@ -26,6 +26,6 @@ Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options);
 
 // Fails, saying why, unless the store can be written and honours create-if-absent, even
 // when creates race. kInvalid means that it is unsafe, and kFull that it had no room for the test.
-Task<Status> ProbeStore(Store& store);
+Task<Status> TryOutStore(Store& store);
 
 }  // namespace varve

@@ -68,7 +68,7 @@ class Store {
   // created.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
 
-  // What the operator must check by hand, since no probe can, or "". It is known once the store has
+  // What the operator must check by hand, since no trial can, or "". It is known once the store has
   // answered.
   virtual std::string_view caveat() const { return ""; }
 

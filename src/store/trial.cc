@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kPatience = 2s;
 
 // MinIO with two pools lets several racers win more than half of these races. At only 36%, it
-// would pass all 32 less than once in a million probes. Races that run side by side are caught more
+// would pass all 32 less than once in a million trials. Races that run side by side are caught more
 // often than lone ones, and a heat's creates all fit in the log's lane at once.
 constexpr int kRacers = 4;
 constexpr int kRacesInHeat = 8;
@@ -21,7 +21,7 @@ Error Unsafe(std::string_view fault) {
                    fault);
 }
 
-// Makes up a name, and adds it to those that the probe must delete.
+// Makes up a name, and adds it to those that the trial must delete.
 std::string NewName(std::vector<std::string>& names) {
   return names.emplace_back(fmt::format("probes/{:016x}", Executor::Current().Random()));
 }
@@ -85,7 +85,7 @@ Task<Status> RunHeats(Store& store, std::vector<std::string>& names) {
 
 }  // namespace
 
-Task<Status> ProbeStore(Store& store) {
+Task<Status> TryOutStore(Store& store) {
   std::vector<std::string> names;
   TaskScope scope;
   std::vector<Future<Status>> checks;

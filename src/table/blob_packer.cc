@@ -93,7 +93,7 @@ class Packer final : public BlobPacker {
     uint64_t size = kBlobHeaderBytes;
     std::vector<Waiter> batch = TakeBatch(size);
     if (batch.empty()) co_return;
-    if (batch.size() > 1) PROBE("blob.values_shared_an_upload");
+    if (batch.size() > 1) REACHED("blob.values_shared_an_upload");
 
     const ObjectId id{ticket_(), executor_.Random()};
     BlobBuilder builder(storage_.cluster, id, size);

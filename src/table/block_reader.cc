@@ -51,7 +51,7 @@ Task<Status> BlockReader::Fetch(uint64_t limit) {
     window_piece_ = ahead;
     if (TakeFromWindow().ok()) co_return kOk;
     // Only Load can tell the cache that its copy is damaged, and so get the store's.
-    PROBE("table.damaged_read_ahead");
+    REACHED("table.damaged_read_ahead");
     window_piece_ = {};
   }
   CO_ASSIGN_OR_RETURN(Bytes decoded, co_await cache_.Load(piece_, Block::Decode));

@@ -8,14 +8,14 @@ namespace {
 constexpr size_t kLineBytes = 64;
 constexpr size_t kLineBits = 8 * kLineBytes;
 constexpr size_t kBitsPerKey = 12;
-constexpr int kProbes = 7;
+constexpr int kBitsSetByKey = 7;
 
 // Calls `visit` with the byte and the mask of each of the key's bits.
 template <typename Visit>
 void ForEachBit(size_t filter_size, uint64_t key_hash, Visit visit) {
   const size_t line = ((key_hash >> 32) * (filter_size / kLineBytes)) >> 32;
   uint64_t bits = key_hash * 0x9e3779b97f4a7c15;
-  for (int probe = 0; probe < kProbes; ++probe, bits /= kLineBits) {
+  for (int i = 0; i < kBitsSetByKey; ++i, bits /= kLineBits) {
     const size_t bit = bits % kLineBits;
     visit((line * kLineBytes) + (bit / 8), static_cast<char>(1 << (bit % 8)));
   }

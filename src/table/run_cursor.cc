@@ -168,7 +168,7 @@ bool RunCursor::ChooseTable() {
   for (; !tables_.empty(); LeaveTable()) {
     if (stop && (reverse_ ? table().last_key < *stop : table().first_key > *stop)) break;
     if (table().oldest_ts <= options_.at) return true;
-    PROBE("table.too_new_to_scan");
+    REACHED("table.too_new_to_scan");
   }
   state_ = State::kDone;
   return false;

@@ -12,7 +12,7 @@ struct Sample {
   Timestamp ts;
   std::optional<Error> error;
   std::vector<Bytes> values;
-  std::variant<Unit, Duration> choice;
+  std::variant<Done, Duration> choice;
   bool flag = false;
 };
 

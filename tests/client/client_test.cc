@@ -115,7 +115,7 @@ TEST_F(ClientTest, AnswerFromAnotherClusterIsNeverTaken) {
 }
 
 TEST_F(ClientTest, WriteThatWasGivenUpIsNotLeftForTheKernelToDeliver) {
-  const Promise<Unit> accepted;
+  const Promise<Done> accepted;
   Descriptor unread;
   const auto listener = *Listener::Open({"127.0.0.1", 0});
   listener->Start([&](Descriptor socket) {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "layers/snapshot.h"
 #include "compaction/jobs.h"
+#include "layers/snapshot.h"
 #include "sim/world/sandbox.h"
 #include "table/blob.h"
 

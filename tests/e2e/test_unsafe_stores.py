@@ -106,7 +106,7 @@ def node_on_full_store(minio, proxy, start_cluster):
 def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
     assert "the store is full" in node_on_full_store.log()
     proxy.status = None
-    wait_until(lambda: "passed its probe" in node_on_full_store.log(), "the probe")
+    wait_until(lambda: "passed its trial" in node_on_full_store.log(), "the probe")
 
 
 def test_a_node_ends_if_that_late_probe_fails(proxy, node_on_full_store):

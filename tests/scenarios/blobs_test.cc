@@ -34,7 +34,7 @@ TEST_P(DelayedPointer, AcrossASweepIsRefusedOrReadable) {
   pause.Release();
 
   EXPECT_EQ(Outcome(write.get()), refused() ? "UNAVAILABLE" : "OK");
-  EXPECT_EQ(cluster_.probe("judge.ticket_closed"), refused() ? 1 : 0);
+  EXPECT_EQ(cluster_.times_reached("judge.ticket_closed"), refused() ? 1 : 0);
   CollectWithoutStragglers(cluster_);
   cluster_.ExpectMatchesOracle();
 }
@@ -56,10 +56,10 @@ TEST(Blob, StaysWhenOneValueDiesWhileAnothersPointerIsOnItsWay) {
   busy.Release();
   ASSERT_EQ(Outcome(doomed.get()), "OK");
   ASSERT_EQ(Outcome(earlier.get()), "OK");
-  ASSERT_GT(cluster.probe("blob.values_shared_an_upload"), 0);
+  ASSERT_GT(cluster.times_reached("blob.values_shared_an_upload"), 0);
   cluster.MoveHorizonPast(cluster.Delete("doomed"));
   cluster.Cycle();
-  ASSERT_GT(cluster.probe("compaction.delete_dropped"), 0);
+  ASSERT_GT(cluster.times_reached("compaction.delete_dropped"), 0);
   ASSERT_FALSE(delayed.ready());
   pause.Release();
 
@@ -92,8 +92,8 @@ TEST_F(RewrittenBlob, IsStillReadRightByAnOldReader) {
   pause.Release();
 
   EXPECT_EQ(read.get(), Large('k'));
-  EXPECT_GT(cluster_.probe("blob.repacked"), 0);
-  EXPECT_GT(cluster_.probe("read.object_missing"), 0);
+  EXPECT_GT(cluster_.times_reached("blob.repacked"), 0);
+  EXPECT_GT(cluster_.times_reached("read.object_missing"), 0);
 }
 
 TEST_F(RewrittenBlob, DoesNotReviveAKeyThatIsOverwrittenDeletedAndPurgedMeanwhile) {

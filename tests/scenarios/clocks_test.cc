@@ -52,7 +52,7 @@ TEST_P(WrongClock, SteppedOnTheLeaderLosesNothing) {
 TEST_P(WrongClock, SteppedOnEveryNodeLosesNothing) {
   for (TestNode& node : cluster_.nodes()) node.StepWallClock(GetParam());
   ExpectNothingLost();
-  EXPECT_EQ(cluster_.probe("clock.majority_step"), GetParam() > 0s ? 1 : 0);
+  EXPECT_EQ(cluster_.times_reached("clock.majority_step"), GetParam() > 0s ? 1 : 0);
 }
 
 TEST_P(WrongClock, OnTheFirstNodeUpAfterAPowerCutLosesNothing) {
@@ -61,7 +61,7 @@ TEST_P(WrongClock, OnTheFirstNodeUpAfterAPowerCutLosesNothing) {
   first.StepWallClock(GetParam());
   first.Restart();
   ExpectNothingLost();
-  EXPECT_EQ(cluster_.probe("clock.cold_start_step"), GetParam() > 0s ? 1 : 0);
+  EXPECT_EQ(cluster_.times_reached("clock.cold_start_step"), GetParam() > 0s ? 1 : 0);
   RestartAll(cluster_);
   ExpectNothingLost();
 }
@@ -80,7 +80,7 @@ TEST(ClockStep, RefusesNothingThatIsOnItsWay) {
     answers.push_back(node.SubmitAsync(Write(OpKind::kPut, "k", "v")));
     answers.push_back(node.SubmitAsync(RenewPin{.id = pin, .lifetime = 1min}));
   }
-  ASSERT_EQ(cluster.probe("clock.majority_step"), 1);
+  ASSERT_EQ(cluster.times_reached("clock.majority_step"), 1);
   for (auto& answer : answers) ASSERT_EQ(Outcome(answer.get()), "OK");
 }
 
@@ -91,7 +91,7 @@ TEST(ClockStep, ClosesNoTicketThatIsInUse) {
   auto write = cluster.follower().SubmitAsync(Write(OpKind::kPut, "k", Large('x')));
   pause.WaitUntilReached();
   for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
-  cluster.WaitUntil([&] { return cluster.probe("clock.majority_step") > 0; }, "a step");
+  cluster.WaitUntil([&] { return cluster.times_reached("clock.majority_step") > 0; }, "a step");
   cluster.Cycle();
   pause.Release();
 
@@ -107,7 +107,7 @@ TEST(ClockStep, GivesALateWriteNoMoreTime) {
     TestNode& leader = cluster.leader();
     TestNode& follower = cluster.follower();
     for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
-    cluster.WaitUntil([&] { return cluster.probe("clock.majority_step") > 0; }, "a step");
+    cluster.WaitUntil([&] { return cluster.times_reached("clock.majority_step") > 0; }, "a step");
     cluster.RunFor(since_step);
     cluster.Block(follower, leader);
     auto answer = follower.SubmitAsync(Write(OpKind::kPut, "k", "v"));
@@ -115,7 +115,7 @@ TEST(ClockStep, GivesALateWriteNoMoreTime) {
     cluster.Heal();
     EXPECT_NE(Outcome(answer.get()), "OK");
     cluster.RunFor(5s);
-    EXPECT_GT(cluster.probe("admission.deadline_passed"), 0);
+    EXPECT_GT(cluster.times_reached("admission.deadline_passed"), 0);
     EXPECT_EQ(leader.Get("k"), kAbsent);
   }
 }

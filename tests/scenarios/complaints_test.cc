@@ -16,7 +16,7 @@ void CutOffForAWhile(TestCluster& cluster, TestNode& follower) {
 void ExpectLeaderOutlastsCut(TestCluster& cluster, TestNode& follower) {
   follower.Isolate();
   cluster.RunFor(5s);
-  EXPECT_EQ(cluster.probe("leader.yields_to_complaints"), 0);
+  EXPECT_EQ(cluster.times_reached("leader.yields_to_complaints"), 0);
 }
 
 TEST(Complaints, OfAFollowerThatIsAnsweredAgainDoNotCount) {
@@ -45,7 +45,7 @@ TEST(Complaints, ReplaceAnUnreachableLeaderOnASlowStore) {
     TestClient writer = old.Connect();
     cluster.store().conditions() = {.least_latency = latency, .most_latency = latency + 20ms};
     cluster.RunFor(10s);
-    ASSERT_EQ(cluster.probe("follower.complained"), 0);
+    ASSERT_EQ(cluster.times_reached("follower.complained"), 0);
     old.Isolate();
     for (Duration waited{}; waited < 10s && old.view()->leading; waited += 50ms) {
       std::ignore = writer.SubmitAsync(Write(OpKind::kPut, "k", "v"));

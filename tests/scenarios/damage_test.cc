@@ -45,7 +45,7 @@ TEST_P(BadManifest, LeavesTheOldViewServingUntilASoundOneComes) {
   cluster.Put("later", "v");
   cluster.RunFor(2s);
 
-  EXPECT_GE(cluster.probe("pickup.failed"), 1);
+  EXPECT_GE(cluster.times_reached("pickup.failed"), 1);
   EXPECT_EQ(node.view()->checkpoint->id(), adopted.id);
   cluster.ExpectMatchesOracle();
   cluster.Cycle();
@@ -70,7 +70,7 @@ TEST(SlowPickup, OfAManifestThatIsNoLongerTheNewestNeverMovesANodeBack) {
   cluster.Put("k", "v2");
   CollectWithoutStragglers(cluster);
   cluster.store().SetCutOff(node.name(), false);
-  cluster.WaitUntil([&] { return cluster.probe("pickup.jumped") > 0; }, "a jump");
+  cluster.WaitUntil([&] { return cluster.times_reached("pickup.jumped") > 0; }, "a jump");
   cluster.Heal();
   const CheckpointId jumped_to = node.view()->checkpoint->id();
 

@@ -82,7 +82,7 @@ TEST(Freeze, DoesNotLengthenLulls) {
     keep_lulls_going(length);
     frozen.Thaw();
     keep_lulls_going(200ms);
-    ASSERT_GT(cluster.probe("prober.vouched_ahead"), 0);
+    ASSERT_GT(cluster.times_reached("prober.vouched_ahead"), 0);
 
     frozen.Isolate();
     frozen.CutOffFromStore();
@@ -120,7 +120,7 @@ TEST(Freeze, IsNotSuspectedAfterAPauseOrAStepOfTheClustersClock) {
   for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
   cluster.RunFor(5s);
 
-  ASSERT_EQ(cluster.probe("clock.majority_step"), 1);
+  ASSERT_EQ(cluster.times_reached("clock.majority_step"), 1);
   for (TestNode& node : cluster.nodes()) EXPECT_EQ(node.node().freezes().noticed_at(), kLongAgo);
 }
 

@@ -19,14 +19,14 @@ TEST(HeavyWriter, IsSlowedAndNeverRefusedWhileAFlushOutlastsItsDeadline) {
 
   const Timestamp began = cluster.leader().Now();
   while (cluster.leader().Now() < began + 3 * kRequestTimeout) ASSERT_EQ(write(), "OK");
-  EXPECT_GT(cluster.probe("sequencer.throttled"), 0);
-  EXPECT_EQ(cluster.probe("sequencer.ingest_full"), 0);
+  EXPECT_GT(cluster.times_reached("sequencer.throttled"), 0);
+  EXPECT_EQ(cluster.times_reached("sequencer.ingest_full"), 0);
 
   slow_tables.Release();
   cluster.Cycle();
-  const auto throttled = cluster.probe("sequencer.throttled");
+  const auto throttled = cluster.times_reached("sequencer.throttled");
   for (int i = 0; i < 50; ++i) ASSERT_EQ(write(), "OK");
-  EXPECT_EQ(cluster.probe("sequencer.throttled"), throttled);
+  EXPECT_EQ(cluster.times_reached("sequencer.throttled"), throttled);
   cluster.ExpectMatchesOracle();
 }
 

@@ -32,7 +32,7 @@ TEST(Horizon, LeavesAKeyThatWasWrittenOnceLongAgo) {
     cluster.Put("busy", "v");
     cluster.Delete("busy");
   }
-  EXPECT_GT(cluster.probe("compaction.delete_dropped"), 0);
+  EXPECT_GT(cluster.times_reached("compaction.delete_dropped"), 0);
   RestartAll(cluster);
   EXPECT_EQ(cluster.follower().Get("ancient"), "still here");
   cluster.ExpectMatchesOracle();
@@ -113,7 +113,7 @@ TEST(Transfers, KeepTheirTotalInEveryScanAndMultiKeyRead) {
     ASSERT_EQ(total, 0);
     for (auto& transfer : transfers) ASSERT_EQ(Outcome(transfer.get()), "OK");
   }
-  EXPECT_GT(cluster.probe("log.batch_split"), 0);
+  EXPECT_GT(cluster.times_reached("log.batch_split"), 0);
   EXPECT_GE(cluster.follower().node().checkpoints_adopted(), 10);
 }
 
@@ -152,7 +152,7 @@ TEST(Horizon, MovesWithAJumpSoThatCompactedHistoryIsTooOld) {
   ASSERT_LT(behind.view()->horizon(), between);
 
   cluster.store().SetCutOff(behind.name(), false);
-  cluster.WaitUntil([&] { return cluster.probe("pickup.jumped") > 0; }, "a jump");
+  cluster.WaitUntil([&] { return cluster.times_reached("pickup.jumped") > 0; }, "a jump");
   behind.CutOffFromStore();  // No later record can tell it the horizon.
   EXPECT_EQ(behind.Get("k", between), "TOOOLD");
 }

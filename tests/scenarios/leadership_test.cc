@@ -101,7 +101,7 @@ class SlowCandidate : public testing::Test {
                        "the fence to land");
     candidate_.Thaw();
     ExpectNeverLeads(cluster_, candidate_);
-    EXPECT_EQ(cluster_.probe("tailer.fence_below_floor"), 1);
+    EXPECT_EQ(cluster_.times_reached("tailer.fence_below_floor"), 1);
     cluster_.Heal();
     cluster_.CatchUp();
     cluster_.ExpectMatchesOracle();
@@ -141,7 +141,7 @@ TEST_P(RetriedCreate, CommitsOnceAndLeavesNoGap) {
   EXPECT_EQ(cluster.leader().Submit(Increment("n"))->number, 1);
   first.Release();
   EXPECT_EQ(cluster.follower().Submit(Increment("n"))->number, 2);
-  EXPECT_EQ(cluster.probe("store.create_retried"), 1);
+  EXPECT_EQ(cluster.times_reached("store.create_retried"), 1);
   EXPECT_EQ(EpochOf(cluster.leader()), epoch);
   RestartAll(cluster);
   EXPECT_EQ(cluster.leader().Get("n"), "2");
@@ -165,7 +165,7 @@ TEST(Lease, IsNotRenewedByARetry) {
   const SimStore::Trap later(cluster.store(), Creates("log/", old), Fate::kHold);
   WaitUntilCaught(cluster, later);
 
-  ASSERT_EQ(cluster.probe("store.found_own_create"), 1);
+  ASSERT_EQ(cluster.times_reached("store.found_own_create"), 1);
   ASSERT_TRUE(old.view()->leading);
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }
@@ -352,7 +352,7 @@ TEST(UnreachableLeader, ThatStillReachesTheStoreIsReplacedInTime) {
   cluster.leader().Isolate();
   cluster.leader();
   EXPECT_LT(cluster.world().now() - began, 10s);
-  EXPECT_GE(cluster.probe("leader.yields_to_complaints"), 1);
+  EXPECT_GE(cluster.times_reached("leader.yields_to_complaints"), 1);
   cluster.follower().Put("k", "v");
   cluster.ExpectMatchesOracle();
 }
@@ -365,7 +365,7 @@ TEST(UnreachableLeader, CostsLittleMoreThanADeadOne) {
   const WorldTime began = cluster.world().now();
   follower.Put("k", "new");
   EXPECT_LT(cluster.world().now() - began, 1500ms);
-  EXPECT_GE(cluster.probe("leader.yields_to_complaints"), 1);
+  EXPECT_GE(cluster.times_reached("leader.yields_to_complaints"), 1);
   cluster.ExpectMatchesOracle();
 }
 

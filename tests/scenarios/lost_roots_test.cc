@@ -51,7 +51,7 @@ TEST(LostRoots, HideNoNewerOneFromANodeThatTheLogHasLeftBehind) {
   LoseOldRoots(cluster);
   cluster.store().SetCutOff(node.name(), false);
   cluster.RunFor(10s);
-  ASSERT_EQ(cluster.probe("pickup.jumped"), 1);
+  ASSERT_EQ(cluster.times_reached("pickup.jumped"), 1);
   cluster.Heal();
   cluster.CatchUp();
   cluster.ExpectMatchesOracle();

@@ -37,9 +37,9 @@ class Lulls : public testing::Test {
 
   Lulls() {
     cluster_.Put("shipment/7", "loaded");
-    const uint64_t before = cluster_.probe("prober.vouched_ahead");
+    const uint64_t before = cluster_.times_reached("prober.vouched_ahead");
     EXPECT_EQ(reader_.Get("shipment/7"), "loaded");
-    cluster_.WaitUntil([&] { return cluster_.probe("prober.vouched_ahead") >= before + 2; },
+    cluster_.WaitUntil([&] { return cluster_.times_reached("prober.vouched_ahead") >= before + 2; },
                        "both followers to hear of a lull");
   }
 
@@ -107,9 +107,9 @@ TEST_F(Lulls, TheyStopWhenTheReadsDo) {
 TEST(Polling, StartsLullsOnlyIfSeveralFollowersDoIt) {
   TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 4}}});
   for (int i = 0; i < 200; ++i) cluster.follower(0).Get("shipment/7");
-  EXPECT_EQ(cluster.probe("lulls.began"), 0);
+  EXPECT_EQ(cluster.times_reached("lulls.began"), 0);
   for (int i = 0; i < 200; ++i) cluster.follower(i % 2).Get("shipment/7");
-  EXPECT_GT(cluster.probe("lulls.began"), 0);
+  EXPECT_GT(cluster.times_reached("lulls.began"), 0);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ TEST_P(LeftBehind, FollowerClaimsNoFreshnessAndRecoversUnaided) {
   }
   cluster.Heal();
   cluster.CatchUp();
-  EXPECT_GT(cluster.probe("pickup.jumped"), 0);
+  EXPECT_GT(cluster.times_reached("pickup.jumped"), 0);
   cluster.ExpectMatchesOracle(When::Recent());
 }
 
@@ -139,7 +139,8 @@ TEST_P(StoreOutage, UnderLoadKeepsMemoryBoundedRefusesClearlyAndEndsWithNoRestar
 
   for (TestNode& node : cluster.nodes()) node.Put("after", node.name());
   EXPECT_LT(load.most_ingest_bytes(), 2 * kTight.ingest_bytes);
-  if (GetParam() == Outage::kNoRoomForTables) EXPECT_GT(cluster.probe("sequencer.ingest_full"), 0);
+  if (GetParam() == Outage::kNoRoomForTables)
+    EXPECT_GT(cluster.times_reached("sequencer.ingest_full"), 0);
   const std::map<std::string, int> outcomes = load.Settle();
   EXPECT_THAT(
       outcomes,

@@ -109,7 +109,7 @@ TEST_F(Overload, ADeepPipelineIsOnlySlowed) {
     ASSERT_EQ(Outcome(answers.front().get()), "OK");
     answers.pop_front();
   }
-  EXPECT_GT(cluster_.probe("forwarder.window_full"), 0);
+  EXPECT_GT(cluster_.times_reached("forwarder.window_full"), 0);
 }
 
 // Its writes wait about 2.4 s, so the stall leaves them little time, but enough.
@@ -286,7 +286,7 @@ TEST(NarrowFollower, WithNoStoreIsPushedEveryRecordInTheEnd) {
   crowd.Offer(0, 4s);
   cluster.Put("last", "row");
   EXPECT_EQ(narrow.Get("last"), "row");
-  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+  EXPECT_GT(cluster.times_reached("downstream.pushes_withheld"), 0);
 }
 
 TEST(NarrowFollower, WithNoStoreIsNeverStaleWhenWithheldRecordsLeaveTheBacklog) {
@@ -317,9 +317,9 @@ TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
     for (TestNode& node : cluster.nodes()) reads.push_back(node.GetAsync(key));
   }
   for (auto& read : reads) ASSERT_EQ(read.get(), "row");
-  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
-  EXPECT_GT(cluster.probe("lulls.began"), 0);
-  EXPECT_EQ(cluster.probe("follower.complained"), 0);
+  EXPECT_GT(cluster.times_reached("downstream.pushes_withheld"), 0);
+  EXPECT_GT(cluster.times_reached("lulls.began"), 0);
+  EXPECT_EQ(cluster.times_reached("follower.complained"), 0);
 }
 
 // Its link has only a little room to spare.
@@ -335,7 +335,7 @@ TEST(NarrowFollower, WithNoStoreCatchesUpDuringAFloodAfterABurst) {
   crowd.Offer(3000, 50ms);
   ASSERT_TRUE(read.ready());
   EXPECT_EQ(read.get(), "row");
-  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+  EXPECT_GT(cluster.times_reached("downstream.pushes_withheld"), 0);
 }
 
 TEST(NarrowFollower, ThatRelaysLeavesNoGapInAChildWithNoStore) {
@@ -344,7 +344,7 @@ TEST(NarrowFollower, ThatRelaysLeavesNoGapInAChildWithNoStore) {
   Crowd crowd(cluster);
   TestNode& child = cluster.AddNode(options);
   cluster.RunFor(2s);
-  ASSERT_EQ(cluster.probe("feed.relayed"), 1);
+  ASSERT_EQ(cluster.times_reached("feed.relayed"), 1);
   child.CutOffFromStore();
   for (size_t i = 0; i < 3; ++i) {
     cluster.network().NarrowInto(cluster.follower(i).name(), 1'000'000);
@@ -355,7 +355,7 @@ TEST(NarrowFollower, ThatRelaysLeavesNoGapInAChildWithNoStore) {
     cluster.network().NarrowInto(cluster.follower(i).name(), 1'000'000'000);
     crowd.Offer(0, 2s);
   }
-  EXPECT_GT(cluster.probe("downstream.pushes_withheld"), 0);
+  EXPECT_GT(cluster.times_reached("downstream.pushes_withheld"), 0);
 }
 
 // Its link stays up, since it still hears the leader. The first writes fill its window.
@@ -465,7 +465,7 @@ TEST(ColdLookups, DelayOnlyTheirOwnConnection) {
     ASSERT_EQ(Outcome(cluster.follower().Submit(Row(0))), "OK") << round;
     ASSERT_LT(cluster.world().now() - began, 100ms) << round;
   }
-  EXPECT_GT(cluster.probe("admission.looked_again"), 0);
+  EXPECT_GT(cluster.times_reached("admission.looked_again"), 0);
 }
 
 // A node with nothing cached, and a pipeline of reads to it.

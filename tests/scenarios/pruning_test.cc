@@ -87,7 +87,7 @@ TEST(Pruning, VersionLeftInIngestNeverShadowsTheCheckpointThatANodeJumpsTo) {
   // The record that holds v1 is there to be read again.
   for (const auto& [name, bytes] : old_log) cluster.store().Write(name, bytes);
   cluster.store().SetCutOff(behind.name(), false);
-  cluster.WaitUntil([&] { return cluster.probe("pickup.jumped") > 0; }, "a jump");
+  cluster.WaitUntil([&] { return cluster.times_reached("pickup.jumped") > 0; }, "a jump");
   EXPECT_EQ(behind.Get("k", behind.view()->applied_ts()), "v2");
 
   cluster.Heal();

@@ -60,7 +60,8 @@ class Relays : public testing::Test {
   }
 
   void AwaitChangeovers(uint64_t count) {
-    cluster_.WaitUntil([&] { return cluster_.probe("feed.relayed") >= count; }, "a changeover");
+    cluster_.WaitUntil([&] { return cluster_.times_reached("feed.relayed") >= count; },
+                       "a changeover");
     cluster_.RunFor(10ms);
   }
 
@@ -84,8 +85,8 @@ class Relays : public testing::Test {
 
 TEST_F(Relays, ChildrenStayWithARelayThatWorks) {
   for (int i = 0; i < 200; ++i) ExpectChildrenServeWithin(25ms);
-  EXPECT_EQ(cluster_.probe("feed.relayed"), 2);
-  EXPECT_EQ(cluster_.probe("feed.relay_late"), 0);
+  EXPECT_EQ(cluster_.times_reached("feed.relayed"), 2);
+  EXPECT_EQ(cluster_.times_reached("feed.relay_late"), 0);
 }
 
 TEST_F(Relays, ADeadRelayCostsNoWait) {
@@ -101,7 +102,7 @@ TEST_F(Relays, ARecordThatARelayDamagedIsAskedOfTheLeader) {
 TEST_F(Relays, APausedRelayCostsAMomentAndIsReplaced) {
   relay_.Freeze();
   ExpectChildrenServeWithin(100ms);
-  EXPECT_GT(cluster_.probe("feed.relay_late"), 0);
+  EXPECT_GT(cluster_.times_reached("feed.relay_late"), 0);
   cluster_.RunFor(200ms);
   AwaitChangeovers(3);
   ExpectChildrenServeWithin(25ms);
@@ -115,7 +116,7 @@ TEST_F(Relays, ARelayThatHearsNothingCostsAMoment) {
 TEST_F(Relays, AChildThatIsCutOffFromItsRelayStaysWithTheLeader) {
   cluster_.Block(relay_, *children_[0]);
   ExpectChildrenServeWithin(100ms);
-  while (cluster_.probe("feed.relay_never_worked") == 0) ExpectChildrenServeWithin(25ms);
+  while (cluster_.times_reached("feed.relay_never_worked") == 0) ExpectChildrenServeWithin(25ms);
 }
 
 TEST_F(Relays, AChildCanTakeOverAndBuildsItsOwnTree) {
@@ -136,11 +137,12 @@ TEST_F(Relays, AChildThatHadNoRoomForRecordsGetsThemFromTheLeader) {
   pickup.WaitUntilReached();
   small.CutOffFromStore();
   cluster_.Put("shipment/7", "delivered");
-  cluster_.WaitUntil([&] { return cluster_.probe("feed.push_dropped") > 0; }, "a dropped record");
+  cluster_.WaitUntil([&] { return cluster_.times_reached("feed.push_dropped") > 0; },
+                     "a dropped record");
 
   pickup.Release();
   EXPECT_EQ(small.Get("shipment/7"), "delivered");
-  EXPECT_EQ(cluster_.probe("feed.asked_again"), 1);
+  EXPECT_EQ(cluster_.times_reached("feed.asked_again"), 1);
 }
 
 }  // namespace

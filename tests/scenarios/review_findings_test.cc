@@ -57,7 +57,7 @@ TEST(ReviewFindings, StallOfTheStoreIsNoCauseForComplaint) {
   cluster.RunFor(4s);
   cluster.store().SetStalled(false);
   cluster.RunFor(5s);
-  EXPECT_EQ(cluster.probe("follower.complained"), 0);
+  EXPECT_EQ(cluster.times_reached("follower.complained"), 0);
 }
 
 TEST(ReviewFindings, LeaderThatBrieflyHearsNobodyDoesNotStepToItsOwnWrongClock) {
@@ -86,7 +86,7 @@ TEST(ReviewFindings, ExpiredWritesDoNotPileUpOnALinkThatIsNeverSilent) {
   cluster.Heal();
   cluster.RunFor(10s);
   const uint64_t late =
-      cluster.probe("admission.deadline_passed") + cluster.probe("admission.full");
+      cluster.times_reached("admission.deadline_passed") + cluster.times_reached("admission.full");
   EXPECT_LE(late * kValueBytes, kMaxPeerMessageBytes + kValueBytes);
   follower.Put("k", "v");
 }

@@ -42,7 +42,7 @@ TEST_F(ColdStart, RecordsThatAPeerGotDamagedComeFromTheStore) {
   const SimStore::Trap garbled(cluster_.store(), {StoreOp::kGet, "log/", last_leader_->name(), 100},
                                Fate::kGarble);
   StartAllBut(nullptr);
-  EXPECT_GT(cluster_.probe("tailer.record_was_shared"), 0);
+  EXPECT_GT(cluster_.times_reached("tailer.record_was_shared"), 0);
 }
 
 TEST(SharedCache, StoreServesEachNewTableAtMostOnce) {

@@ -89,7 +89,7 @@ TEST(SimulationFindings, FollowerThatMissedAStepOfTheClockDoesNotCallTheNewTimeF
   for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
   cluster.RunFor(500ms);
   const Timestamp ts = cluster.Put("k", "v");
-  ASSERT_GT(cluster.probe("clock.majority_step"), 0);
+  ASSERT_GT(cluster.times_reached("clock.majority_step"), 0);
   auto read = follower.GetAsync("k", ts);
   cluster.RunFor(100ms);
   cluster.Heal();
@@ -118,7 +118,7 @@ TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped)
   EXPECT_EQ(leader.Get("k"), kAbsent);
   cluster.Heal();
   EXPECT_EQ(Outcome(put.get()), "OK");
-  EXPECT_GT(cluster.probe("leader.forward_for_other_epoch"), 0);
+  EXPECT_GT(cluster.times_reached("leader.forward_for_other_epoch"), 0);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ TEST_F(StrandedNode, HoldsAReadForAsLongAsItHasTime) {
   auto read = node_.GetAsync("old");
   PickUpAfter(3s);
   EXPECT_EQ(read.get(), "v");
-  EXPECT_GT(cluster_.probe("read.object_missing"), 0);
+  EXPECT_GT(cluster_.times_reached("read.object_missing"), 0);
 }
 
 TEST_F(StrandedNode, ThatLeadsHoldsAConditionalWriteUntilItsPickup) {

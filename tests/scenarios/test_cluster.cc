@@ -250,8 +250,8 @@ void TestCluster::WaitUntil(const std::function<bool()>& done, std::string_view 
   }
 }
 
-uint64_t TestCluster::probe(const std::string& name) {
-  return hooks().probes().contains(name) ? hooks().probes().at(name) : 0;
+uint64_t TestCluster::times_reached(const std::string& name) {
+  return hooks().branches().contains(name) ? hooks().branches().at(name) : 0;
 }
 
 Rows TestCluster::Expected(Timestamp ts, const RangeQuery& query) const {

@@ -194,8 +194,8 @@ class TestCluster : public Deployment {
 
   void RunFor(Duration duration) { world().RunFor(duration); }
   void WaitUntil(const std::function<bool()>& done, std::string_view what, Duration limit = 2min);
-  // How often the PROBE of this name has fired.
-  uint64_t probe(const std::string& name);
+  // How often the branch that REACHED marks with this name has been taken.
+  uint64_t times_reached(const std::string& name);
 
   // Holds the acknowledged commits. Apply to it those that committed unacknowledged.
   Oracle& oracle() { return oracle_; }

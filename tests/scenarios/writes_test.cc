@@ -19,8 +19,8 @@ TEST(Writes, RacingInsertsAndDeletesHaveOneWinnerEach) {
         (std::array{Outcome(racers[0].get()), Outcome(racers[1].get()), Outcome(racers[2].get())}),
         UnorderedElementsAre("OK", "CONFLICT", "CONFLICT"));
   }
-  EXPECT_GT(cluster.probe("judge.rests_on_write_in_flight"), 0);
-  EXPECT_GT(cluster.probe("admission.looked_again"), 0);
+  EXPECT_GT(cluster.times_reached("judge.rests_on_write_in_flight"), 0);
+  EXPECT_GT(cluster.times_reached("admission.looked_again"), 0);
   cluster.ExpectMatchesOracle();
 }
 
@@ -45,7 +45,7 @@ TEST_F(Failover, RefusalThatRestsOnADiscardedWriteIsNeverSeen) {
   cluster_.RunFor(10ms);
   auto second = origin_.SubmitAsync(Write(OpKind::kInsert, "k", "second"));
   cluster_.RunFor(10ms);
-  ASSERT_EQ(cluster_.probe("judge.rests_on_write_in_flight"), 1);
+  ASSERT_EQ(cluster_.times_reached("judge.rests_on_write_in_flight"), 1);
   ASSERT_FALSE(second.ready());
   a_.Kill();
 
@@ -70,7 +70,7 @@ TEST_F(Failover, TokenAppliesAWriteOnceAcrossALeaderChangeAndACheckpoint) {
   held.Release();
   RestartAll(cluster_);
   EXPECT_EQ(origin_.Submit(Increment("n", "token"))->ts, committed);
-  EXPECT_EQ(cluster_.probe("judge.token_repeated"), 2);
+  EXPECT_EQ(cluster_.times_reached("judge.token_repeated"), 2);
   EXPECT_EQ(origin_.Get("n"), "1");
   EXPECT_EQ(origin_.Get("n", committed - 1us), kAbsent);
 }
@@ -102,7 +102,7 @@ TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknow
 TEST_F(Failover, ForwardLeftInAPausedLeadersSocketIsAppliedOnceEvenIfItLeadsAgain) {
   a_.Freeze();
   ASSERT_EQ(Outcome(origin_.Submit(Increment("n"))), "OK");
-  ASSERT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 1);
+  ASSERT_EQ(cluster_.times_reached("forwarder.fenced_before_verdict"), 1);
   a_.Thaw();
   cluster_.RunFor(500ms);
   cluster_.Promote(a_);
@@ -116,7 +116,7 @@ TEST_F(Failover, ForwardThatIsSentAgainOverANewLinkIsAppliedOnce) {
   cluster_.RunFor(10ms);
   cluster_.network().BreakLinks(origin_.name());
   cluster_.RunFor(100ms);
-  ASSERT_EQ(cluster_.probe("forwarder.resent_in_epoch"), 1);
+  ASSERT_EQ(cluster_.times_reached("forwarder.resent_in_epoch"), 1);
   held.Release();
   EXPECT_EQ(Outcome(write.get()), "OK");
   EXPECT_EQ(origin_.Submit(Increment("n"))->number, 2);
@@ -135,7 +135,7 @@ TEST_F(Failover, ForwardWhoseVerdictItsOriginJumpsOverIsUnknownAndNotSentAgain) 
   cluster_.store().SetCutOff(origin_.name(), false);
 
   EXPECT_EQ(Outcome(write.get()), "UNKNOWN");
-  EXPECT_EQ(cluster_.probe("forwarder.verdict_skipped"), 1);
+  EXPECT_EQ(cluster_.times_reached("forwarder.verdict_skipped"), 1);
   EXPECT_EQ(origin_.Submit(Increment("n"))->number, 2);
 }
 
@@ -146,7 +146,7 @@ TEST_F(Failover, FollowerThatHearsOnlyTheDeposedLeaderServesNothingStale) {
   b_.Put("k", "new");
   ASSERT_TRUE(a_.view()->leading);
   EXPECT_EQ(origin_.Get("k"), "LAGGING");
-  EXPECT_GT(cluster_.probe("downstream.probe_waits_for_lease"), 0);
+  EXPECT_GT(cluster_.times_reached("downstream.probe_waits_for_lease"), 0);
 }
 
 // The parameter is how many of the two writes' records land before the fence.
@@ -166,7 +166,7 @@ TEST_P(PipelineAcrossAFence, HasTheOutcomeOfRunningInOrder) {
 
   EXPECT_EQ(Outcome(inserted.get()), "CONFLICT");
   EXPECT_EQ(Outcome(deleted.get()), "OK");
-  EXPECT_EQ(cluster_.probe("forwarder.fenced_before_verdict"), 2 - GetParam());
+  EXPECT_EQ(cluster_.times_reached("forwarder.fenced_before_verdict"), 2 - GetParam());
   EXPECT_EQ(client.Get("k"), kAbsent);
 }
 
@@ -201,8 +201,8 @@ TEST_P(LargestCommit, GoesThroughASlowStoreWithNoElectionAndNoResend) {
   EXPECT_EQ(Outcome(cluster.follower().Submit(commit)), "OK");
   EXPECT_EQ(cluster.follower(1).Get(commit.ops.back().key), value.view());
   EXPECT_EQ(EpochOf(cluster.leader()), epoch);
-  EXPECT_EQ(cluster.probe("forwarder.resent_in_epoch"), 0);
-  EXPECT_EQ(cluster.probe("store.create_retried"), 0);
+  EXPECT_EQ(cluster.times_reached("forwarder.resent_in_epoch"), 0);
+  EXPECT_EQ(cluster.times_reached("store.create_retried"), 0);
 }
 
 // The smallest values that make up the limit, and the largest that go through the log.

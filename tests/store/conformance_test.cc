@@ -114,8 +114,8 @@ TEST_P(Conformance, ListingsAndDeletesSpanPages) {
   EXPECT_THAT(store_->Names(""), IsEmpty());
 }
 
-TEST_P(Conformance, ProbePassesAndLeavesNothing) {
-  EXPECT_EQ(Message(store_->Probe()), "OK");
+TEST_P(Conformance, TrialPassesAndLeavesNothing) {
+  EXPECT_EQ(Message(store_->TryOut()), "OK");
   EXPECT_THAT(store_->Names(""), IsEmpty());
 }
 

@@ -98,7 +98,7 @@ class BlockingStore {
     return loop_.Run(AsTask(std::move(future)));
   }
 
-  Status Probe() { return loop_.Run(ProbeStore(*store_)); }
+  Status TryOut() { return loop_.Run(TryOutStore(*store_)); }
   Status Create(const std::string& name, std::string_view bytes, Lane lane = Lane::kLog) {
     return Wait(store_->Create(name, Bytes::Copy(bytes), lane));
   }

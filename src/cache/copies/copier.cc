@@ -38,7 +38,7 @@ Task<> Copier::BringAll(std::vector<Piece> units) {
     std::unique_lock lock(mutex_);
     const auto found = jobs_.find(PieceKey(unit));
     if (found == jobs_.end()) continue;
-    const Future<Unit> done = found->second.waiters.emplace_back().future();
+    const Future<Done> done = found->second.waiters.emplace_back().future();
     lock.unlock();
     co_await done;
   }
@@ -68,7 +68,7 @@ void Copier::Dequeue(Job& job) {
 
 void Copier::Finish(const Piece& unit) {
   const auto job = jobs_.extract(PieceKey(unit));
-  for (const Promise<Unit>& waiter : job.mapped().waiters) waiter.Set({});
+  for (const Promise<Done>& waiter : job.mapped().waiters) waiter.Set({});
 }
 
 void Copier::StartJobs() {
@@ -137,7 +137,7 @@ Task<> Copier::Copy(Piece unit) {
   while (bytes.size() < unit.size) {
     const UnitPart slice{
         unit, {bytes.size(), std::min(tuning_.copy_slice_bytes, unit.size - bytes.size())}};
-    const Future<Unit> turn = pace_.Turn(slice.wanted.size);
+    const Future<Done> turn = pace_.Turn(slice.wanted.size);
     const bool behind_pace = turn.ready();
     co_await turn;
     const Placement placement = peers_.Place(unit);

@@ -50,7 +50,7 @@ class Copier {
   using Homes = std::multiset<std::string>;
   struct Job {
     std::optional<Queue::iterator> queued;  // Empty once it has begun.
-    std::vector<Promise<Unit>> waiters;
+    std::vector<Promise<Done>> waiters;
   };
 
   // These need the lock.

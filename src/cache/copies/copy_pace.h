@@ -26,11 +26,11 @@ class CopyPace {
   bool yielding() const { return Now() < yields_until_.load(); }
 
   // Ready when the caller may ask for that many bytes.
-  Future<Unit> Turn(uint64_t bytes) {
+  Future<Done> Turn(uint64_t bytes) {
     const Instant now = Now();
     const std::lock_guard lock(mutex_);
     const Instant start = limit_.Reserve(now, bytes, static_cast<double>(BytesPerSecond()));
-    return start > now ? SleepUntil(start) : Future<Unit>::Ready({});
+    return start > now ? SleepUntil(start) : Future<Done>::Ready({});
   }
 
  private:

@@ -51,7 +51,7 @@ Task<Result<Bytes>> Home::Fill(UnitPart part) {
 
 Task<Result<Bytes>> Home::ForPeer(Piece piece, Task<Result<Bytes>> fetch) {
   if (stalled_) {
-    PROBE("cache.home_is_stalled");
+    REACHED("cache.home_is_stalled");
     if (!trying_store_.exchange(true)) Executor::Current().tasks().Spawn(TryStore(piece));
     co_return Error{ErrorCode::kUnavailable, "the store does not answer this node"};
   }
@@ -129,7 +129,7 @@ Task<PeerAnswer> Home::AskFormerHome(UnitPart part, bool for_reader, Duration us
   auto answer = peers_.Ask(former, {Want::kHeld, part.piece()}).OrAt(deadline, std::nullopt);
   PeerAnswer bytes = co_await answer;
   if (bytes) {
-    PROBE("cache.former_home_had_it");
+    REACHED("cache.former_home_had_it");
     brought_at_ = Now();
   } else {
     head_starts_.DidWithout(former, part.unit.size, Elapsed(began, Now()));

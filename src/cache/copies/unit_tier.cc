@@ -56,10 +56,10 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
     }
     const Placement asked = std::exchange(placement, peers_.Place(part.unit));
     if (!placement.home && placement.peer == asked.peer) break;
-    PROBE("cache.next_home");
+    REACHED("cache.next_home");
   }
   if (placement.home) co_return co_await home_.Fetch(part);
-  PROBE("cache.home_gave_nothing");
+  REACHED("cache.home_gave_nothing");
   CO_ASSIGN_OR_RETURN(Bytes stored, co_await FetchPiece(store_, part.piece(), Lane::kClient));
   KeepIfHot(part.unit, stored);
   co_return stored;
@@ -98,7 +98,7 @@ Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
   co_await Sleep(head_starts_.For(home, piece.size));
   // While all nodes fill their disks, a healthy home may take seconds. More gets would slow it.
   if (!settled()) co_return;
-  PROBE("cache.store_raced_home");
+  REACHED("cache.store_raced_home");
   if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane); bytes.ok()) {
     head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
     first.Set(*bytes);

@@ -109,8 +109,8 @@ void DiskCache::Add(const Piece& unit, Bytes bytes) {
   });
 }
 
-Future<Unit> DiskCache::Written() {
-  const Promise<Unit> promise;
+Future<Done> DiskCache::Written() {
+  const Promise<Done> promise;
   writer_.Post([promise] { promise.Set({}); });
   return promise.future();
 }

@@ -25,7 +25,7 @@ class DiskCache : public UnitStore {
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override;
   bool Accepts(const Piece& unit) const override;
   void Add(const Piece& unit, Bytes bytes) override;
-  Future<Unit> Written() override;
+  Future<Done> Written() override;
   void Discard(const Piece& unit) override;
   std::vector<Piece> List() const override;
   uint64_t bytes() const override;

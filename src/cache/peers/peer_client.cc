@@ -85,7 +85,7 @@ Task<> PeerClient::Run() {
       Fail();
       co_await backoff.Wait();
     } while (!co_await AnswersPing(tuning_.long_ping_patience));
-    PROBE("cache.peer_came_back");
+    REACHED("cache.peer_came_back");
   }
 }
 
@@ -101,7 +101,7 @@ Task<> PeerClient::WatchUntilFailure() {
     } else if (Now() > since + kOverdueAfter ||
                !co_await AnswersPing(congested_ ? tuning_.long_ping_patience
                                                 : tuning_.ping_patience)) {
-      PROBE("cache.peer_fell_silent");
+      REACHED("cache.peer_fell_silent");
       co_return;
     } else {
       co_await Sleep(tuning_.ping_spacing);

@@ -76,7 +76,7 @@ class UnitGuard : public UnitStore {
     std::ignore = Written();
   }
 
-  Future<Unit> Written() override { return Watched(writes_, disk_->Written()); }
+  Future<Done> Written() override { return Watched(writes_, disk_->Written()); }
   void Discard(const Piece& unit) override { disk_->Discard(unit); }
   std::vector<Piece> List() const override { return disk_->List(); }
   uint64_t bytes() const override { return disk_->bytes(); }

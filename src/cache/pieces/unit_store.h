@@ -32,7 +32,7 @@ class UnitStore {
   // A unit that it takes can be read at once.
   virtual void Add(const Piece& unit, Bytes bytes) = 0;
   // Ready once the units taken so far have reached the disk, or failed to.
-  virtual Future<Unit> Written() = 0;
+  virtual Future<Done> Written() = 0;
   virtual void Discard(const Piece& unit) = 0;
 
   // Slow. The units have no object_size.

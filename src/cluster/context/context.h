@@ -5,11 +5,11 @@
 #include <mutex>
 #include <vector>
 
-#include "cluster/replica/environment.h"
-#include "cluster/forwarding/forwarder.h"
-#include "cluster/messages/member.h"
 #include "cluster/context/open_tickets.h"
 #include "cluster/context/probe_demand.h"
+#include "cluster/forwarding/forwarder.h"
+#include "cluster/messages/member.h"
+#include "cluster/replica/environment.h"
 #include "cluster/replica/replica.h"
 #include "layers/holds.h"
 #include "table/blob.h"

@@ -43,7 +43,7 @@ void Feed::OnLull(const Lull& lull, const Bytes& message) {
 Status Feed::Take(const Push& push) {
   const Slot slot = push.position.slot;
   if (node_.replica.full()) {
-    PROBE("feed.push_dropped");
+    REACHED("feed.push_dropped");
     dropped_ = true;
   } else if (slot > node_.replica.applied_slot()) {
     if (std::exchange(dropped_, false)) AskAgain();
@@ -59,7 +59,7 @@ Status Feed::Take(const Push& push) {
 }
 
 void Feed::AskAgain() const {
-  PROBE("feed.asked_again");
+  REACHED("feed.asked_again");
   handlers_.send(Subscribe{node_.replica.applied_slot() + 1});
   if (relayed_) handlers_.send(Unsubscribe{});
 }
@@ -85,7 +85,7 @@ void Feed::OnRelayMessage(const Bytes& message) {
   if (push != nullptr && !relayed_) {
     // The records before it are still on their way from the leader.
     if (push->position.slot > newest_ + 1) return;
-    PROBE("feed.relayed");
+    REACHED("feed.relayed");
     relayed_ = true;
     debt_.reset();
     handlers_.send(Unsubscribe{});
@@ -115,7 +115,7 @@ Task<> Feed::WatchRelay() {
   for (;;) {
     co_await debt_changed_.WaitUntil(debt_ ? debt_->due : Instant::max());
     if (!debt_ || Now() < debt_->due) continue;
-    PROBE(relayed_ ? "feed.relay_late" : "feed.relay_never_worked");
+    REACHED(relayed_ ? "feed.relay_late" : "feed.relay_never_worked");
     AbandonRelay();
   }
 }

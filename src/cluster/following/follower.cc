@@ -6,8 +6,8 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
-#include "cluster/messages/complaints.h"
 #include "cluster/following/leader_clock.h"
+#include "cluster/messages/complaints.h"
 #include "log/filler.h"
 
 namespace varve {
@@ -99,7 +99,7 @@ Instant Follower::PollTime() const {
 Task<Result<bool>> Follower::ReadStore() {
   Replica& replica = node_.replica;
   if (replica.full()) {
-    PROBE("follower.ingest_full");
+    REACHED("follower.ingest_full");
     CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
     if (replica.full()) {
       co_return Error{ErrorCode::kUnavailable,
@@ -119,7 +119,7 @@ Task<Result<bool>> Follower::ReadStore() {
 
   if (upstream_) upstream_->CreditReplies();
   if (tailer_.fresh_at() > replica.freshness().fresh_at) {
-    PROBE("follower.fresh_from_store");
+    REACHED("follower.fresh_from_store");
     replica.freshness().fresh_at = tailer_.fresh_at();
     replica.Publish();
   }
@@ -141,7 +141,7 @@ void Follower::ComplainIfUnheard() {
   // pushes overtake every read of the store, which then proves nothing.
   const bool log_has_grown = tailer_.fresh_at() > since || upstream_->pushed_steadily();
   if (!log_has_grown || now < since + kComplaintInterval) return;
-  PROBE("follower.complained");
+  REACHED("follower.complained");
   complained_at_ = now;
   may_have_complaints_ = true;
   const View& view = node_.replica.view();
@@ -197,11 +197,11 @@ Task<Status> Follower::Campaign() {
       RecordName(position), SealRecord(storage.cluster, *fence_), Lane::kLog);
   PAUSE_POINT("election.fenced");
   if (created.Is(ErrorCode::kFull)) {
-    PROBE("election.made_room");
+    REACHED("election.made_room");
     co_await Filler(*storage.store).Release(0);
   }
   // Whatever the store said, only reading the slot back, under L5, tells who won.
-  if (created.Is(ErrorCode::kExists)) PROBE("election.slot_taken");
+  if (created.Is(ErrorCode::kExists)) REACHED("election.slot_taken");
   co_return created.Is(ErrorCode::kExists) ? kOk : created;
 }
 

@@ -103,7 +103,7 @@ void Prober::CheckForFreeze(LeaderTime passed) {
   if (leader_clock_.asked_at() <= freezes.noticed_at()) leader_clock_ = {};
   const Duration lost = Elapsed(Now(), leader_clock_.NoLaterThan(passed));
   if (lost <= 0s || PLANTED_BUG("freeze_unnoticed")) return;
-  PROBE("freezes.shown_by_leaders_clock");
+  REACHED("freezes.shown_by_leaders_clock");
   freezes.Report(lost);
   leader_clock_ = {};
 }
@@ -118,7 +118,7 @@ void Prober::OnLull(const Lull& lull) {
     return;
   }
   lull_heard_at_ = Now();
-  if (end > lull_heard_at_) PROBE("prober.vouched_ahead");
+  if (end > lull_heard_at_) REACHED("prober.vouched_ahead");
   freshness.lull_until = end;
   node_.replica.Publish();
 }

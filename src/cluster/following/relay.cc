@@ -26,7 +26,7 @@ void Relay::Accept(std::unique_ptr<Link> link) {
 
 void Relay::Pass(const Bytes& message) {
   if (children_.remove_if([&](auto& child) { return child->queued_bytes() > queue_bytes_; }) > 0) {
-    PROBE("relay.slow_child_dropped");
+    REACHED("relay.slow_child_dropped");
   }
   for (const std::unique_ptr<Link>& child : children_) {
     relayed_bytes.Add(message.size());

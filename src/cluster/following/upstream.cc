@@ -53,7 +53,7 @@ Task<> Upstream::SendUntilBroken() {
   while (link_) {
     const Instant now = Now();
     if (now >= heard_at_ + kSilenceLimit) {
-      PROBE("upstream.silent_link");
+      REACHED("upstream.silent_link");
       Break();
     } else if (link_->queued_bytes() > node_.shared.tuning.queue_bytes + kMaxPeerMessageBytes) {
       // More than all the undecided writes, so it is clogged with expired ones (W7).

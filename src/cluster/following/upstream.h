@@ -7,8 +7,8 @@
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/following/feed.h"
-#include "cluster/messages/messages.h"
 #include "cluster/following/prober.h"
+#include "cluster/messages/messages.h"
 
 namespace varve {
 

@@ -48,7 +48,7 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
   const Instant now = Now();
   for (Submission& submission : submissions) {
     if (held_bytes_ + pending_bytes_ >= limit_bytes_) {
-      PROBE("forwarder.full");
+      REACHED("forwarder.full");
       submission.answer.Set(Overloaded("this node's queue of writes is full"));
       continue;
     }
@@ -127,27 +127,27 @@ void Forwarder::FillWindow() {
   for (; !held_.empty(); held_.pop_front()) {
     Pending& next = held_.front();
     if (now >= Deadline(next) - kVerdictTime) {
-      PROBE("forwarder.held_too_long");
+      REACHED("forwarder.held_too_long");
       missed_at_ = now;
       Refuse(next, TooLate(next));
     } else if (next.submission.surplus && window_.Sheds(Elapsed(next.submitted_at, now), now)) {
-      PROBE("forwarder.surplus_shed");
+      REACHED("forwarder.surplus_shed");
       shed_writes.Add();
       Refuse(next, Overloaded("the cluster is offered more writes than it can take"));
       if (PLANTED_BUG("shed_write_sent_anyway")) Number(std::move(next));
     } else if (IsLate(next, now) && !IsLate(held_.back(), now)) {
-      PROBE("forwarder.passed_over");
+      REACHED("forwarder.passed_over");
       missed_at_ = now;
       passed_over_.push_back(std::move(next));
     } else if (HasRoom()) {
-      if (window_used_ >= window_.bytes()) PROBE("forwarder.sent_on_leaders_share");
+      if (window_used_ >= window_.bytes()) REACHED("forwarder.sent_on_leaders_share");
       held_bytes_ -= next.bytes;
       if (share_ > 0) share_ -= static_cast<int64_t>(next.bytes);
       next.in_window = !WillBeParked(next.submission.proposal);
       Number(std::move(next));
     } else {
-      PROBE("forwarder.window_full");
-      if (window_used_ < window_.bytes()) PROBE("forwarder.link_window_full");
+      REACHED("forwarder.window_full");
+      if (window_used_ < window_.bytes()) REACHED("forwarder.link_window_full");
       return;
     }
   }
@@ -166,7 +166,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
       const Duration left = Elapsed(now, Deadline(pending)) - kVerdictTime;
       // One that was sent before goes again however late, to be refused in its place in the order.
       if (left <= 0s && !pending.sent) continue;
-      if (pending.sent) PROBE("forwarder.resent_in_epoch");
+      if (pending.sent) REACHED("forwarder.resent_in_epoch");
       pending.sent = true;
       pending.sent_at = now;
       pending.sent_ts = time.ts;
@@ -206,7 +206,7 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
 void Forwarder::OnFence() {
   Disconnect();
   for (auto& [sequence, pending] : pending_) {
-    if (std::exchange(pending.sent, false)) PROBE("forwarder.fenced_before_verdict");
+    if (std::exchange(pending.sent, false)) REACHED("forwarder.fenced_before_verdict");
   }
 }
 
@@ -214,7 +214,7 @@ void Forwarder::OnSkip() {
   Disconnect();
   for (auto next = pending_.begin(); next != pending_.end();) {
     if (next->second.sent && !PLANTED_BUG("resent_after_skip")) {
-      PROBE("forwarder.verdict_skipped");
+      REACHED("forwarder.verdict_skipped");
       next = Answer(next, Unknown("this node fell behind and skipped part of the log"));
     } else {
       ++next;

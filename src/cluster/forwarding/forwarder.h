@@ -9,10 +9,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/async.h"
-#include "cluster/replica/freezes.h"
 #include "cluster/forwarding/link_window.h"
-#include "cluster/messages/messages.h"
 #include "cluster/forwarding/write_window.h"
+#include "cluster/messages/messages.h"
+#include "cluster/replica/freezes.h"
 #include "layers/view_cell.h"
 
 namespace varve {

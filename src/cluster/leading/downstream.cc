@@ -153,7 +153,7 @@ void Downstream::PacePushes(Peer& peer) {
     peer.piece_bytes = kLeastPieceBytes;
     // If most links are full, the leader's own is the narrow one, and their queue slows writers.
     if (peer.withheld_from || BackedUp()) return;
-    PROBE("downstream.pushes_withheld");
+    REACHED("downstream.pushes_withheld");
     pushes_withheld.Add();
     peer.withheld_from = node_.replica.applied_slot() + 1;
   }
@@ -182,7 +182,7 @@ void Downstream::Reply(Peer& peer) {
   peer.awaits_reply =
       now >= view->freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
   if (peer.awaits_reply || !peer.report) {
-    PROBE("downstream.probe_waits_for_lease");
+    REACHED("downstream.probe_waits_for_lease");
     return;
   }
   Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
@@ -210,7 +210,7 @@ void Downstream::Send(Peer& peer, const Bytes& message) {
   if (!peer.link) return;
   const Tuning& tuning = node_.shared.tuning;
   if (peer.link->queued_bytes() > tuning.backlog_bytes + tuning.queue_bytes) {
-    PROBE("downstream.slow_follower_dropped");
+    REACHED("downstream.slow_follower_dropped");
     Drop(peer);
     return;
   }

@@ -8,10 +8,10 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
-#include "cluster/messages/messages.h"
 #include "cluster/leading/relay_tree.h"
-#include "sequencer/census.h"
+#include "cluster/messages/messages.h"
 #include "log/log_writer.h"
+#include "sequencer/census.h"
 
 namespace varve {
 

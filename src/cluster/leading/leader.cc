@@ -103,13 +103,13 @@ void Leader::OnFollowersForward(Forward forward) {
 
 void Leader::OnForward(Forward forward) {
   if (forward.epoch != epoch_ && !PLANTED_BUG("forward_crosses_epochs")) {
-    PROBE("leader.forward_for_other_epoch");
+    REACHED("leader.forward_for_other_epoch");
     return;
   }
   for (Proposal& proposal : forward.proposals) {
     uint64_t& last = sequences_[proposal.id.origin];
     if (proposal.id.sequence <= last && !PLANTED_BUG("forward_applied_twice")) {
-      PROBE("leader.forward_repeated");
+      REACHED("leader.forward_repeated");
       continue;
     }
     last = proposal.id.sequence;
@@ -140,7 +140,7 @@ Task<> Leader::YieldIfUnreachable() {
   const auto successor =
       std::ranges::find_if(*complainers, [](const auto& entry) { return entry.second; });
   if (std::ssize(*complainers) <= content + 1 || successor == complainers->end()) co_return;
-  PROBE("leader.yields_to_complaints");
+  REACHED("leader.yields_to_complaints");
   spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complainers->size(),
                successor->first);
   sequencer_.HandOver(successor->first);

@@ -50,7 +50,7 @@ Task<> Lulls::Run() {
     const Instant next_end = std::min(now + length, node_.replica.view().freshness.lease_until);
     // When no write would wait for it, the next lull starts before this one ends.
     if (wanted() && (over || sequencer_.idle()) && next_end > now && sequencer_.Hold()) {
-      PROBE(over ? "lulls.began" : "lulls.extended");
+      REACHED(over ? "lulls.began" : "lulls.extended");
       lulls.Add();
       end = next_end;
       announce_(end);

@@ -47,7 +47,7 @@ std::vector<RelayTree::Move> RelayTree::Recall(size_t most) {
   std::vector<Move> moves;
   for (Place& place : places_) {
     if (moves.size() == most || place.relay.empty()) continue;
-    PROBE("relay_tree.child_recalled");
+    REACHED("relay_tree.child_recalled");
     Detach(place);
     moves.push_back({place.node, ""});
   }

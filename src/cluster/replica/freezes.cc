@@ -35,7 +35,7 @@ void Freezes::CompareWithHost() {
   if (before < compared_at_.load() && gained() <= kHostSlack) return;
   const Duration slack = kHostSlack + Elapsed(compared_at_, after) / kHostDriftDivisor;
   if (compared_at_.load() != kLongAgo && gained() > slack) {
-    PROBE("freezes.shown_by_host");
+    REACHED("freezes.shown_by_host");
     ReportLocked(gained());
   }
   host_origin_ = host - Elapsed({}, before);
@@ -48,7 +48,7 @@ void Freezes::CheckStamp(ClusterTime time) {
   const Timestamp expected =
       reference_->steady + Elapsed(reference_->at, Now()) + lost_since_reference_;
   if (time.steady() <= expected + kStampSlack || PLANTED_BUG("freeze_unnoticed")) return;
-  PROBE("freezes.shown_by_stamp");
+  REACHED("freezes.shown_by_stamp");
   ReportLocked(time.steady() - expected);
 }
 

@@ -138,7 +138,7 @@ Task<> Replica::PickupLoop() {
       PAUSE_POINT("pickup.loaded");
       const Status adopted = checkpoint.ok() ? Adopt(*checkpoint) : checkpoint.error();
       if (!adopted.ok() && !pickup_failing_) {
-        PROBE("pickup.failed");
+        REACHED("pickup.failed");
         spdlog::warn("a pickup failed, and the older checkpoint goes on serving: {}",
                      adopted.error());
       }
@@ -197,7 +197,7 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   StartGeneration(std::make_shared<const Cut>(cut));
   Prune(checkpoint, view_.generations.size() - 1);
   if (first) return;
-  PROBE("pickup.jumped");
+  REACHED("pickup.jumped");
   jumps.Add();
   spdlog::info("jumped to checkpoint {}, at slot {}", checkpoint->id(), cut.slot);
   handlers_.on_skip();

@@ -8,8 +8,8 @@
 
 #include "base/async.h"
 #include "cluster/replica/environment.h"
-#include "layers/view_cell.h"
 #include "flow/tuning.h"
+#include "layers/view_cell.h"
 #include "log/batch.h"
 #include "log/tailer.h"
 

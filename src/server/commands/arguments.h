@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "session/session.h"
 #include "server/resp/request.h"
+#include "session/session.h"
 
 namespace varve::resp {
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "session/session.h"
 #include "server/resp/reply.h"
 #include "server/resp/request.h"
 #include "server/service.h"
+#include "session/session.h"
 
 namespace varve::resp {
 

@@ -14,7 +14,7 @@ class DirectoryBackend : public Backend {
  public:
   explicit DirectoryBackend(File root) : directory_(std::move(root)) { TidyAfter(0s); }
 
-  void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
+  void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
       return directory_.Create(name, bytes.view(), Merged(lane));
     });
@@ -36,7 +36,7 @@ class DirectoryBackend : public Backend {
     });
   }
 
-  void Delete(std::vector<std::string> names, Reply<Unit> reply) override {
+  void Delete(std::vector<std::string> names, Reply<Done> reply) override {
     Run(Lane::kBulk, std::move(reply),
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }

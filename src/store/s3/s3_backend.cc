@@ -161,7 +161,7 @@ class S3Backend : public Backend {
         uploads_(settings, *endpoint_, tuning_, {.bounds = tuning.uploads, .hedged = true}),
         bulk_(settings, *endpoint_, tuning_, {.bounds = tuning.bulk}) {}
 
-  void Create(std::string name, Bytes bytes, Lane lane, Reply<Unit> reply) override {
+  void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     if (lane == Lane::kLog) {
       Run(log_, std::move(reply), PutRecord, std::move(name), std::move(bytes), &bulk_rate_);
     } else if (lane == Lane::kClient) {
@@ -189,7 +189,7 @@ class S3Backend : public Backend {
     Run(ChannelOf(lane), std::move(reply), ListObjects, std::move(prefix), std::move(after));
   }
 
-  void Delete(std::vector<std::string> names, Reply<Unit> reply) override {
+  void Delete(std::vector<std::string> names, Reply<Done> reply) override {
     Run(bulk_, std::move(reply), DeleteObjects, std::move(names));
   }
 

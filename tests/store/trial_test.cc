@@ -11,7 +11,7 @@ using Request = MockS3::Request;
 using Response = MockS3::Response;
 
 // A bucket whose creates a test can judge.
-class Probe : public testing::Test {
+class Trial : public testing::Test {
  protected:
   using Judge = std::function<Response(const Request&, bool exists)>;
 
@@ -33,7 +33,7 @@ class Probe : public testing::Test {
       if (response.status == 200) objects_[key] = request.body;
       return response;
     });
-    return Message(BlockingStore({.url = "s3://bucket"}).Probe());
+    return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
   }
 
   void TearDown() override { EXPECT_THAT(objects_, IsEmpty()); }
@@ -41,12 +41,12 @@ class Probe : public testing::Test {
   std::map<std::string, std::string> objects_;
 };
 
-TEST_F(Probe, RefusesAServerThatIgnoresTheCondition) {
+TEST_F(Trial, RefusesAServerThatIgnoresTheCondition) {
   EXPECT_THAT(Verdict([](const Request&, bool) { return Response{}; }),
               HasSubstr("ignores create-if-absent"));
 }
 
-TEST_F(Probe, RefusesAServerThatMisjudgesOneRaceInThirty) {
+TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
   std::set<std::string> contested;
   EXPECT_THAT(Verdict([&](const Request& request, bool exists) {
                 const bool second = exists && request.body != "second" && request.body != "first" &&
@@ -57,7 +57,7 @@ TEST_F(Probe, RefusesAServerThatMisjudgesOneRaceInThirty) {
               HasSubstr("racing creates"));
 }
 
-TEST_F(Probe, OutlastsConflictsThatS3AsksItToRetry) {
+TEST_F(Trial, OutlastsConflictsThatS3AsksItToRetry) {
   // The first name meets more of them than one request's attempts allow for.
   std::string unlucky;
   int conflicts = 0;
