@@ -32,6 +32,10 @@ constexpr Duration kBackedUpTime = 200ms;
 constexpr Duration kPaceSpacing = 10ms;
 // A link that has been backed up for this long is too narrow for the pushes.
 constexpr Duration kLongestFull = 100ms;
+// For this long afterwards, links that fill are not taken for a passing burst.
+constexpr Duration kNarrowMemory = 2s;
+// A queue of pushes is taken to grow this many times faster than time passes while links are full.
+constexpr int kFullLinkOverload = 4;
 // A new leader commits megabytes of held writes at once, before a follower's first probe can come.
 constexpr size_t kLeastPieceBytes = 128 * kKiB;
 
@@ -191,9 +195,10 @@ void Downstream::Reply(Peer& peer) {
                                           TimeAt(now), !peer.subscribed && BackedUp()})));
 }
 
-// Whether most of the links that carry pushes are full, and never for just one.
-bool Downstream::BackedUp() {
-  if (Now() < backed_up_until_) return backed_up_;
+void Downstream::LookAtLinks() {
+  const Instant now = Now();
+  if (now < looked_at_ + kBackedUpSpacing) return;
+  looked_at_ = now;
   size_t links = 0;
   size_t full = 0;
   for (const Peer& peer : peers_) {
@@ -201,9 +206,15 @@ bool Downstream::BackedUp() {
     ++links;
     if (peer.withheld_from || peer.link->backed_up()) ++full;
   }
-  backed_up_ = full >= 2 && 2 * full > links;
-  backed_up_until_ = Now() + (backed_up_ ? kBackedUpTime : kBackedUpSpacing);
-  return backed_up_;
+  if (full < 2 || 2 * full <= links) return full_since_.reset();
+  full_at_ = now;
+  if (!full_since_) full_since_ = now;
+  if (now >= *full_since_ + node_.shared.tuning.queue_time / 2) narrow_at_ = now;
+}
+
+bool Downstream::BackedUp() {
+  LookAtLinks();
+  return Now() < full_at_ + kBackedUpTime;
 }
 
 void Downstream::Send(Peer& peer, const Bytes& message) {
@@ -270,14 +281,20 @@ std::vector<Member> Downstream::live_followers() const {
   return members;
 }
 
-Duration Downstream::PushDelay() const {
+Duration Downstream::PushDelay() {
   std::vector<Duration> delays;
   for (const Peer& peer : peers_) {
     if (peer.subscribed && peer.report && IsLive(peer)) delays.push_back(peer.report->queued);
   }
   if (delays.size() < 2) return 0s;
   std::ranges::sort(delays);
-  return std::clamp<Duration>(delays[(delays.size() - 1) / 2], 0s, kMaxLag);
+  Duration delay = delays[(delays.size() - 1) / 2];
+  if (const Instant now = Now(); BackedUp() && now < narrow_at_ + kNarrowMemory) {
+    // The leader's window all but stops growing, and shrinks for as long as the links stay full.
+    const Duration full_for = Elapsed(full_since_.value_or(now), now);
+    delay = std::max(delay, node_.shared.tuning.queue_time + kFullLinkOverload * full_for);
+  }
+  return std::clamp<Duration>(delay, 0s, kMaxLag);
 }
 
 bool Downstream::Queues() const {

@@ -38,7 +38,8 @@ class Downstream : public Census {
   std::vector<Member> live_followers() const;
 
   // How long pushes queue for most of the followers that get them, and never for just one (W7).
-  Duration PushDelay() const;
+  // Followers' reports come late, so it errs high while the leader's own link is too narrow.
+  Duration PushDelay();
   // Whether the probes of half of the live followers are late, and never for just one.
   bool Queues() const;
 
@@ -85,6 +86,8 @@ class Downstream : public Census {
   void Drop(Peer& peer);
   LeaderTime TimeAt(Instant instant) const;
   bool IsLive(const Peer& peer) const;
+  void LookAtLinks();
+  // Whether most of the links that carry pushes have just been full, and never for just one.
   bool BackedUp();
   void MendTree();
   Task<> RosterLoop();
@@ -95,8 +98,11 @@ class Downstream : public Census {
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
-  bool backed_up_ = false;
-  Instant backed_up_until_ = kLongAgo;  // When to look again.
+  // Of looks at all the links that carry pushes.
+  Instant looked_at_ = kLongAgo;
+  Instant full_at_ = kLongAgo;         // The last that found most of them full.
+  std::optional<Instant> full_since_;  // Every look since has.
+  Instant narrow_at_ = kLongAgo;       // The last that found them full for too long.
   RelayTree tree_;
   Bytes roster_;
   Signal membership_;
