@@ -175,7 +175,10 @@ TEST_F(Overload, TheBacklogOfTwoSlowSecondsIsServed) {
 // A leader with two relays, whose link narrows under a flood of about 3 MB a second.
 class NarrowLink : public testing::Test {
  protected:
-  NarrowLink() { crowd_.Offer(3000, 2s); }
+  explicit NarrowLink(uint64_t seed = 1)
+      : cluster_({.nodes = 7, .node = {.tuning = {.fan_out = 2}}, .seed = seed}) {
+    crowd_.Offer(3000, 2s);
+  }
 
   // Gives what became of the crowd's writes, beside bursts that no node may shed early.
   Crowd::Tally Flood(int bulk_rows) {
@@ -201,7 +204,7 @@ class NarrowLink : public testing::Test {
     return tally;
   }
 
-  TestCluster cluster_{{.nodes = 7, .node = {.tuning = {.fan_out = 2}}}};
+  TestCluster cluster_;
   Crowd crowd_{cluster_};
 };
 
@@ -219,7 +222,15 @@ TEST_F(NarrowLink, OutOfTheLeaderSlowsWritersBehindRelays) {
   EXPECT_GT(tally.outcomes["OK"], 10 * 1000);
 }
 
-TEST_F(NarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
+// The seed decides, among other things, whether the crowd's followers are behind relays.
+class SeededNarrowLink : public testing::WithParamInterface<uint64_t>, public NarrowLink {
+ protected:
+  SeededNarrowLink() : NarrowLink(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededNarrowLink, testing::Range<uint64_t>(1, 7));
+
+TEST_P(SeededNarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
   TestClient bulk = cluster_.leader().Connect();
   cluster_.network().NarrowOutOf(cluster_.leader().name(), 3'000'000);
   SetStoreLatency(cluster_, 20ms);
@@ -237,6 +248,28 @@ TEST_F(NarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
     if (second < 2) continue;
     EXPECT_GT(own, others / 6) << "less than the average follower, in second " << second;
     EXPECT_GT(others, 1000) << second;
+  }
+}
+
+// The link carries about 1,450 rows a second.
+TEST_F(NarrowLink, IsNotCloggedByABulkWriterAtTheLeader) {
+  cluster_.network().NarrowOutOf(cluster_.leader().name(), 3'000'000);
+  SetStoreLatency(cluster_, 20ms);
+  TestClient bulk = cluster_.leader().Connect();
+  std::list<Pending<Result<Receipt>>> answers;
+  for (int second = 0; second < 6; ++second) {
+    int own = 0;
+    Duration longest{};
+    for (int round = 0; round < 100; ++round) {
+      while (answers.size() < 300) answers.push_back(bulk.SubmitAsync(Row(round)));
+      longest = std::max(longest, crowd_.Offer(100, kTick).longest);
+      for (; !answers.empty() && answers.front().ready(); answers.pop_front()) {
+        own += answers.front().get().ok() ? 1 : 0;
+      }
+    }
+    if (second < 2) continue;
+    EXPECT_GT(own, 800) << second;
+    EXPECT_LT(longest, 250ms) << second;
   }
 }
 

@@ -35,7 +35,9 @@ NodeContext::NodeContext(NodeShared& shared)
       replica(shared.environment, shared.tuning, shared.views, roots,
               {.on_stamp = [&shared](ClusterTime time) { shared.freezes.CheckStamp(time); },
                .on_verdicts =
-                   [this](const std::vector<Verdict>& verdicts) { forwarder.OnVerdicts(verdicts); },
+                   [this](const std::vector<Verdict>& verdicts) {
+                     forwarder.OnVerdicts(verdicts, replica.applied_slot());
+                   },
                .on_fence =
                    [this] {
                      forwarder.OnFence();

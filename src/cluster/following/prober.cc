@@ -77,6 +77,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   const uint64_t forwarded = unanswered_.front().forwarded;
   unanswered_.pop_front();
   spacing_ = reply.spacing;
+  node_.forwarder.SetLeaderBackedUp(reply.backed_up);
   Freezes& freezes = node_.shared.freezes;
   CheckForFreeze(reply.sent_at);
   freezes.CheckStamp(reply.clock);
@@ -87,7 +88,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
   uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
   if (marks_.size() == kMaxUncredited) marks_.pop_back();
-  marks_.push_back({reply.confirmed, forwarded});
+  marks_.push_back({reply.confirmed, forwarded, sent_at});
 
   Freshness& freshness = node_.replica.freshness();
   freshness.clock = reply.clock;
@@ -136,7 +137,15 @@ void Prober::CreditReplies() {
   node_.replica.Publish();
 }
 
+Duration Prober::Delay() const {
+  if (marks_.empty() && unanswered_.empty()) return 0s;
+  const Duration age =
+      Elapsed(marks_.empty() ? unanswered_.front().at : marks_.front().sent_at, Now());
+  return age - std::min(age, least_round_trip_);
+}
+
 void Prober::CreditLink(Slot pushed) {
+  node_.forwarder.OnPushed(pushed, Delay());
   std::optional<uint64_t> forwarded;
   for (; !marks_.empty() && marks_.front().confirmed <= pushed; marks_.pop_front()) {
     forwarded = marks_.front().forwarded;

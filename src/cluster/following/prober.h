@@ -26,7 +26,7 @@ class Prober {
   void OnLull(const Lull& lull);
   // Gives the View the freshness of each reply whose records have been applied (F3, F4).
   void CreditReplies();
-  // Makes room in the link window for each reply whose records were pushed no later than `pushed`.
+  // Makes room in the forwarder's windows, now that the records up to `pushed` have been pushed.
   // Records read from the store do not count, since their pushes are still queued.
   void CreditLink(Slot pushed);
 
@@ -46,11 +46,15 @@ class Prober {
   struct Mark {
     Slot confirmed;
     uint64_t forwarded = 0;
+    Instant sent_at;
   };
 
   // The leader's clock has passed this time. If it should not have yet, ours has stood still, and
   // what was known of the leader's is forgotten (F10).
   void CheckForFreeze(LeaderTime passed);
+
+  // How overdue the oldest probe is that waits for its reply, or for the pushes before that.
+  Duration Delay() const;
 
   NodeContext& node_;
   uint64_t last_id_ = 0;

@@ -13,7 +13,7 @@ constexpr Duration kVerdictTime = 600ms;
 constexpr Duration kExpiryInterval = 100ms;
 // A commit with this long left is always sent, since the leader's queue may have drained.
 constexpr Duration kMostTimeToJudge = 300ms;
-// While others are missing their deadlines, a commit needs twice the usual time, up to this.
+// While others are missing their deadlines, a commit needs twice the last one's time, up to this.
 constexpr Duration kMostTimeAfterMiss = 1s;
 constexpr Duration kMissMemory = 1s;
 // Longer than probes take on a full link, and shorter than a held write outlasts a default lease.
@@ -41,6 +41,7 @@ Forwarder::Forwarder(const ViewCell& views, const Freezes& freezes, const Tuning
       window_(tuning),
       link_window_(tuning) {
   tasks_.Spawn(ExpireLoop());
+  tasks_.Spawn(PaceLoop());
 }
 
 void Forwarder::Submit(std::vector<Submission> submissions) {
@@ -71,6 +72,8 @@ void Forwarder::Connect(Channel channel, Route route) {
   connected_at_ = Now();
   push_delay_ = {};
   share_ = 0;
+  leader_backed_up_ = false;
+  for (const Decided& decided : std::exchange(decided_, {})) window_used_ -= decided.bytes;
   window_.OnNewLink();
   link_window_.OnNewLink();
   link_window_.OnSent(pending_bytes_);
@@ -85,6 +88,28 @@ void Forwarder::AddShare(size_t bytes) {
 
 void Forwarder::OnCarried(uint64_t mark, Duration least_round_trip) {
   link_window_.OnCarried(mark, least_round_trip, Now());
+  if (!held_.empty()) SendFrom(last_sequence_ + 1);
+}
+
+void Forwarder::OnPushed(Slot slot, Duration probe_delay) {
+  pushed_ = std::max(pushed_, slot);
+  if (!decided_.empty()) MakeRoom(probe_delay);
+}
+
+void Forwarder::MakeRoom(Duration probe_delay) {
+  const Instant now = Now();
+  for (; !decided_.empty(); decided_.pop_front()) {
+    Decided& decided = decided_.front();
+    if (route_ == Route::kLink && decided.slot > pushed_) break;
+    if (leader_backed_up_) {
+      decided.trip.verdict_to_push = Elapsed(decided.at, now);
+      decided.trip.probe_delay = probe_delay;
+    } else {
+      decided.trip.to_verdict += Elapsed(decided.at, now);
+    }
+    window_.OnVerdict(decided.trip, now);
+    window_used_ -= decided.bytes;
+  }
   if (!held_.empty()) SendFrom(last_sequence_ + 1);
 }
 
@@ -110,16 +135,27 @@ bool Forwarder::WillBeParked(const Proposal& next) {
   return lookups_.contains(next.session);
 }
 
-bool Forwarder::HasRoom() const {
-  const bool fits = window_used_ < window_.bytes();
-  return route_ == Route::kLocal ? fits || share_ > 0 : fits && link_window_.has_room();
+bool Forwarder::HasRoom(Instant now) const {
+  return window_used_ < window_.bytes() &&
+         (route_ == Route::kLocal || (link_window_.has_room() && now >= window_.open_at()));
 }
 
 bool Forwarder::IsLate(const Pending& held, Instant now) const {
-  const Duration usual = window_.time_to_judge();
-  const Duration needed = now < missed_at_ + kMissMemory ? std::min(2 * usual, kMostTimeAfterMiss)
-                                                         : std::min(usual, kMostTimeToJudge);
+  const Duration needed = now < missed_at_ + kMissMemory
+                              ? std::min(2 * window_.last_to_judge(), kMostTimeAfterMiss)
+                              : std::min(window_.time_to_judge(), kMostTimeToJudge);
   return now + needed >= Deadline(held) - kVerdictTime;
+}
+
+void Forwarder::Admit(Pending held, bool fits, Instant now) {
+  if (route_ == Route::kLink) window_.Pace(held.bytes, now);
+  if (!fits) {
+    REACHED("forwarder.sent_on_leaders_share");
+    share_ -= static_cast<int64_t>(held.bytes);
+  }
+  held_bytes_ -= held.bytes;
+  held.in_window = !WillBeParked(held.submission.proposal) && fits;
+  Number(std::move(held));
 }
 
 void Forwarder::FillWindow() {
@@ -139,15 +175,12 @@ void Forwarder::FillWindow() {
       REACHED("forwarder.passed_over");
       missed_at_ = now;
       passed_over_.push_back(std::move(next));
-    } else if (HasRoom()) {
-      if (window_used_ >= window_.bytes()) REACHED("forwarder.sent_on_leaders_share");
-      held_bytes_ -= next.bytes;
-      if (share_ > 0) share_ -= static_cast<int64_t>(next.bytes);
-      next.in_window = !WillBeParked(next.submission.proposal);
-      Number(std::move(next));
+    } else if (const bool fits = HasRoom(now); fits || share_ > 0) {
+      Admit(std::move(next), fits, now);
     } else {
       REACHED("forwarder.window_full");
-      if (window_used_ < window_.bytes()) REACHED("forwarder.link_window_full");
+      if (route_ == Route::kLink && !link_window_.has_room()) REACHED("forwarder.link_window_full");
+      if (now < window_.open_at()) paced_.Notify();
       return;
     }
   }
@@ -179,7 +212,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
   }
 }
 
-void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
+void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot) {
   if (pending_.empty()) return;
   const Instant now = Now();
   const Timestamp closed = views_.Load()->applied_ts();
@@ -187,20 +220,22 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts) {
     if (verdict.id.origin != origin_) continue;
     const auto pending = pending_.find(verdict.id.sequence);
     if (pending == pending_.end()) continue;
-    if (const Pending& decided = pending->second; decided.in_window) {
-      window_.OnVerdict(
-          {.bytes_ahead = decided.bytes_ahead,
-           .held = Elapsed(decided.submitted_at, decided.sent_at),
-           .to_judge = (verdict.refusal ? closed : verdict.receipt.ts) - decided.sent_ts,
-           .to_verdict = Elapsed(decided.sent_at, now),
-           .push_delay = push_delay_,
-           .earlier_to_judge = decided.earlier_to_judge},
-          now);
+    if (Pending& decided = pending->second; std::exchange(decided.in_window, false)) {
+      decided_.push_back(
+          {.slot = slot,
+           .at = now,
+           .bytes = decided.bytes,
+           .trip = {.bytes_ahead = decided.bytes_ahead,
+                    .held = Elapsed(decided.submitted_at, decided.sent_at),
+                    .to_judge = (verdict.refusal ? closed : verdict.receipt.ts) - decided.sent_ts,
+                    .to_verdict = Elapsed(decided.sent_at, now),
+                    .push_delay = push_delay_,
+                    .earlier_to_judge = decided.earlier_to_judge}});
     }
     if (verdict.refusal && verdict.refusal->code == ErrorCode::kOverloaded) missed_at_ = now;
     Answer(pending, verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
   }
-  if (!held_.empty()) SendFrom(last_sequence_ + 1);
+  MakeRoom(0s);
 }
 
 void Forwarder::OnFence() {
@@ -261,6 +296,14 @@ void Forwarder::Expire(std::deque<Pending>& unsent, Instant due_by) {
     if (Deadline(held) <= due_by) Refuse(held, TooLate(held));
     return Deadline(held) <= due_by;
   });
+}
+
+Task<> Forwarder::PaceLoop() {
+  for (;;) {
+    while (held_.empty() || Now() >= window_.open_at()) co_await paced_.Wait();
+    co_await Sleep(WriteWindow::kPaceStep);
+    SendFrom(last_sequence_ + 1);
+  }
 }
 
 Task<> Forwarder::ExpireLoop() {

@@ -49,13 +49,19 @@ class Forwarder {
   // Connect.
   void SetPushDelay(Duration delay) { push_delay_ = delay; }
   // On the leader, whose window shrinks faster than its followers'. It may send as much as their
-  // average whatever the window says.
+  // average on top of what the window allows.
   void AddShare(size_t bytes);
 
   const LinkWindow& link_window() const { return link_window_; }
   void OnCarried(uint64_t mark, Duration least_round_trip);
 
-  void OnVerdicts(const std::vector<Verdict>& verdicts);
+  // Unless the leader says that its links are backed up, a late push is put down to distance.
+  void SetLeaderBackedUp(bool backed_up) { leader_backed_up_ = backed_up; }
+  // On a follower, a commit keeps its room until its record has been pushed. Its verdict may come
+  // sooner from the store, which says nothing of whether the leader's link has room for more.
+  void OnPushed(Slot slot, Duration probe_delay);
+
+  void OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot);
   void OnFence();
   void OnSkip();
 
@@ -75,6 +81,13 @@ class Forwarder {
     size_t bytes_ahead = 0;
   };
   using PendingMap = std::map<uint64_t, Pending>;
+  // A commit that has been answered, and still takes room in the window.
+  struct Decided {
+    Slot slot;
+    Instant at;
+    size_t bytes = 0;
+    WriteWindow::Trip trip;
+  };
 
   // It has passed if the command may have waited through a long freeze (F10).
   Instant Deadline(const Pending& pending) const;
@@ -85,16 +98,21 @@ class Forwarder {
   // Sends the commands from this sequence on, and then the held commits that the window has room
   // for.
   void SendFrom(uint64_t sequence);
-  bool HasRoom() const;
+  bool HasRoom(Instant now) const;
+  // Frees the room of the decided commits that wait for no push, and fills it.
+  void MakeRoom(Duration probe_delay);
   // Whether it would probably miss its deadline. It is then passed over, but only for one that
   // would not: with nothing sent, no verdict could correct the estimate.
   bool IsLate(const Pending& held, Instant now) const;
+  // Lets a held commit go: through the window if it fits, or else on the leader's share.
+  void Admit(Pending held, bool fits, Instant now);
   void FillWindow();
   void Refuse(const Pending& held, Error error);
   Error TooLate(const Pending& unsent) const;
   PendingMap::iterator Answer(PendingMap::iterator pending, Result<Receipt> answer);
   void Expire(std::deque<Pending>& unsent, Instant due_by);
   Task<> ExpireLoop();
+  Task<> PaceLoop();
 
   const ViewCell& views_;
   const Freezes& freezes_;
@@ -111,6 +129,9 @@ class Forwarder {
   size_t pending_bytes_ = 0;
   WriteWindow window_;
   size_t window_used_ = 0;
+  std::deque<Decided> decided_;
+  Slot pushed_;
+  bool leader_backed_up_ = false;
   // By session, the sequence of its newest undecided commit that needs a lookup.
   absl::flat_hash_map<uint64_t, uint64_t> lookups_;
   LinkWindow link_window_;
@@ -120,6 +141,7 @@ class Forwarder {
   Duration push_delay_{};
   int64_t share_ = 0;  // Negative after a commit that was larger than what was left.
   Signal submitted_;
+  Signal paced_;
   TaskScope tasks_;
 };
 

@@ -22,18 +22,25 @@ constexpr Duration kCalmTime = 1s;
 
 }  // namespace
 
+void WriteWindow::Pace(size_t sent_bytes, Instant now) {
+  if (spread_ == 0s) return;
+  const double part = std::min(static_cast<double>(sent_bytes) / static_cast<double>(bytes_), 1.0);
+  open_at_ = std::max(open_at_, now - 2 * kPaceStep) +
+             std::min(std::chrono::duration_cast<Duration>(part * spread_), tuning_.queue_time);
+}
+
 void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   // A repeated token gets the first copy's timestamp.
   if (trip.to_judge < -tuning_.queue_time) return;
-  const Duration own = std::max<Duration>(trip.to_verdict, 1us);
+  const Duration own = std::max<Duration>(trip.to_verdict + trip.verdict_to_push, 1us);
   const Duration total = own + trip.push_delay;
-  const Duration to_judge = std::clamp<Duration>(trip.to_judge, 0s, own) + trip.push_delay;
+  earlier_to_judge_ = trip.earlier_to_judge;
+  to_judge_ = std::clamp<Duration>(trip.to_judge, 0s, trip.to_verdict);
   const Duration gap = Elapsed(std::exchange(verdict_at_, now), now);
   const Duration farthest = distance_ ? *distance_ + gap / kDistanceCreep : kMostDistance;
-  distance_ = std::min({to_judge, farthest, kMostDistance});
-  const Duration queued = to_judge - *distance_;
-  earlier_to_judge_ = trip.earlier_to_judge;
-  to_judge_ = to_judge - trip.push_delay;
+  distance_ = std::min({to_judge_ + trip.push_delay, farthest, kMostDistance});
+  const Duration queued = std::max(to_judge_ + trip.push_delay - *distance_ + trip.verdict_to_push,
+                                   std::min(trip.probe_delay, own));
 
   // By Little's law, this many bytes would have queued for as long as they should.
   const auto scaled = [&](size_t bytes, Duration time) {
@@ -42,6 +49,8 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   const size_t fitting = scaled(trip.bytes_ahead, total - queued + tuning_.queue_time) +
                          std::max<size_t>(scaled(tuning_.window_spare_bytes, own), 1);
   bytes_ = queued > tuning_.queue_time ? fitting : std::max(bytes_, fitting);
+  // A little less than the round trip, so that the window is still what sets the rate.
+  spread_ = queued > tuning_.queue_time / 2 ? total * 4 / 5 : 0s;
 
   stall_ = std::max(stall_ - gap / kStallFade, std::min(gap, trip.held + total));
   WatchDelay(trip.held + queued, now);

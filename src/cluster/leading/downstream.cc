@@ -189,10 +189,9 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_lease");
     return;
   }
-  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
-                                          view->EstimateTime(now),
-                                          kProbeSpacingPerFollower * std::ssize(peers_),
-                                          TimeAt(now), !peer.subscribed && BackedUp()})));
+  Send(peer, Encode(ToFollower(ProbeReply{
+                 peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
+                 kProbeSpacingPerFollower * std::ssize(peers_), TimeAt(now), BackedUp()})));
 }
 
 void Downstream::LookAtLinks() {
