@@ -102,8 +102,12 @@ std::optional<Timestamp> Operation::ts() const {
 WorldTime History::FreshAsOf(const Operation& read) const {
   WorldTime moment = read.sent;
   for (const StoppedClock& freeze : stopped_clocks | std::views::reverse) {
+    // Only RECENT may outlast the lease or lull, and nothing is stale before the thaw.
+    const bool recent = read.when() == When::Recent();
+    const WorldTime until =
+        recent ? freeze.trusted_until() : freeze.to + (freeze.led ? 3100ms : 100ms);
     if (freeze.blind && (freeze.led || freeze.node == read.node) &&
-        moment <= freeze.trusted_until()) {
+        read.answered >= freeze.thawed && moment <= until) {
       moment = std::min(moment, freeze.from);
     }
   }

@@ -78,6 +78,9 @@ Task<> Nemesis::Freeze(Machine& victim, Duration length) {
   process.Pause();
   co_await Sleep(length);
   process.Resume();
+  for (StoppedClock& freeze : stage_.history.stopped_clocks) {
+    if (freeze.node == victim.name()) freeze.thawed = std::min(freeze.thawed, stage_.world().now());
+  }
 }
 
 Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {

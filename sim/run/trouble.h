@@ -53,6 +53,7 @@ struct StoppedClock {
   WorldTime to;
   bool blind = false;  // It has no host clock.
   bool led = false;
+  WorldTime thawed = to;  // Earlier, if another freeze of the node ended meanwhile.
 };
 
 // An epoch that a node tried to begin.
