@@ -159,7 +159,7 @@ class Node(LocalNode):
 
     def _end(self, signal_number, expected_code):
         process, self.process = self.process, None
-        assert process.poll() is None, f"{self.name} died:\n{self.log()}"
+        assert process.poll() is None, f"{self.name} died with {process.poll()}:\n{self.log()}"
         process.send_signal(signal_number)
         try:
             assert process.wait(PATIENCE) == expected_code, self.log()

@@ -39,7 +39,9 @@ class LocalNode:
 
     def launch(self) -> None:
         """Does not wait for it to serve. It dies with the thread that calls this."""
-        self.process = spawn([*self._prefix, *serve_command(BINARY, **self.options)], self.log_file)
+        command = [*self._prefix, *serve_command(BINARY, **self.options)]
+        # In the caller's session, a paused node would get SIGHUP if the caller's shell exited.
+        self.process = spawn(command, self.log_file, start_new_session=True)
 
     def log(self) -> str:
         return self.log_file.read_text(errors="replace")
