@@ -4,7 +4,7 @@ import datetime
 import time
 
 from rig.clocks import Clock
-from wire import Failure
+from rig.resp import Failure
 
 STORE_BEHIND = 6
 
