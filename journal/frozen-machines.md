@@ -29,6 +29,9 @@ stand out. A node that has had no reference yet, and may have had clients, assum
 | Add the lost time to the process's monotonic clock, so that all code sees a pause | Rejected on paper, though it is the least code. Readings taken between the thaw and the discovery would look old. That is safe for a lease, and unsafe for a wait: a candidate would fence a live leader early, and a new leader would age pins. A false alarm would do the same. |
 | **Age only what the node relies on** | Freshness from before the discovery counts as older by the loss, and grants no lease or lull. After a loss of over 5 s, writes that had reached the machine are refused or expire, as after SIGSTOP. A false alarm costs a few errors. |
 
+A review found one more thing to age: a read such as `-2s` counted from the frozen estimate of the cluster's clock.
+It now waits for a new reply, or for the log.
+
 A write can be forwarded before the discovery. It then carries a deadline by the old clock, and the leader refuses it.
 
 ## What cannot be closed without a round trip

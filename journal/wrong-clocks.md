@@ -53,6 +53,10 @@ A clock that is found ahead spoils all earlier dates, since wall clocks that hav
 wrong for any time. One that is found behind spoils those since most clocks last agreed with it. Spans are merged,
 which can only refuse more.
 
+The first version left a tie unrecorded. A review showed a lone node with a right clock, beside a store 6 s slow,
+answering a date with a write made 3 s later, which the release had got right. So a tie now opens a *dispute*:
+later dates are refused until most clocks agree with the cluster's, and are spoiled for good if it has to step.
+
 A probe's wall time is old by however long the probe took. That was safe while it could only delay a step. As proof
 that the cluster is *ahead* it is not: a leader that wakes from a pause reads probes that are seconds old. So a probe
 now also carries the sender's reading of the cluster's clock, and each node's lead is known as an interval.

@@ -40,6 +40,7 @@ bool IsSound(const ClusterState& state) {
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
          IsSound(state.last_step_ts) && IsSound(state.added->doubtful_dates.from) &&
+         IsSound(state.added->disputed_since.value_or(Timestamp{})) &&
          state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -59,6 +60,9 @@ struct AddedState {
   TimeSpan doubtful_dates;
   // The leader takes no write that adds a row.
   bool store_full = false;
+  // If set, half of the wall clocks have since been ahead of the cluster's. Later dates are in
+  // doubt until most clocks show who is right.
+  std::optional<Timestamp> disputed_since;
 };
 
 struct ClusterState {

@@ -14,14 +14,28 @@ namespace {
 // The clock runs at most one part in this many fast or slow.
 constexpr int kSlewDivisor = 200;
 
-// More than half of the clocks lead by at least `least`, and more than half by at most `most`.
-ClockLead MajorityLead(std::vector<ClockLead>& leads) {
-  const auto lower = leads.begin() + (std::ssize(leads) - 1) / 2;
-  const auto upper = leads.begin() + std::ssize(leads) / 2;
-  std::ranges::nth_element(leads, lower, {}, &ClockLead::least);
-  const Duration least = lower->least;
-  std::ranges::nth_element(leads, upper, {}, &ClockLead::most);
-  return {least, std::max(least, upper->most)};
+// How far the wall clocks are ahead of the cluster's.
+struct Votes {
+  Duration most_at_least;  // More than half lead by at least this.
+  Duration half_at_least;
+  Duration most_at_most;
+};
+
+Votes Count(std::vector<ClockLead>& leads) {
+  const size_t middle = leads.size() / 2;
+  std::ranges::sort(leads, {}, &ClockLead::least);
+  Votes votes{leads[(leads.size() - 1) / 2].least, leads[middle].least};
+  std::ranges::sort(leads, {}, &ClockLead::most);
+  votes.most_at_most = std::max(votes.half_at_least, leads[middle].most);
+  return votes;
+}
+
+// Commits made while the clock was behind would be found at dates before they were made.
+void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
+  TimeSpan& doubtful = state.added->doubtful_dates;
+  if (doubtful.until > state.horizon) behind_since = std::min(behind_since, doubtful.from);
+  doubtful = {behind_since, state.last_step_ts};
+  state.added->disputed_since.reset();
 }
 
 }  // namespace
@@ -53,40 +67,49 @@ void ClusterClock::Resume(Timestamp date, const View& view, ClusterState& state)
     if (view.leadership->epoch.number > 1) {
       REACHED(cold ? "clock.cold_start_step" : "clock.stall_step");
       state.last_step_ts = Read().ts;
+      if (const auto since = state.added->disputed_since) DoubtUntilStep(*since, state);
     }
   }
   in_time_ts_ = Read().ts;
 }
 
 bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state) {
-  const ClockLead lead = MajorityLead(leads);
+  const Votes votes = Count(leads);
   const Duration most_slew = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
+  auto& disputed_since = state.added->disputed_since;
   TimeSpan& doubtful = state.added->doubtful_dates;
-  const TimeSpan before = doubtful;
-
-  if (may_step && lead.least > kClockTolerance) {
+  if (may_step && votes.most_at_least > kClockTolerance) {
     REACHED("clock.majority_step");
-    Adjust(lead.least);
+    Adjust(votes.most_at_least);
     state.last_step_ts = Read().ts;
-    // Commits made while it was behind would be found at dates before they were made.
-    doubtful = {before.until > state.horizon ? before.from : in_time_ts_, state.last_step_ts};
-  } else {
-    Adjust(std::clamp(std::clamp({}, lead.least, lead.most), -most_slew, most_slew));
+    DoubtUntilStep(disputed_since.value_or(in_time_ts_), state);
+    in_time_ts_ = state.last_step_ts;
+    return true;
   }
-  if (lead.most <= kClockTolerance || doubtful != before) in_time_ts_ = Read().ts;
+  const Duration error = std::clamp({}, votes.most_at_least, votes.most_at_most);
+  Adjust(std::clamp(error, -most_slew, most_slew));
 
-  if (lead.most < -kClockTolerance) {
+  const std::pair before(disputed_since, doubtful);
+  if (votes.most_at_most <= kClockTolerance) {
+    in_time_ts_ = Read().ts;
+    disputed_since.reset();
+  } else if (votes.half_at_least > kClockTolerance && !disputed_since) {
+    disputed_since = in_time_ts_;
+    spdlog::warn("the cluster's clock is {} ms behind half of the nodes' and store's clocks",
+                 votes.half_at_least / 1ms);
+  }
+
+  if (votes.most_at_most < -kClockTolerance && doubtful.until != Timestamp::Max()) {
+    REACHED("clock.found_ahead");
     // Nothing shows since when: the wall clocks may have been as wrong until just now.
     doubtful = {{}, Timestamp::Max()};
-    if (doubtful == before) return false;
-    REACHED("clock.found_ahead");
     spdlog::warn(
         "the cluster's clock is {} ms ahead of most wall clocks, so reads by date are refused",
-        -lead.most / 1ms);
-  } else if (doubtful.until == Timestamp::Max() && lead.least > -kClockTolerance / 2) {
+        -votes.most_at_most / 1ms);
+  } else if (doubtful.until == Timestamp::Max() && votes.most_at_least > -kClockTolerance / 2) {
     doubtful.until = Read().ts;
   }
-  return doubtful != before;
+  return std::pair(disputed_since, doubtful) != before;
 }
 
 void ClusterClock::Adjust(Duration change) {

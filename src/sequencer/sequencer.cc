@@ -253,7 +253,8 @@ void Sequencer::Seal() {
 }
 
 void Sequencer::FollowWallClocks() {
-  if (sealed_at_ - followed_at_ < kClockCheckInterval) return;
+  // A dispute ends with the first batch after another node has joined.
+  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since) return;
   followed_at_ = sealed_at_;
   const Timestamp now = clock_.Read().ts;
   std::vector<ClockLead> leads = census_.clock_leads(now);

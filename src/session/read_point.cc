@@ -24,20 +24,22 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
                    lag / 1ms, kMaxLag / 1ms);
 }
 
-Error DoubtfulDate(Timestamp date, TimeSpan doubtful) {
-  const char* const why = doubtful.until == Timestamp::Max()
-                              ? "is ahead of the machines' clocks"
-                              : "was off the machines' clocks at that date";
+Status CheckDate(Timestamp date, const AddedState& state) {
+  const bool disputed = date >= state.disputed_since.value_or(Timestamp::Max());
+  if (!disputed && !state.doubtful_dates.Contains(date)) return kOk;
+  const char* why = "was off the machines' clocks at that date";
+  if (disputed) why = "is behind half of the clocks, among the nodes' and the store's";
+  if (state.doubtful_dates.until == Timestamp::Max()) why = "is ahead of the machines' clocks";
   return MakeError(ErrorCode::kInvalid,
                    "the cluster's clock {}, so timestamp {} may not be the state at that date. "
                    "Give a timestamp, or an age such as -30s",
                    why, date);
 }
 
-// Until a leader has spoken to this node, only a log that is growing tells the time. A fence alone
-// does not: the batch before it is as old as the failover was long.
+// Until a leader has spoken to this node, or has again after a freeze, only a log that is growing
+// tells the time. A fence alone does not: the batch before it is as old as the failover was long.
 std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
-  if (view.freshness.clock) {
+  if (view.freshness.clock && !view.freshness.clock_predates_freeze) {
     return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
   }
   const bool leader_has_written = view.last_cut->leadership.epoch == view.leadership->epoch;
@@ -66,9 +68,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAt:
-      if (request.when.is_date && view.state->added->doubtful_dates.Contains(ts)) {
-        return DoubtfulDate(ts, view.state->added->doubtful_dates);
-      }
+      if (request.when.is_date) RETURN_IF_ERROR(CheckDate(ts, view.state->added.fields));
       break;
   }
   if (ts <= view.applied_ts()) return ts;

@@ -30,7 +30,10 @@ def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster
     written = fast.call("PUT", "k", "v")
     assert written / 1e6 < time.time() + 1
 
-    for node in [fast, cluster.add_node(), cluster.add_node()]:
+    nodes = [fast, cluster.add_node(), cluster.add_node()]
+    written = nodes[-1].call("PUT", "k", "v")
+    for node in nodes:
+        node.call("NOW")
         assert node.call("GETAT", true_date(), "k")[1] == [[b"v", written]]
 
 
