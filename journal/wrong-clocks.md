@@ -35,8 +35,9 @@ The first try let the store vote always. A scenario of three nodes, one of them 
 against two and no step. Three nodes can outvote one wrong clock without help.
 
 The same second opinion removed a smaller fault. After a stall of the store, a new leader's clock was behind by the
-stall until it had heard from the nodes, 2 s later. It now steps before its first timestamp, no further than its own
-clock, the store's and the last leader's have all come.
+stall until it had heard from the nodes, 2 s later. It now steps before its first timestamp, as far as the last
+leader's clock and one other have come. Asking all three failed in the audit: a slow node that led after an outage
+left the clock behind, and its later step spoiled the dates of the outage.
 
 What stays: a lone node beside a store whose clock is slow starts behind, until another node joins. Nodes and a
 directory on one machine have one clock between them.

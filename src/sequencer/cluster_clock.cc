@@ -7,6 +7,7 @@
 #include "base/executor.h"
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -57,10 +58,14 @@ ClusterTime ClusterClock::Next() {
   return {last_, origin_.gained};
 }
 
-void ClusterClock::Resume(Timestamp date, const View& view, ClusterState& state) {
-  // The last leader's clock is a third opinion. A node that never heard one is starting cold.
+void ClusterClock::Resume(const Store& store, const View& view, ClusterState& state) {
+  // A node that never heard a leader is starting cold. Otherwise the last leader's clock must be
+  // one of the two, since this machine and the store may share a wrong one.
   const bool cold = !view.freshness.clock;
-  const Duration behind = (cold ? date : std::min(date, view.EstimateTime(Now()).ts)) - Read().ts;
+  const Timestamp later =
+      std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));
+  const Duration behind =
+      (cold ? EarlierDate(store) : std::min(later, view.EstimateTime(Now()).ts)) - Read().ts;
   if (behind > (cold ? 0s : kClockTolerance)) {
     Adjust(behind);
     // Before the first epoch there is no history for the step to put at risk.

@@ -4,6 +4,7 @@
 
 #include "layers/view.h"
 #include "sequencer/census.h"
+#include "store/store.h"
 
 namespace varve {
 
@@ -17,9 +18,9 @@ class ClusterClock {
   // Later than every timestamp given before, in this epoch or an earlier one.
   ClusterTime Next();
 
-  // Makes up, before the epoch's first timestamp, for time in which the log stood still. `date` has
-  // been reached by this machine's clock and by the store's.
-  void Resume(Timestamp date, const View& view, ClusterState& state);
+  // Makes up, before the epoch's first timestamp, for time in which the log stood still. It goes no
+  // further than two clocks have come.
+  void Resume(const Store& store, const View& view, ClusterState& state);
 
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
   // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.

@@ -66,7 +66,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                      error.code == ErrorCode::kExists ? "another node took over" : error.message;
                  Wake();
                }}) {
-  clock_.Resume(EarlierDate(store_), *views.Load(), state_);
+  clock_.Resume(store_, *views.Load(), state_);
 }
 
 Task<std::string> Sequencer::Run() {

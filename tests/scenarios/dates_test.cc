@@ -72,6 +72,26 @@ TEST_F(Dates, OneWrongClockAmongThreeSpoilsNone) {
   }
 }
 
+TEST_F(Dates, ASlowNodeThatLeadsAfterAnOutageSpoilsNone) {
+  TestNode& slow = cluster_.leader();
+  for (TestNode& node : cluster_.nodes()) {
+    if (&node == &slow) continue;
+    node.options().may_lead = false;
+    node.Restart();
+  }
+  cluster_.Put("k", "v");
+  slow.StepWallClock(-1h);
+  cluster_.store().SetStalled(true);
+  cluster_.RunFor(15s);
+  const When in_the_outage = TrueDate();
+  cluster_.RunFor(5s);
+  cluster_.store().SetStalled(false);
+  cluster_.RunFor(10s);
+
+  ASSERT_GT(EpochOf(slow), 1);
+  ExpectEverywhere(in_the_outage, "v");
+}
+
 TEST_F(Dates, LateProbesDoNotMakeTheClockSeemAhead) {
   cluster_.Set("lease", 1min);
   cluster_.Put("k", "v");
