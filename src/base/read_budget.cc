@@ -35,7 +35,7 @@ ReadBudget::ReadBudget(const MemoryBudget& buffers)
 
 size_t ReadBudget::held() const {
   const std::lock_guard lock(mutex_);
-  return modest_.held + large_.held;
+  return modest_.held() + large_.held();
 }
 
 size_t ReadBudget::waiting() const {
@@ -48,12 +48,28 @@ size_t ReadBudget::Padded(size_t bytes, size_t extra) const {
                   bytes <= most_modest_bytes_ ? most_modest_bytes_ : large_.capacity);
 }
 
+bool ReadBudget::Line::WaitsForClients(const Waiter& waiter) const {
+  return RepliesAgainst(&waiter != waiters.front()) + waiter.least > capacity;
+}
+
 void ReadBudget::Line::Admit() {
-  for (; !waiters.empty() && held + waiters.front()->bytes <= capacity; waiters.pop_front()) {
-    held += waiters.front()->bytes;
-    ++admissions;
-    waiters.front()->admitted = true;
-    waiters.front()->wake.Set({});
+  for (auto place = waiters.begin(); place != waiters.end();) {
+    Waiter& waiter = **place;
+    if (WaitsForClients(waiter)) {
+      ++place;
+      continue;
+    }
+    const bool passing = place != waiters.begin();
+    const size_t room = capacity - RepliesAgainst(passing);
+    const size_t bytes = std::min(waiter.bytes, room);
+    if (running + bytes > room) return;
+    running += bytes;
+    ++(passing ? passes : turns);
+    waiter.bytes = bytes;
+    waiter.admitted = true;
+    waiter.passed = passing;
+    waiter.wake.Set({});
+    place = waiters.erase(place);
   }
 }
 
@@ -61,10 +77,11 @@ void ReadBudget::Line::Admit() {
 Status ReadBudget::Reservation::Grow() {
   const std::lock_guard lock(budget_.mutex_);
   Line& line = budget_.LineFor(used_);
-  const size_t others = line.held - (line_ == &line ? held_ : 0);
-  // Some slack spares the next rows the lock.
-  const size_t bytes = std::max(used_, budget_.Padded(used_, used_ / 8));
-  const bool has_turn = line_ == &line || line.waiters.empty();
+  const bool is_running = tally_ == &line.running;
+  const bool passed = is_running && passed_;
+  const size_t others = line.running - (is_running ? held_ : 0) + line.RepliesAgainst(passed);
+  const size_t bytes = std::max(used_, budget_.WithSlack(used_));
+  const bool has_turn = is_running || line.waiters.empty();
   if (!has_turn || (others > 0 && others + bytes > line.capacity)) {
     // One that grows by degrees asks for four times as much, so that it seldom starts again.
     wanted_ = budget_.Padded(used_, 3 * held_);
@@ -74,58 +91,71 @@ Status ReadBudget::Reservation::Grow() {
     wanted_ = 0;
     return budget_.buffers_.Refusal();
   }
-  if (line_ != &line) GiveBack(held_);
-  line.held = others + bytes;
-  line_ = &line;
-  held_ = bytes;
+  if (!is_running) GiveBack();
+  Hold(line, line.running, bytes);
+  passed_ = passed;
   huge_ |= bytes > kLeastPurgedBytes;
   return kOk;
 }
 
-void ReadBudget::Reservation::Shrink(size_t kept) {
-  if (kept == 0 && std::exchange(huge_, false)) PurgeAllocator();
+void ReadBudget::Reservation::Keep(size_t reply_bytes) {
+  if (reply_bytes == 0 && std::exchange(huge_, false)) PurgeAllocator();
   const std::lock_guard lock(budget_.mutex_);
-  GiveBack(held_ - kept);
+  if (reply_bytes == 0) return GiveBack();
+  Hold(*line_, passed_ ? line_->passers_replies : line_->replies, reply_bytes);
+  line_->Admit();
 }
 
-void ReadBudget::Reservation::GiveBack(size_t bytes) {
-  if (bytes == 0) return;
-  held_ -= bytes;
-  line_->held -= bytes;
-  line_->Admit();
-  if (held_ == 0) line_ = nullptr;
+void ReadBudget::Reservation::Hold(Line& line, size_t& tally, size_t bytes) {
+  if (tally_ != nullptr) *tally_ -= held_;
+  tally += bytes;
+  line_ = &line;
+  tally_ = &tally;
+  held_ = bytes;
+}
+
+void ReadBudget::Reservation::GiveBack() {
+  if (held_ == 0) return;
+  *std::exchange(tally_, nullptr) -= std::exchange(held_, 0);
+  std::exchange(line_, nullptr)->Admit();
 }
 
 Task<Status> ReadBudget::Reservation::Wait(Instant deadline) {
   read_waits.Add();
-  Waiter waiter{.bytes = std::exchange(wanted_, 0)};
+  Waiter waiter{.least = std::min(wanted_, budget_.WithSlack(used_)), .bytes = wanted_};
+  wanted_ = 0;
   Line& line = budget_.LineFor(waiter.bytes);
   std::unique_lock lock(budget_.mutex_);
-  // One that outgrew its room does not go to the back.
+  // One that outgrew its room in its turn does not go to the back.
+  const bool had_turn = tally_ == &line.running && !passed_;
   const auto place =
-      line.waiters.insert(line_ == &line ? line.waiters.begin() : line.waiters.end(), &waiter);
-  GiveBack(held_);
+      line.waiters.insert(had_turn ? line.waiters.begin() : line.waiters.end(), &waiter);
+  GiveBack();
   line.Admit();
   const absl::Cleanup leave = [&] {
     if (!lock.owns_lock()) lock.lock();
     if (waiter.admitted) {
       line_ = &line;
+      tally_ = &line.running;
       held_ = waiter.bytes;
+      passed_ = waiter.passed;
     } else {
       line.waiters.erase(place);
       line.Admit();
     }
   };
 
-  // Only a client that takes a huge reply very slowly can stop the line.
+  // Only clients that take large replies very slowly can stop the line.
   for (bool moving = true; !waiter.admitted && moving && Now() < deadline;) {
-    const uint64_t admissions = line.admissions;
+    const uint64_t turns = line.turns;
+    const uint64_t passes = line.passes;
     waiter.wake = {};
     Future<Done> woken = waiter.wake.future();
     lock.unlock();
     co_await std::move(woken).OrAt(std::min(deadline, Now() + kTransferTimeout), {});
     lock.lock();
-    moving = line.admissions != admissions;
+    if (waiter.admitted) break;
+    moving = line.turns != turns || (line.passes != passes && !line.WaitsForClients(waiter));
   }
   if (!waiter.admitted) co_return budget_.buffers_.Refusal();
   co_return kOk;

@@ -47,7 +47,7 @@ class ReadBudget {
     // Ends the read, and gives back the room, except for `kept` bytes that its reply still holds.
     void Release(size_t kept = 0) {
       used_ = wanted_ = 0;
-      if (held_ > kept) Shrink(kept);
+      if (held_ > 0) Keep(std::min(kept, held_));
     }
 
     // Whether that is the failure of a read that would succeed after a wait.
@@ -70,16 +70,19 @@ class ReadBudget {
 
    private:
     Status Grow();
-    void Shrink(size_t kept);
+    void Keep(size_t reply_bytes);
     Task<Status> Wait(Instant deadline);
-    // Needs the budget's mutex.
-    void GiveBack(size_t bytes);
+    // These need the budget's mutex. Hold replaces what is held, and admits nobody.
+    void Hold(Line& line, size_t& tally, size_t bytes);
+    void GiveBack();
 
     ReadBudget& budget_;
-    Line* line_ = nullptr;  // The one that `held_` counts in.
+    Line* line_ = nullptr;     // The one that `held_` counts in,
+    size_t* tally_ = nullptr;  // and in which of its sums.
     size_t held_ = 0;
     size_t used_ = 0;
-    size_t wanted_ = 0;  // What to wait for, after a charge that failed.
+    size_t wanted_ = 0;    // What to wait for, after a charge that failed.
+    bool passed_ = false;  // Whether it got its room ahead of a read that came first.
     bool huge_ = false;
   };
 
@@ -92,24 +95,36 @@ class ReadBudget {
 
  private:
   struct Waiter {
+    size_t least = 0;  // It makes do with this, if replies leave it no more.
     size_t bytes = 0;
     bool admitted = false;
+    bool passed = false;
     Promise<Done> wake;
   };
 
-  // Reads of one range of sizes, which share some room and are admitted in order.
+  // Reads of one range of sizes, which share some room and are admitted in order. But a client may
+  // take its reply as slowly as it likes, so a read that cannot fit beside the replies is passed.
+  // The replies of those that pass count only against others that would, so they starve nobody.
   struct Line {
     void Admit();
+    size_t held() const { return running + replies + passers_replies; }
+    size_t RepliesAgainst(bool passing) const { return replies + (passing ? passers_replies : 0); }
+    bool WaitsForClients(const Waiter& waiter) const;
 
     size_t capacity = 0;
-    size_t held = 0;
-    uint64_t admissions = 0;
+    size_t running = 0;
+    size_t replies = 0;
+    size_t passers_replies = 0;
+    uint64_t turns = 0;   // Admissions in order,
+    uint64_t passes = 0;  // and out of it.
     std::list<Waiter*> waiters;
   };
 
   Line& LineFor(size_t bytes) { return bytes <= most_modest_bytes_ ? modest_ : large_; }
   // `bytes` and up to `extra` more, within what one read may have from the same line.
   size_t Padded(size_t bytes, size_t extra) const;
+  // Some slack spares the next rows the lock.
+  size_t WithSlack(size_t bytes) const { return Padded(bytes, bytes / 8); }
 
   const MemoryBudget& buffers_;
   mutable std::mutex mutex_;

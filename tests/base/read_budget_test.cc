@@ -20,6 +20,7 @@ class ReadBudgetTest : public testing::Test {
     Duration length = 1s;
     size_t step = bytes;
     Instant deadline = Instant::max();
+    Duration reply_kept = 0s;  // How long its client takes over a reply of half its bytes.
 
     int starts = 0;
     std::optional<Status> outcome;
@@ -36,6 +37,9 @@ class ReadBudgetTest : public testing::Test {
     const auto start = [&] { return Try(read, reservation); };
     read.outcome.emplace(co_await reservation.Run(start, read.deadline));
     read.ended = Now();
+    if (read.reply_kept == 0s) co_return;
+    reservation.Release(read.bytes / 2);
+    co_await Sleep(read.reply_kept);
   }
 
   Task<Status> Try(Read& read, ReadBudget::Reservation& reservation) {
@@ -128,6 +132,56 @@ TEST_F(ReadBudgetTest, ReadIsRefusedOnlyIfItsLineStandsStill) {
   EXPECT_TRUE(Served(holder));
   EXPECT_TRUE(Refused(last));
   EXPECT_EQ(last.ended, Instant{} + 200s);
+}
+
+TEST_F(ReadBudgetTest, ReadsThatFitPassOneThatWaitsForASlowClient) {
+  Begin({.bytes = 10 * kMiB, .reply_kept = 30s});
+  const Read& blocked = Begin({.bytes = 10 * kMiB});
+  const Read& fits = Begin({.bytes = 2 * kMiB});
+  const Read& grows = Begin({.bytes = 6 * kMiB, .step = kStep});
+  const Read& grows_too = Begin({.bytes = 6 * kMiB, .step = kStep});
+  executor_.RunAll();
+  for (const Read* read : {&fits, &grows, &grows_too, &blocked}) EXPECT_TRUE(Served(*read));
+  EXPECT_EQ(fits.ended, Instant{} + 2s);
+  EXPECT_LE(std::max(grows.ended, grows_too.ended), Instant{} + 4s);
+  EXPECT_EQ(blocked.ended, Instant{} + 32s);
+  EXPECT_LE(most_held_, buffers_.spare());
+}
+
+TEST_F(ReadBudgetTest, ReadsThatPassStarveNobody) {
+  Begin({.bytes = 10 * kMiB, .reply_kept = 10s});
+  const Read& huge = Begin({.bytes = 40 * kMiB});
+  Begin({.bytes = 2 * kMiB});
+  const Read& middling = Begin({.bytes = 7 * kMiB});
+  for (int i = 0; i < 200; ++i) {
+    Begin({.bytes = 5 * kMiB, .step = i % 2 == 0 ? kStep : kMiB, .reply_kept = 2s});
+  }
+  executor_.RunAll();
+  for (const Read& read : reads_) EXPECT_TRUE(Served(read));
+  EXPECT_EQ(middling.ended, Instant{} + 3s);
+  EXPECT_LE(huge.ended, Instant{} + 13s);
+}
+
+TEST_F(ReadBudgetTest, SlowClientsThatPassedHoldUpOnlyOthersThatWouldPass) {
+  Begin({.bytes = 10 * kMiB, .reply_kept = 10s});
+  const Read& blocked = Begin({.bytes = 12 * kMiB});
+  for (int i = 0; i < 6; ++i) Begin({.bytes = 2 * kMiB, .reply_kept = 1h});
+  const Read& no_room = Begin({.bytes = 2 * kMiB});
+  executor_.RunAll();
+  EXPECT_EQ(blocked.ended, Instant{} + 12s);
+  EXPECT_EQ(no_room.ended, Instant{} + 13s);
+}
+
+TEST_F(ReadBudgetTest, ReadsThatPassKeepOnlyTheirOwnLineMoving) {
+  Begin({.bytes = 10 * kMiB, .reply_kept = 1h});
+  const Read& blocked = Begin({.bytes = 10 * kMiB});
+  for (int i = 0; i < 100; ++i) Begin({.bytes = 6 * kMiB});
+  const Read& also_blocked = Begin({.bytes = 10 * kMiB});
+  const Read& last = Begin({.bytes = 6 * kMiB});
+  executor_.RunAll();
+  EXPECT_TRUE(Refused(blocked));
+  EXPECT_EQ(also_blocked.ended, Instant{} + 40s);
+  EXPECT_TRUE(Served(last));
 }
 
 }  // namespace
