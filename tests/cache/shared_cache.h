@@ -44,7 +44,8 @@ class SharedCacheTest : public testing::Test {
       host.cache = Cache::Over(*host.store, kCluster,
                                {.memory_bytes = 0,
                                 .disk_unit_bytes = unit_bytes_,
-                                .peers = {host.transport.get(), &host.process->executor(), name}},
+                                .peers = {host.transport.get(), &host.process->executor(), name},
+                                .tuning = tuning_},
                                std::move(disk));
       host.cache->ExpectTables(tables);
     }
@@ -87,6 +88,7 @@ class SharedCacheTest : public testing::Test {
   std::deque<Host> hosts_;
   uint64_t gets_ = 0;
   uint64_t unit_bytes_ = kUnit;
+  CopyTuning tuning_;
 };
 
 }  // namespace varve

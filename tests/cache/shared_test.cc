@@ -105,6 +105,16 @@ TEST_F(SharedCacheTest, AnnouncedTableIsCopiedAtThePaceAndTheStoreServesItOnce) 
   EXPECT_EQ(NewGets(), 0);
 }
 
+TEST_F(SharedCacheTest, LeaderStillCopiesThroughTheNarrowestWindow) {
+  tuning_.least_copies = tuning_.usual_copies = tuning_.most_copies = 1;
+  AddHosts(4);
+  SetLeader(0);
+  hosts_[0].process->executor().Post(
+      [&] { TaskScope().Spawn(hosts_[0].cache->Prefetch({table_})); });
+  box_.RunFor(5s);
+  EXPECT_EQ(hosts_[0].cache->disk_bytes(), table_.size);
+}
+
 TEST_F(SharedCacheTest, CopiesGoOnAfterAPickupGivesUp) {
   AddHosts(2);
   hosts_[0].process->executor().Post(

@@ -97,9 +97,10 @@ void Copier::StartJobs() {
   }
 }
 
-// A leader takes half, since its link also carries the log.
+// A leader takes half, since its link also carries the log. With none, no slice would ever come to
+// widen the window again.
 size_t Copier::MostCopies() const {
-  return window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1);
+  return std::max<size_t>(window_.Size(queued_bytes_) / (peers_.ring().spares_self() ? 2 : 1), 1);
 }
 
 // Twice an even share of the copies, rounded up.
