@@ -6,7 +6,7 @@
 
 #include "base/async.h"
 #include "base/read_budget.h"
-#include "cluster/forwarding/forwarder.h"
+#include "cluster/forwarding/submission.h"
 #include "session/gateway.h"
 #include "session/pipeline_depth.h"
 

@@ -28,7 +28,7 @@ constexpr size_t kMaxUncredited = 256;
 }  // namespace
 
 Instant Prober::Due(bool awaits_relay) const {
-  if (node_.forwarder.link_window().NeedsProbe(forwarded_)) return kLongAgo;
+  if (node_.forwarder.gate().link_window().NeedsProbe(forwarded_)) return kLongAgo;
   const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
   Instant due = probed_at_ + kIdleProbeInterval;
   if (awaits_relay) due = std::min(due, std::max(probed_at_ + kVerdictProbeInterval, lull_overdue));
@@ -48,7 +48,7 @@ Probe Prober::Next() {
   probed_at_ = Now();
   demand.OnProbeSent(probed_at_);
   if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
-  forwarded_ = node_.forwarder.link_window().sent();
+  forwarded_ = node_.forwarder.gate().link_window().sent();
   unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
   const Duration round_trip = std::max(round_trip_, Elapsed(unanswered_.front().at, probed_at_));
@@ -77,7 +77,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   const uint64_t forwarded = unanswered_.front().forwarded;
   unanswered_.pop_front();
   spacing_ = reply.spacing;
-  node_.forwarder.SetLeaderBackedUp(reply.backed_up);
+  node_.forwarder.gate().SetLeaderBackedUp(reply.backed_up);
   Freezes& freezes = node_.shared.freezes;
   CheckForFreeze(reply.sent_at);
   freezes.CheckStamp(reply.clock);
@@ -145,12 +145,12 @@ Duration Prober::Delay() const {
 }
 
 void Prober::CreditLink(Slot pushed) {
-  node_.forwarder.OnPushed(pushed, Delay());
+  node_.forwarder.gate().OnPushed(pushed, Delay());
   std::optional<uint64_t> forwarded;
   for (; !marks_.empty() && marks_.front().confirmed <= pushed; marks_.pop_front()) {
     forwarded = marks_.front().forwarded;
   }
-  if (forwarded) node_.forwarder.OnCarried(*forwarded, least_round_trip_);
+  if (forwarded) node_.forwarder.gate().OnCarried(*forwarded, least_round_trip_);
 }
 
 }  // namespace varve

@@ -151,7 +151,7 @@ void Upstream::OnReply(const ProbeReply& reply) {
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();
     node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); },
-                            Forwarder::Route::kLink);
+                            WriteGate::Route::kLink);
   }
   if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
 }

@@ -65,10 +65,10 @@ void WriteWindow::WatchDelay(Duration delay, Instant now) {
   if (lasting && !shrinking) shed_until_ = now + kCalmTime;
 }
 
-bool WriteWindow::Sheds(Duration held, Instant now) {
-  if (now >= shed_until_ || held <= tuning_.queue_time) return false;
-  shed_until_ = now + kCalmTime;
-  return true;
+bool WriteWindow::Sheds(Duration held, Instant now) const {
+  return now < shed_until_ && held > tuning_.queue_time;
 }
+
+void WriteWindow::OnShed(Instant now) { shed_until_ = now + kCalmTime; }
 
 }  // namespace varve

@@ -55,7 +55,9 @@ class WriteWindow {
 
   // Whether to give up a commit that has been held this long. Only once waits have grown
   // while verdicts kept coming, so the backlog of a failover or a stall is served.
-  bool Sheds(Duration held, Instant now);
+  bool Sheds(Duration held, Instant now) const;
+  // A commit has been given up, so the overload is not over.
+  void OnShed(Instant now);
 
  private:
   void WatchDelay(Duration delay, Instant now);

@@ -79,7 +79,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freshness.clock_at = closed_at;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
-  node_.forwarder.SetPushDelay(downstream_.PushDelay());
+  node_.forwarder.gate().SetPushDelay(downstream_.PushDelay());
   // Large values from peers would only lengthen the queue that forwarded writes and probes are in.
   if (downstream_.Queues()) node_.shared.environment.storage.cache->SparePeerLinks();
   node_.replica.tailer().Offer(confirmation.record);
@@ -89,7 +89,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
-                            Forwarder::Route::kLocal);
+                            WriteGate::Route::kLocal);
   }
 }
 
@@ -98,7 +98,7 @@ void Leader::OnFollowersForward(Forward forward) {
   for (const Proposal& proposal : forward.proposals) bytes += proposal.bytes();
   const size_t share = bytes / downstream_.links();
   OnForward(std::move(forward));
-  node_.forwarder.AddShare(share);
+  node_.forwarder.gate().AddShare(share);
 }
 
 void Leader::OnForward(Forward forward) {

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/async.h"
+#include "cluster/replica/freezes.h"
+#include "proposal/proposal.h"
+
+namespace varve {
+
+// A client's command, handed from a serving thread to the protocol thread.
+struct Submission {
+  // The leader's deadline is this much earlier than ours, so that its refusal is back in time.
+  static constexpr Duration kVerdictTime = 600ms;
+
+  // Whether it may have waited in this process through a long freeze of the machine (F10).
+  bool MayBeStale(const Freezes& freezes) const { return arrived <= freezes.long_noticed_at(); }
+  // When the client must have its answer. For a command that may be stale, that time has passed.
+  Instant AnswerBy(const Freezes& freezes) const {
+    return MayBeStale(freezes) ? arrived : deadline;
+  }
+  // The leader refuses it after this.
+  Instant JudgeBy(const Freezes& freezes) const { return AnswerBy(freezes) - kVerdictTime; }
+
+  Proposal proposal;
+  // It had reached this process by then.
+  Instant arrived;
+  Instant deadline;
+  // It may be refused early while the cluster is overloaded. See PipelineDepth.
+  bool surplus = false;
+  Promise<Result<Receipt>> answer;
+};
+
+}  // namespace varve
