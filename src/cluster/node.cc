@@ -99,6 +99,7 @@ void Node::Submit(std::vector<Submission> submissions) {
 }
 
 const Member& Node::self() const { return shared_->self; }
+const Tuning& Node::tuning() const { return shared_->tuning; }
 Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
 std::vector<Member> Node::members() const { return shared_->members(); }

@@ -37,6 +37,7 @@ class Node {
 
   // Any thread may call these.
   const Member& self() const;
+  const Tuning& tuning() const;
   ViewPtr view() const;
   // The live nodes, as the leader last told them, itself included.
   std::vector<Member> members() const;

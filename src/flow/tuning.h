@@ -1,11 +1,43 @@
 #pragma once
 
 #include "base/types.h"
+#include "flow/link_tuning.h"
+#include "flow/write_tuning.h"
 
 namespace varve {
 
-// Bounds and pacing of the protocol. Any positive values are safe, and the simulator draws extreme
-// ones.
+// How long the reads of one connection wait, when those before them have waited in vain.
+struct PatienceTuning {
+  // What is left for the next read after one has timed out, since the trouble may be one key's.
+  Duration second_try = 1s;
+  // Failed waits are forgotten after this, so that an endless pipeline notices a recovery.
+  Duration forget_time = 1s;
+  // A shorter wait is not worth beginning, and does not count if it fails.
+  Duration least_wait = 100ms;
+};
+
+// How the leader paces its records and its commits. See also Tuning::record_spacing.
+struct SequencerTuning {
+  // Each record costs every node a wake-up, so the spacing grows with each this many nodes.
+  int64_t nodes_per_spacing = 2;
+  // The most that it is multiplied by.
+  int64_t most_spacings = 8;
+  // The longest that commits pause while ingest is nearly full. It is well within their deadline.
+  Duration longest_pause = 250ms;
+};
+
+// The rate at which flushes and compactions ask to upload while they are not behind.
+struct UploadTuning {
+  // The least that they ask for.
+  size_t least_bytes_per_second = 16 * kMiB;
+  // Times the rate at which clients write. Rows that compress by a third then flush in good time.
+  double inflow_multiple = 1.25;
+  // Nothing says how much a long merge has left to do, so its rate grows by as much again in this.
+  Duration compaction_patience = 2min;
+};
+
+// Bounds and pacing of the protocol. A bad value may cost time, but never a right answer. The
+// simulator varies them all, over the ranges in sim/run/draw_tuning.cc.
 struct Tuning {
   // A batch larger than this is split over several records.
   size_t record_bytes = 1 * kMiB;
@@ -14,7 +46,7 @@ struct Tuning {
   Duration record_spacing = 500us;
 
   // How long the leader promises to confirm nothing, once this many probes for LATEST reads have
-  // come within 20 ms, each from another follower than the last. A write waits up to as long.
+  // come close together, each from another follower than the last. A write waits up to as long.
   Duration lull = 4ms;
   size_t probes_for_lulls = 20;
 
@@ -47,6 +79,19 @@ struct Tuning {
   // How long collection waits for a node that still holds an old checkpoint, or an open ticket.
   Duration retire_patience = 10s;
   Duration ticket_patience = 2min;
+
+  PatienceTuning patience;
+  PipelineTuning pipeline;
+  LatenessTuning lateness;
+  WindowTuning window;
+  ShedTuning shedding;
+  ProbeTuning probes;
+  UpstreamTuning upstream;
+  PushTuning pushes;
+  RelayTuning relays;
+  LullTuning lulls;
+  SequencerTuning sequencer;
+  UploadTuning uploads;
 };
 
 }  // namespace varve

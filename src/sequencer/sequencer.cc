@@ -24,9 +24,6 @@ constexpr Duration kClockCheckInterval = 250ms;
 constexpr Duration kFullHorizonInterval = 2s;
 // Each generation costs every read a lookup, so cuts wait while this many await a checkpoint.
 constexpr size_t kMaxGenerations = 8;
-// Each record costs a send and a wake-up for every node, so a larger cluster spaces them more.
-constexpr int64_t kNodesPerSpacing = 2;
-constexpr int64_t kMostSpacings = 8;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
 
@@ -206,9 +203,9 @@ Instant Sequencer::SealTime() const {
       reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) > 0.75;
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint ||
       reserve_.full() != state_.added->store_full) {
-    const Duration spacing =
-        std::min(heartbeat, tuning_.record_spacing *
-                                std::clamp<int64_t>(nodes_ / kNodesPerSpacing, 1, kMostSpacings));
+    const int64_t spacings = std::clamp<int64_t>(nodes_ / tuning_.sequencer.nodes_per_spacing, 1,
+                                                 tuning_.sequencer.most_spacings);
+    const Duration spacing = std::min(heartbeat, tuning_.record_spacing * spacings);
     // Spread the creates in flight evenly, so that a write never waits long for the next one.
     const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
     return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));

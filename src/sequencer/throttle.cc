@@ -13,9 +13,6 @@ Counter throttled_time(
     "throttled_microseconds",
     "Time for which this node has slowed writes as leader, to let a flush catch up");
 
-// Well within a write's deadline, whatever the guess.
-constexpr Duration kLongestPause = 250ms;
-
 }  // namespace
 
 void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
@@ -24,7 +21,8 @@ void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
   REACHED("sequencer.throttled");
   const Duration flushing = now - view.generations[1]->after_ts();
   const double share = static_cast<double>(bytes) / static_cast<double>(std::max(room, bytes));
-  const Duration pause = std::min(std::chrono::ceil<Duration>(2 * flushing * share), kLongestPause);
+  const Duration pause =
+      std::min(std::chrono::ceil<Duration>(2 * flushing * share), longest_pause_);
   throttled_time.Add(pause / 1us);
   open_at_ = Now() + pause;
 }

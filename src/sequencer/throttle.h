@@ -12,7 +12,8 @@ class Throttle {
  public:
   explicit Throttle(const Tuning& tuning)
       : limit_bytes_(tuning.ingest_bytes),
-        slow_room_bytes_((tuning.ingest_bytes - tuning.generation_bytes) / 2) {}
+        slow_room_bytes_((tuning.ingest_bytes - tuning.generation_bytes) / 2),
+        longest_pause_(tuning.sequencer.longest_pause) {}
 
   // Whether ingest has no room at all, until a pickup.
   bool IsFull(const View& view) const {
@@ -30,6 +31,7 @@ class Throttle {
  private:
   size_t limit_bytes_;
   size_t slow_room_bytes_;
+  Duration longest_pause_;
   Instant open_at_ = kLongAgo;
 };
 

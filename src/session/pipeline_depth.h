@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <list>
 
-#include "base/types.h"
+#include "flow/write_tuning.h"
 
 namespace varve {
 
@@ -18,6 +18,8 @@ class PipelineDepth {
   };
   using Place = std::list<Write>::iterator;
 
+  explicit PipelineDepth(const PipelineTuning& tuning = {}) : tuning_(tuning) {}
+
   size_t size() const { return writes_.size(); }
   // Whether the newest write is part of the surplus.
   bool surplus() const { return size() > chosen_; }
@@ -25,10 +27,10 @@ class PipelineDepth {
   Place Add(Instant now, Instant awaited_until) {
     const auto oldest = std::ranges::find_if(
         writes_, [now](const Write& write) { return now < write.awaited_until; });
-    const bool filling = oldest == writes_.end() || now < oldest->began + kFillTime;
+    const bool filling = oldest == writes_.end() || now < oldest->began + tuning_.fill_time;
     const auto place = writes_.insert(writes_.end(), {now, awaited_until});
     if (filling) {
-      chosen_ = size() >= kBulkDepth ? SIZE_MAX : std::max(chosen_, size());
+      chosen_ = size() >= tuning_.bulk_depth ? SIZE_MAX : std::max(chosen_, size());
     }
     return place;
   }
@@ -39,10 +41,7 @@ class PipelineDepth {
   }
 
  private:
-  static constexpr Duration kFillTime = 100ms;
-  // A connection that fills this far is a bulk writer, which its socket will slow.
-  static constexpr size_t kBulkDepth = 256;
-
+  PipelineTuning tuning_;
   std::list<Write> writes_;  // The unanswered, oldest first.
   size_t chosen_ = 0;
 };

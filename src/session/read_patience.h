@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/limits.h"
+#include "flow/tuning.h"
 
 namespace varve {
 
@@ -14,15 +15,17 @@ class ReadPatience {
   // Each has its own allowance, since a node that lags may have a sound store, and the reverse.
   enum Wait : uint8_t { kCatchUp, kFetch };
 
+  explicit ReadPatience(const PatienceTuning& tuning) : tuning_(tuning) {}
+
   // Zero if the read should be answered only from what the node already has.
   Duration For(Wait wait, Instant now) {
-    if (now >= lost_at_ + kForgetTime) Reset();
-    const Duration left = kAllowance - lost_[wait];
-    return left < kLeastWait ? 0s : std::min(kRequestTimeout, left);
+    if (now >= lost_at_ + tuning_.forget_time) Reset();
+    const Duration left = kRequestTimeout + tuning_.second_try - lost_[wait];
+    return left < tuning_.least_wait ? 0s : std::min(kRequestTimeout, left);
   }
 
   void OnFailure(Wait wait, Instant began, Instant now) {
-    if (now < began + kLeastWait) return;
+    if (now < began + tuning_.least_wait) return;
     lost_[wait] += Elapsed(began, now);
     lost_at_ = now;
   }
@@ -31,12 +34,7 @@ class ReadPatience {
   void Reset() { lost_ = {}; }
 
  private:
-  // After one timeout the next read still gets a fair try, since the trouble may be one key's.
-  static constexpr Duration kAllowance = kRequestTimeout + 1s;
-  // So a backlog that never ends still finds out that the trouble has.
-  static constexpr Duration kForgetTime = 1s;
-  static constexpr Duration kLeastWait = 100ms;
-
+  const PatienceTuning& tuning_;
   std::array<Duration, 2> lost_{};
   Instant lost_at_ = kLongAgo;
 };

@@ -43,7 +43,11 @@ struct PinStatus {
 class Session {
  public:
   Session(Gateway& gateway, ReadBudget& budget)
-      : gateway_(gateway), reservation_(budget), warming_(budget), writes_(gateway, budget) {}
+      : gateway_(gateway),
+        reservation_(budget),
+        warming_(budget),
+        writes_(gateway, budget),
+        patience_(gateway.node().tuning().patience) {}
 
   // Reads are charged to this, and fail with kOverloaded if it has no room. Make them within its
   // Run to have them wait instead, and release it once their results are gone.

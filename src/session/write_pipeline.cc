@@ -12,11 +12,6 @@
 namespace varve {
 namespace {
 
-// After this, the leader does the lookup.
-constexpr Duration kLookupPatience = 1s;
-// An upload that starts with less of its write's time left would probably be wasted.
-constexpr Duration kUploadAndCommitTime = 1500ms;
-
 // The size from which this commit's values go to a blob.
 size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
   const bool bulky = proposal.bytes() > node.tuning.inline_commit_bytes;
@@ -79,14 +74,15 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
       prepared = co_await Within(
           [&turn] { return turn.Deadline(); },
-          Separate(proposal, threshold, submission.deadline - kUploadAndCommitTime));
+          Separate(proposal, threshold,
+                   submission.deadline - node.tuning.pipeline.upload_and_commit_time));
       PAUSE_POINT("write.uploaded");
     }
     if (prepared.ok() && NeedsEvidence(*commit)) {
       ReadBudget::Reservation reservation(budget_);
-      Result<Evidence> evidence =
-          co_await Within(std::min(submission.deadline, Now() + kLookupPatience),
-                          reservation.Run([&] { return LookUp(*commit, reservation); }));
+      Result<Evidence> evidence = co_await Within(
+          std::min(submission.deadline, Now() + node.tuning.pipeline.lookup_patience),
+          reservation.Run([&] { return LookUp(*commit, reservation); }));
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }

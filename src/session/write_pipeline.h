@@ -17,7 +17,10 @@ namespace varve {
 class WritePipeline {
  public:
   WritePipeline(Gateway& gateway, ReadBudget& budget)
-      : gateway_(gateway), budget_(budget), session_(gateway.NextSessionId()) {}
+      : gateway_(gateway),
+        budget_(budget),
+        session_(gateway.NextSessionId()),
+        unanswered_(gateway.node().tuning().pipeline) {}
 
   // Every command up to the next such call has now reached this process.
   void MarkArrival(Instant now) { arrived_ = now; }

@@ -12,19 +12,11 @@ namespace {
 
 Counter relays_left("relays_left", "Times this node gave up a relay that was gone or late");
 
-// The leader goes on pushing meanwhile, and writes a record at least twice a second.
-constexpr Duration kTrialPatience = 2s;
-// How long a relay may take over a record, beyond two round trips. Those grow when the leader or
-// the network is busy, which is when going back to the leader would do harm.
-constexpr Duration kLeastPatience = 25ms;
-constexpr Duration kMostPatience = 250ms;
-// While the leader's own pushes queue. Each node that went back to it would add a copy to them.
-constexpr Duration kBackedUpPatience = 2s;
-
 }  // namespace
 
 Feed::Feed(NodeContext& node, Handlers handlers)
     : node_(node),
+      tuning_(node.shared.tuning.relays),
       handlers_(std::move(handlers)),
       children_(*node.shared.environment.transport, node.shared.tuning.queue_bytes) {
   tasks_.Spawn(WatchRelay());
@@ -71,7 +63,7 @@ void Feed::OnMove(const UseRelay& move) {
   relay_ = node_.shared.environment.transport->Dial(move.address, PeerService::kRelay);
   relay_->Start({.on_message = [this](const Bytes& message) { OnRelayMessage(message); },
                  .on_close = [this] { AbandonRelay(); }});
-  debt_ = {.due = Now() + kTrialPatience};
+  debt_ = {.due = Now() + tuning_.trial_patience};
   debt_changed_.Notify();
 }
 
@@ -104,8 +96,8 @@ void Feed::OnRelayMessage(const Bytes& message) {
 
 void Feed::Expect(Slot slot, Duration round_trip, bool backed_up) {
   if (!relayed_ || slot <= newest_) return;
-  const Duration usual = std::min(kLeastPatience + 2 * round_trip, kMostPatience);
-  const Instant due = Now() + (backed_up ? kBackedUpPatience : usual);
+  const Duration usual = std::min(tuning_.least_patience + 2 * round_trip, tuning_.most_patience);
+  const Instant due = Now() + (backed_up ? tuning_.backed_up_patience : usual);
   if (debt_ && debt_->due <= due) return;
   debt_ = {debt_ ? debt_->slot : slot, due};
   debt_changed_.Notify();

@@ -54,6 +54,7 @@ class Feed {
   void LeaveRelay();
 
   NodeContext& node_;
+  const RelayTuning& tuning_;
   Handlers handlers_;
   Relay children_;
   Slot newest_;  // Of all pushes but damaged ones.

@@ -11,33 +11,22 @@ namespace {
 
 Counter probes_sent("probes_sent", "Probes that this node has sent to a leader");
 
-// Keeps the lag low, and the leader told of what this node holds, when no read asks for a probe.
-constexpr Duration kIdleProbeInterval = 100ms;
-// Only a probe's reply can show that a relay is keeping back a write's verdict.
-constexpr Duration kVerdictProbeInterval = 15ms;
-// A read need not wait for an earlier probe's reply, which on a slow link would double its wait.
-constexpr Duration kOverlapSpacing = 1ms;
-// During lulls, probes only keep up with the leader's clock, so they are spaced this many times
-// further. Not too far: a twentieth of the time since the last comes off each lull, for drift.
-constexpr int kSpacingsInLulls = 8;
-constexpr Duration kLeastSpacingInLulls = 10ms;
-constexpr Duration kMostSpacingInLulls = 25ms;
-constexpr size_t kMaxUnanswered = 16;
-constexpr size_t kMaxUncredited = 256;
-
 }  // namespace
 
 Instant Prober::Due(bool awaits_relay) const {
   if (node_.forwarder.gate().link_window().NeedsProbe(forwarded_)) return kLongAgo;
   const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
-  Instant due = probed_at_ + kIdleProbeInterval;
-  if (awaits_relay) due = std::min(due, std::max(probed_at_ + kVerdictProbeInterval, lull_overdue));
+  Instant due = probed_at_ + tuning_.idle_interval;
+  if (awaits_relay)
+    due = std::min(due, std::max(probed_at_ + tuning_.verdict_interval, lull_overdue));
   const Instant arrived = node_.shared.probe_demand.newest();
-  if (arrived == kLongAgo || unanswered_.size() == kMaxUnanswered) return due;
+  if (arrived == kLongAgo || unanswered_.size() == tuning_.most_unanswered) return due;
 
-  const Duration spacing = unanswered_.empty() ? spacing_ : std::max(spacing_, kOverlapSpacing);
+  const Duration spacing =
+      unanswered_.empty() ? spacing_ : std::max(spacing_, tuning_.overlap_spacing);
   const Duration spacing_in_lulls =
-      std::clamp(kSpacingsInLulls * spacing_, kLeastSpacingInLulls, kMostSpacingInLulls);
+      std::clamp(tuning_.spacings_in_lulls * spacing_, tuning_.least_spacing_in_lulls,
+                 tuning_.most_spacing_in_lulls);
   return std::min(due, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
                                  std::min(probed_at_ + spacing_in_lulls, lull_overdue)}));
 }
@@ -47,7 +36,7 @@ Probe Prober::Next() {
   const bool for_read = demand.newest() != kLongAgo;
   probed_at_ = Now();
   demand.OnProbeSent(probed_at_);
-  if (unanswered_.size() == kMaxUnanswered) unanswered_.pop_back();
+  if (unanswered_.size() == tuning_.most_unanswered) unanswered_.pop_back();
   forwarded_ = node_.forwarder.gate().link_window().sent();
   unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
@@ -57,14 +46,14 @@ Probe Prober::Next() {
           Executor::Current().WallTime(),
           for_read,
           node_.replica.applied_slot(),
-          std::max<Duration>(round_trip - least_round_trip_, 0s),
+          round_trips_.Queued(round_trip),
           node_.replica.view().EstimateTime(probed_at_).ts};
 }
 
 void Prober::OnLinkBroken() {
   unanswered_.clear();
   marks_.clear();
-  least_round_trip_ = Duration::max();
+  round_trips_.Forget();
   probed_at_ = kLongAgo;
 }
 
@@ -85,16 +74,16 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (sent_at > freezes.noticed_at()) {
     leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   }
-  if (uncredited_.size() == kMaxUncredited) uncredited_.pop_back();
+  if (uncredited_.size() == tuning_.most_uncredited) uncredited_.pop_back();
   uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
-  if (marks_.size() == kMaxUncredited) marks_.pop_back();
+  if (marks_.size() == tuning_.most_uncredited) marks_.pop_back();
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
   Freshness& freshness = node_.replica.freshness();
   freshness.clock = reply.clock;
   freshness.clock_at = now;
   round_trip_ = Elapsed(sent_at, now);
-  least_round_trip_ = std::min(least_round_trip_, round_trip_);
+  round_trips_.Record(now, round_trip_);
   CreditReplies();
   return round_trip_;
 }
@@ -141,7 +130,7 @@ Duration Prober::Delay() const {
   if (marks_.empty() && unanswered_.empty()) return 0s;
   const Duration age =
       Elapsed(marks_.empty() ? unanswered_.front().at : marks_.front().sent_at, Now());
-  return age - std::min(age, least_round_trip_);
+  return round_trips_.Queued(age);
 }
 
 void Prober::CreditLink(Slot pushed) {
@@ -150,7 +139,7 @@ void Prober::CreditLink(Slot pushed) {
   for (; !marks_.empty() && marks_.front().confirmed <= pushed; marks_.pop_front()) {
     forwarded = marks_.front().forwarded;
   }
-  if (forwarded) node_.forwarder.gate().OnCarried(*forwarded, least_round_trip_);
+  if (forwarded) node_.forwarder.gate().OnCarried(*forwarded, round_trips_.least());
 }
 
 }  // namespace varve

@@ -6,13 +6,14 @@
 #include "cluster/context/context.h"
 #include "cluster/following/leader_clock.h"
 #include "cluster/messages/messages.h"
+#include "flow/queue_gauge.h"
 
 namespace varve {
 
 // When a follower should probe its leader, and what the replies and lulls prove about its View.
 class Prober {
  public:
-  explicit Prober(NodeContext& node) : node_(node) {}
+  explicit Prober(NodeContext& node) : node_(node), tuning_(node.shared.tuning.probes) {}
 
   // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
   Instant Due(bool awaits_relay) const;
@@ -57,11 +58,12 @@ class Prober {
   Duration Delay() const;
 
   NodeContext& node_;
+  const ProbeTuning& tuning_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;
   uint64_t forwarded_ = 0;  // By the last probe.
   Duration round_trip_{};
-  Duration least_round_trip_ = Duration::max();
+  QueueGauge round_trips_;
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;

@@ -9,21 +9,13 @@
 #include "cluster/messages/complaints.h"
 
 namespace varve {
-namespace {
-
-// Most writes have their verdicts by then.
-constexpr Duration kVerdictTime = 100ms;
-// Forwards of this size fill their packets, so nothing is gained by holding them.
-constexpr size_t kMostHeldBytes = 64 * kKiB;
-// A probe that is due this soon goes early, if a packet is leaving anyway.
-constexpr Duration kProbeEarliness = 1ms;
-// Records and replies come several times a second, so a link this quiet is dead.
-constexpr Duration kSilenceLimit = 2s;
-
-}  // namespace
 
 Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
-    : node_(node), on_trouble_(std::move(on_trouble)), prober_(node), replied_at_(Now()) {
+    : node_(node),
+      tuning_(node.shared.tuning),
+      on_trouble_(std::move(on_trouble)),
+      prober_(node),
+      replied_at_(Now()) {
   const std::string& address = node.replica.view().leadership->peer_address;
   if (!address.empty() && address != node.shared.self.peer_address) tasks_.Spawn(DialLoop(address));
 }
@@ -31,7 +23,7 @@ Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
 Upstream::~Upstream() { node_.forwarder.Disconnect(); }
 
 Task<> Upstream::DialLoop(std::string address) {
-  const Backoff first_pauses(2ms, 200ms);
+  const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
     heard_at_ = dialled_at;
@@ -50,32 +42,33 @@ Task<> Upstream::DialLoop(std::string address) {
 
 Task<> Upstream::SendUntilBroken() {
   ProbeDemand& demand = node_.shared.probe_demand;
+  const Duration silence_limit = tuning_.upstream.silence_limit;
   while (link_) {
     const Instant now = Now();
-    if (now >= heard_at_ + kSilenceLimit) {
+    if (now >= heard_at_ + silence_limit) {
       REACHED("upstream.silent_link");
       Break();
-    } else if (link_->queued_bytes() > node_.shared.tuning.queue_bytes + kMaxPeerMessageBytes) {
+    } else if (link_->queued_bytes() > tuning_.queue_bytes + kMaxPeerMessageBytes) {
       // More than all the undecided writes, so it is clogged with expired ones (W7).
       Break();
     } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
-      co_await demand.signal().WaitUntil(std::min(due, heard_at_ + kSilenceLimit));
+      co_await demand.signal().WaitUntil(std::min(due, heard_at_ + silence_limit));
     } else {
       // What is waiting shares one packet, and one wake-up of the leader.
       sent_at_ = now;
       SendForwards();
-      if (NextProbeTime() <= now + kProbeEarliness) Send(prober_.Next());
+      if (NextProbeTime() <= now + tuning_.probes.earliness) Send(prober_.Next());
     }
   }
 }
 
 Instant Upstream::NextProbeTime() const {
-  return prober_.Due(feed_->relayed() && Now() < forwarded_at_ + kVerdictTime);
+  return prober_.Due(feed_->relayed() && Now() < forwarded_at_ + tuning_.probes.verdict_time);
 }
 
 Instant Upstream::NextForwardTime() const {
   if (held_forwards_.empty()) return Instant::max();
-  return held_bytes_ >= kMostHeldBytes ? kLongAgo : sent_at_ + prober_.spacing();
+  return held_bytes_ >= tuning_.upstream.most_held_bytes ? kLongAgo : sent_at_ + prober_.spacing();
 }
 
 void Upstream::SendForwards() {

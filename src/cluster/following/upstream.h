@@ -48,6 +48,7 @@ class Upstream {
   void OnReply(const ProbeReply& reply);
 
   NodeContext& node_;
+  const Tuning& tuning_;
   std::function<void()> on_trouble_;
   Prober prober_;
   std::unique_ptr<Link> link_;

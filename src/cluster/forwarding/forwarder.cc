@@ -10,7 +10,6 @@ constexpr Duration kExpiryInterval = 100ms;
 // A write that runs out of time gets NOLEADER rather than OVERLOADED if the leader has been silent
 // for this long. Probes take less even on a full link.
 constexpr Duration kOutOfTouchTime = 1500ms;
-constexpr size_t kMessageBytes = 1 * kMiB;
 
 Error Unknown(std::string_view why) {
   return MakeError(ErrorCode::kUnknown,
@@ -22,6 +21,7 @@ Error Unknown(std::string_view why) {
 Forwarder::Forwarder(const ViewCell& views, const Freezes& freezes, const Tuning& tuning)
     : views_(views),
       freezes_(freezes),
+      message_bytes_(tuning.window.message_bytes),
       origin_(Executor::Current().Random()),
       gate_(freezes, tuning,
             {.pass = std::bind_front(&Forwarder::Number, this),
@@ -58,7 +58,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
   const ClusterTime time = view->EstimateTime(now);
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
     Forward forward{view->leadership->epoch};
-    for (size_t bytes = 0; next != pending_.end() && bytes < kMessageBytes; ++next) {
+    for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_; ++next) {
       auto& [entry, sent] = next->second;
       const Duration left = Elapsed(now, entry.submission.JudgeBy(freezes_));
       // One that was sent before goes again however late, to be refused in its place in the order.

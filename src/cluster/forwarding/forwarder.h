@@ -56,6 +56,7 @@ class Forwarder {
 
   const ViewCell& views_;
   const Freezes& freezes_;
+  size_t message_bytes_;
   uint64_t origin_;  // Tells this process's commands from all others in the log.
   uint64_t last_sequence_ = 0;
   PendingMap pending_;

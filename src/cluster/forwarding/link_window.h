@@ -21,13 +21,15 @@ class LinkWindow {
   uint64_t sent() const { return sent_; }
   bool has_room() const { return sent_ - carried_ < size(); }
   // Whether to probe now, if the last probe left when the count was `mark`.
-  bool NeedsProbe(uint64_t mark) const { return kProbesPerWindow * (sent_ - mark) >= size(); }
+  bool NeedsProbe(uint64_t mark) const {
+    return tuning_.window.probes_per_window * (sent_ - mark) >= size();
+  }
 
   void OnSent(size_t bytes) { sent_ += bytes; }
 
   void OnCarried(uint64_t mark, Duration least_round_trip, Instant now) {
     if (mark > carried_) recent_.push_back({now, std::exchange(carried_, mark)});
-    const Duration span = kQueuesPerWindow * tuning_.queue_time + 2 * least_round_trip;
+    const Duration span = tuning_.window.link_queues * tuning_.queue_time + 2 * least_round_trip;
     while (!recent_.empty() && recent_.front().at + span < now) recent_.pop_front();
   }
 
@@ -37,10 +39,6 @@ class LinkWindow {
   }
 
  private:
-  // Wider than the write window's queue, so that one is the first to hold a steady load.
-  static constexpr int kQueuesPerWindow = 3;
-  static constexpr uint64_t kProbesPerWindow = 4;
-
   struct Step {
     Instant at;
     uint64_t carried_before = 0;

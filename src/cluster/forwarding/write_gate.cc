@@ -8,10 +8,6 @@ namespace {
 
 Counter shed_writes("shed_writes", "Writes refused early because the cluster was overloaded");
 
-constexpr Duration kMostTimeToJudge = 300ms;
-constexpr Duration kMostTimeAfterMiss = 1s;
-constexpr Duration kMissMemory = 1s;
-
 Error Overloaded(std::string_view why) {
   return MakeError(ErrorCode::kOverloaded, "{}; nothing was applied. Send it again later", why);
 }
@@ -42,9 +38,10 @@ WriteGate::Ruling WriteGate::Decide(const Entry& oldest, Instant now) const {
 }
 
 bool WriteGate::WouldBeLate(const Entry& held, Instant now) const {
-  const Duration needed = now < missed_at_ + kMissMemory
-                              ? std::min(2 * window_.last_to_judge(), kMostTimeAfterMiss)
-                              : std::min(window_.time_to_judge(), kMostTimeToJudge);
+  const LatenessTuning& lateness = tuning_.lateness;
+  const Duration needed = now < missed_at_ + lateness.miss_memory
+                              ? std::min(2 * window_.last_to_judge(), lateness.most_time_after_miss)
+                              : std::min(window_.time_to_judge(), lateness.most_time_to_judge);
   return now + needed >= held.submission.JudgeBy(freezes_);
 }
 
@@ -239,7 +236,7 @@ void WriteGate::OfferRoom() const {
 Task<> WriteGate::PaceLoop() {
   for (;;) {
     while (held_.empty() || Now() >= window_.open_at()) co_await paced_.Wait();
-    co_await Sleep(WriteWindow::kPaceStep);
+    co_await Sleep(tuning_.window.pace_step);
     OfferRoom();
   }
 }

@@ -4,28 +4,11 @@
 #include <utility>
 
 namespace varve {
-namespace {
-
-// The distance to the leader may grow, by one part in this many of the time that passes.
-constexpr int kDistanceCreep = 200;
-constexpr Duration kMostDistance = 250ms;
-
-// Overload is a delay of this many times the intended queue, which still grows after this long.
-constexpr int kLateQueues = 3;
-constexpr Duration kLateSpan = 4s;
-// Or one that has grown this long, and so would soon meet the deadline.
-constexpr Duration kLongestDelay = 2s;
-// A stall excuses delays as long as itself, less one part in this many of the time since.
-constexpr int kStallFade = 10;
-// Overload is over once nothing has had to be refused for this long.
-constexpr Duration kCalmTime = 1s;
-
-}  // namespace
 
 void WriteWindow::Pace(size_t sent_bytes, Instant now) {
   if (spread_ == 0s) return;
   const double part = std::min(static_cast<double>(sent_bytes) / static_cast<double>(bytes_), 1.0);
-  open_at_ = std::max(open_at_, now - 2 * kPaceStep) +
+  open_at_ = std::max(open_at_, now - 2 * tuning_.window.pace_step) +
              std::min(std::chrono::duration_cast<Duration>(part * spread_), tuning_.queue_time);
 }
 
@@ -37,10 +20,10 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   earlier_to_judge_ = trip.earlier_to_judge;
   to_judge_ = std::clamp<Duration>(trip.to_judge, 0s, trip.to_verdict);
   const Duration gap = Elapsed(std::exchange(verdict_at_, now), now);
-  const Duration farthest = distance_ ? *distance_ + gap / kDistanceCreep : kMostDistance;
-  distance_ = std::min({to_judge_ + trip.push_delay, farthest, kMostDistance});
-  const Duration queued = std::max(to_judge_ + trip.push_delay - *distance_ + trip.verdict_to_push,
-                                   std::min(trip.probe_delay, own));
+  const Duration delay = to_judge_ + trip.push_delay;
+  distance_.Record(now, std::min(delay, tuning_.window.most_distance));
+  const Duration queued =
+      std::max(distance_.Queued(delay) + trip.verdict_to_push, std::min(trip.probe_delay, own));
 
   // By Little's law, this many bytes would have queued for as long as they should.
   const auto scaled = [&](size_t bytes, Duration time) {
@@ -52,23 +35,24 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   // A little less than the round trip, so that the window is still what sets the rate.
   spread_ = queued > tuning_.queue_time / 2 ? total * 4 / 5 : 0s;
 
-  stall_ = std::max(stall_ - gap / kStallFade, std::min(gap, trip.held + total));
+  stall_ = std::max(stall_ - gap / tuning_.shedding.stall_fade, std::min(gap, trip.held + total));
   WatchDelay(trip.held + queued, now);
 }
 
 void WriteWindow::WatchDelay(Duration delay, Instant now) {
-  if (delay <= kLateQueues * tuning_.queue_time + stall_) return late_.reset();
+  if (delay <= tuning_.shedding.late_queues * tuning_.queue_time + stall_) return late_.reset();
   if (!late_) late_ = {now, delay};
   late_->peak = std::max(late_->peak, delay);
   const bool shrinking = delay < late_->peak - late_->peak / 16;
-  const bool lasting = now >= late_->since + kLateSpan || delay >= kLongestDelay + stall_;
-  if (lasting && !shrinking) shed_until_ = now + kCalmTime;
+  const bool lasting = now >= late_->since + tuning_.shedding.late_span ||
+                       delay >= tuning_.shedding.longest_delay + stall_;
+  if (lasting && !shrinking) shed_until_ = now + tuning_.shedding.calm_time;
 }
 
 bool WriteWindow::Sheds(Duration held, Instant now) const {
   return now < shed_until_ && held > tuning_.queue_time;
 }
 
-void WriteWindow::OnShed(Instant now) { shed_until_ = now + kCalmTime; }
+void WriteWindow::OnShed(Instant now) { shed_until_ = now + tuning_.shedding.calm_time; }
 
 }  // namespace varve

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "flow/queue_gauge.h"
 #include "flow/tuning.h"
 
 namespace varve {
@@ -31,10 +32,8 @@ class WriteWindow {
     Duration earlier_to_judge{};  // What last_to_judge() gave when it was sent.
   };
 
-  // Pacing lets commits go in batches, this far apart.
-  static constexpr Duration kPaceStep = 5ms;
-
-  explicit WriteWindow(const Tuning& tuning) : tuning_(tuning) {}
+  explicit WriteWindow(const Tuning& tuning)
+      : tuning_(tuning), distance_({.creep = tuning.window.distance_creep}) {}
 
   size_t bytes() const { return bytes_; }
   // No commit should be sent before this.
@@ -49,7 +48,7 @@ class WriteWindow {
   void Pace(size_t sent_bytes, Instant now);
   void OnVerdict(const Trip& trip, Instant now);
   void OnNewLink() {
-    distance_.reset();
+    distance_.Forget();
     to_judge_ = earlier_to_judge_ = spread_ = {};
   }
 
@@ -73,7 +72,7 @@ class WriteWindow {
   Instant open_at_ = kLongAgo;
   Duration to_judge_{};
   Duration earlier_to_judge_{};
-  std::optional<Duration> distance_;  // The least `to_judge` of late.
+  QueueGauge distance_;  // Of `to_judge`.
   Instant verdict_at_ = kLongAgo;
   Duration stall_{};  // The longest of late that a commit waited with no verdict coming.
   std::optional<Late> late_;

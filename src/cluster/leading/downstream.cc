@@ -21,31 +21,15 @@ Counter pushes_withheld("pushes_withheld",
 constexpr Duration kLiveWithin = 1s;
 // Long enough for live nodes to find a new leader.
 constexpr Duration kSettleTime = 2s;
-// Each follower's share of the leader's time for probes.
-constexpr Duration kProbeSpacingPerFollower = 50us;
-// A roster to everyone for each node that joins would cost the cube of their number at a failover.
-constexpr Duration kRosterSpacingPerFollower = 4ms;
-// Asking the links takes a system call each.
-constexpr Duration kBackedUpSpacing = 2ms;
-// What has just left the leader may still be queued in the network.
-constexpr Duration kBackedUpTime = 200ms;
-constexpr Duration kPaceSpacing = 10ms;
-// A link that has been backed up for this long is too narrow for the pushes.
-constexpr Duration kLongestFull = 100ms;
-// For this long afterwards, links that fill are not taken for a passing burst.
-constexpr Duration kNarrowMemory = 2s;
-// A queue of pushes is taken to grow this many times faster than time passes while links are full.
-constexpr int kFullLinkOverload = 4;
-// A new leader commits megabytes of held writes at once, before a follower's first probe can come.
-constexpr size_t kLeastPieceBytes = 128 * kKiB;
 
 }  // namespace
 
 Downstream::Downstream(NodeContext& node, Handlers handlers)
     : node_(node),
+      tuning_(node.shared.tuning),
       handlers_(std::move(handlers)),
       began_at_(Now()),
-      tree_(node.shared.tuning.fan_out) {
+      tree_(tuning_.fan_out, tuning_.relays) {
   node_.shared.environment.transport->OnAccept(
       PeerService::kLeader, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
   tasks_.Spawn(RosterLoop());
@@ -64,7 +48,7 @@ void Downstream::Push(const Confirmation& confirmation) {
   }
   backlog_.push_back({position.slot, message});
   backlog_bytes_ += message.size() + sizeof(Pushed);
-  while (backlog_bytes_ > node_.shared.tuning.backlog_bytes) {
+  while (backlog_bytes_ > tuning_.backlog_bytes) {
     backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
     backlog_.pop_front();
   }
@@ -111,7 +95,7 @@ void Downstream::On(Peer& peer, Hello hello) {
   roster_ = {};
   peer.subscribed = true;
   peer.withheld_from = hello.next_slot;
-  peer.piece_bytes = kLeastPieceBytes;
+  peer.piece_bytes = tuning_.pushes.least_piece_bytes;
   SendPiece(peer);
 }
 
@@ -146,15 +130,15 @@ void Downstream::On(Peer& /*peer*/, Forward forward) const {
 void Downstream::PacePushes(Peer& peer) {
   if (!peer.link || !peer.subscribed) return;
   const Instant now = Now();
-  if (now < peer.looked_at + kPaceSpacing) return;
+  if (now < peer.looked_at + tuning_.pushes.withhold_spacing) return;
   peer.looked_at = now;
   if (!peer.link->backed_up()) {
     peer.full_since.reset();
     SendPiece(peer);
   } else if (!peer.full_since) {
     peer.full_since = now;
-  } else if (now >= *peer.full_since + kLongestFull) {
-    peer.piece_bytes = kLeastPieceBytes;
+  } else if (now >= *peer.full_since + tuning_.pushes.longest_full) {
+    peer.piece_bytes = tuning_.pushes.least_piece_bytes;
     // If most links are full, the leader's own is the narrow one, and their queue slows writers.
     if (peer.withheld_from || BackedUp()) return;
     REACHED("downstream.pushes_withheld");
@@ -189,14 +173,15 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_lease");
     return;
   }
-  Send(peer, Encode(ToFollower(ProbeReply{
-                 peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
-                 kProbeSpacingPerFollower * std::ssize(peers_), TimeAt(now), BackedUp()})));
+  Send(peer,
+       Encode(ToFollower(ProbeReply{
+           peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
+           tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now), BackedUp()})));
 }
 
 void Downstream::LookAtLinks() {
   const Instant now = Now();
-  if (now < looked_at_ + kBackedUpSpacing) return;
+  if (now < looked_at_ + tuning_.pushes.look_spacing) return;
   looked_at_ = now;
   size_t links = 0;
   size_t full = 0;
@@ -208,18 +193,17 @@ void Downstream::LookAtLinks() {
   if (full < 2 || 2 * full <= links) return full_since_.reset();
   full_at_ = now;
   if (!full_since_) full_since_ = now;
-  if (now >= *full_since_ + node_.shared.tuning.queue_time / 2) narrow_at_ = now;
+  if (now >= *full_since_ + tuning_.queue_time / 2) narrow_at_ = now;
 }
 
 bool Downstream::BackedUp() {
   LookAtLinks();
-  return Now() < full_at_ + kBackedUpTime;
+  return Now() < full_at_ + tuning_.pushes.backed_up_memory;
 }
 
 void Downstream::Send(Peer& peer, const Bytes& message) {
   if (!peer.link) return;
-  const Tuning& tuning = node_.shared.tuning;
-  if (peer.link->queued_bytes() > tuning.backlog_bytes + tuning.queue_bytes) {
+  if (peer.link->queued_bytes() > tuning_.backlog_bytes + tuning_.queue_bytes) {
     REACHED("downstream.slow_follower_dropped");
     Drop(peer);
     return;
@@ -248,7 +232,7 @@ void Downstream::MendTree() {
 }
 
 Task<> Downstream::RosterLoop() {
-  const Duration patience = std::max(node_.shared.tuning.retire_patience, kSettleTime);
+  const Duration patience = std::max(tuning_.retire_patience, kSettleTime);
   for (;;) {
     peers_.remove_if([&](Peer& peer) {
       const bool gone = (!peer.link && !peer.member) || Now() >= peer.heard_at + patience;
@@ -265,7 +249,7 @@ Task<> Downstream::RosterLoop() {
       for (Peer& peer : peers_) {
         if (peer.member) Send(peer, roster_);
       }
-      co_await Sleep(kRosterSpacingPerFollower * std::ssize(peers_));
+      co_await Sleep(tuning_.pushes.roster_spacing_per_follower * std::ssize(peers_));
     } else {
       co_await membership_.WaitUntil(Now() + kLiveWithin / 2);
     }
@@ -288,16 +272,16 @@ Duration Downstream::PushDelay() {
   if (delays.size() < 2) return 0s;
   std::ranges::sort(delays);
   Duration delay = delays[(delays.size() - 1) / 2];
-  if (const Instant now = Now(); BackedUp() && now < narrow_at_ + kNarrowMemory) {
+  if (const Instant now = Now(); BackedUp() && now < narrow_at_ + tuning_.pushes.narrow_memory) {
     // The leader's window all but stops growing, and shrinks for as long as the links stay full.
     const Duration full_for = Elapsed(full_since_.value_or(now), now);
-    delay = std::max(delay, node_.shared.tuning.queue_time + kFullLinkOverload * full_for);
+    delay = std::max(delay, tuning_.queue_time + tuning_.pushes.full_link_overload * full_for);
   }
   return std::clamp<Duration>(delay, 0s, kMaxLag);
 }
 
 bool Downstream::Queues() const {
-  const Duration long_queue = node_.shared.tuning.queue_time / 2;
+  const Duration long_queue = tuning_.queue_time / 2;
   size_t live = 0;
   size_t late = 0;
   for (const Peer& peer : peers_) {

@@ -93,6 +93,7 @@ class Downstream : public Census {
   Task<> RosterLoop();
 
   NodeContext& node_;
+  const Tuning& tuning_;
   Handlers handlers_;
   const Instant began_at_;
   std::list<Peer> peers_;

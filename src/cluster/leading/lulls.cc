@@ -10,10 +10,6 @@ namespace {
 
 Counter lulls("lulls", "Times this node, as leader, has promised to confirm nothing for a moment");
 
-constexpr Duration kCountingTime = 20ms;
-// Few reads wait during lulls, so one is enough to keep them going for this long.
-constexpr Duration kLinger = 100ms;
-
 }  // namespace
 
 Lulls::Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant)> announce)
@@ -23,7 +19,7 @@ Lulls::Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant
 
 void Lulls::OnReadWaited(const std::string& follower) {
   const Instant now = Now();
-  if (now >= counted_since_ + kCountingTime) {
+  if (now >= counted_since_ + node_.shared.tuning.lulls.counting_time) {
     counted_since_ = now;
     probes_ = 0;
     last_counted_.clear();
@@ -33,7 +29,7 @@ void Lulls::OnReadWaited(const std::string& follower) {
     if (std::exchange(last_counted_, follower) == follower) return;
     if (++probes_ < node_.shared.tuning.probes_for_lulls) return;
   }
-  wanted_until_ = now + kLinger;
+  wanted_until_ = now + node_.shared.tuning.lulls.linger;
   wanted_.Notify();
 }
 

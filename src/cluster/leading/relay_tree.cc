@@ -8,12 +8,6 @@
 #include "base/hooks.h"
 
 namespace varve {
-namespace {
-
-// Also bounds how often an overloaded cluster, where every relay is late, rebuilds its tree.
-constexpr Duration kSuspicion = 2s;
-
-}  // namespace
 
 void RelayTree::Add(std::string node) {
   Remove(node);
@@ -31,7 +25,7 @@ void RelayTree::OnLeft(const std::string& node, const std::string& relay, Instan
   Place* const child = Find(node);
   // The report may have crossed a move.
   if (child == nullptr || relay.empty() || child->relay != relay) return;
-  Find(relay)->suspect_until = now + kSuspicion;
+  Find(relay)->suspect_until = now + suspicion_;
   Detach(*child);
 }
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "flow/link_tuning.h"
 
 namespace varve {
 
@@ -17,7 +17,8 @@ class RelayTree {
     std::string relay;  // Empty for the leader.
   };
 
-  explicit RelayTree(size_t fan_out) : fan_out_(fan_out) {}
+  explicit RelayTree(size_t fan_out, const RelayTuning& tuning = {})
+      : fan_out_(fan_out), suspicion_(tuning.suspicion) {}
 
   // The leader feeds a new node.
   void Add(std::string node);
@@ -44,6 +45,7 @@ class RelayTree {
   void Detach(Place& place);
 
   const size_t fan_out_;
+  const Duration suspicion_;
   std::vector<Place> places_;  // The oldest first.
 };
 

@@ -1,0 +1,85 @@
+// The tuning of the links between a leader and its followers.
+#pragma once
+
+#include "base/types.h"
+
+namespace varve {
+
+// When a follower probes its leader.
+struct ProbeTuning {
+  // With no read waiting. This keeps the lag low, and tells the leader what the follower holds.
+  Duration idle_interval = 100ms;
+  // While a verdict is due through a relay, since only a reply can show that the relay is late.
+  Duration verdict_interval = 15ms;
+  // For how long after a command was sent its verdict counts as due.
+  Duration verdict_time = 100ms;
+  // The leader asks each follower to leave this, times their number, between its packets.
+  Duration spacing_per_follower = 50us;
+  // The least time between probes while one is unanswered. Reads need not wait for its reply.
+  Duration overlap_spacing = 1ms;
+  // During lulls reads need no probe, so probes are spaced this many times further apart.
+  int spacings_in_lulls = 8;
+  // Bounds on that. A twentieth of the time since the last probe comes off each lull, for drift.
+  Duration least_spacing_in_lulls = 10ms;
+  Duration most_spacing_in_lulls = 25ms;
+  // A probe that is due this soon goes early, if a packet is leaving anyway.
+  Duration earliness = 1ms;
+  // With this many probes unanswered, reads ask for no more.
+  size_t most_unanswered = 16;
+  // How many replies are remembered while the records that they name have not come.
+  size_t most_uncredited = 256;
+};
+
+// A follower's end of its link to the leader.
+struct UpstreamTuning {
+  // Commands wait to share a packet with others, unless there are this many bytes of them.
+  size_t most_held_bytes = 64 * kKiB;
+  // Records and replies come several times a second, so a link that is quiet this long is dead.
+  Duration silence_limit = 2s;
+  // The longest pause before a broken link is dialled again.
+  Duration longest_redial_pause = 200ms;
+};
+
+// How the leader treats links that cannot take its pushes as fast as they come.
+struct PushTuning {
+  // The least time between two looks at all the links, each of which takes a system call.
+  Duration look_spacing = 2ms;
+  // The links count as backed up for this long after most were full, while the network drains.
+  Duration backed_up_memory = 200ms;
+  // After most links have stayed full, the leader's own counts as too narrow for this long.
+  Duration narrow_memory = 2s;
+  // While it is, the queue of pushes is taken to grow this many times faster than time passes.
+  int full_link_overload = 4;
+  // The least time between two decisions on whether to withhold pushes from one follower.
+  Duration withhold_spacing = 10ms;
+  // Pushes are withheld from a follower whose link alone has been full for this long.
+  Duration longest_full = 100ms;
+  // Withheld records are then sent in doubling pieces, from this size, so that replies get between.
+  size_t least_piece_bytes = 128 * kKiB;
+  // Lists of members are sent this far apart, times their number, so that many joins share one.
+  Duration roster_spacing_per_follower = 4ms;
+};
+
+// How long a follower waits for a relay before it goes back to the leader.
+struct RelayTuning {
+  // For a new relay's first record. The leader writes at least two a second.
+  Duration trial_patience = 2s;
+  // For a record that the leader has pushed, on top of two round trips, which grow under load.
+  Duration least_patience = 25ms;
+  // The most for such a record, round trips included.
+  Duration most_patience = 250ms;
+  // Instead, while the leader's links are backed up, since going back would add to their load.
+  Duration backed_up_patience = 2s;
+  // A relay that was left gets no new followers for this long, so the tree cannot change often.
+  Duration suspicion = 2s;
+};
+
+// When the leader begins and ends a run of lulls. See also Tuning::lull.
+struct LullTuning {
+  // The time within which Tuning::probes_for_lulls must come.
+  Duration counting_time = 20ms;
+  // Few reads wait during lulls, so each that does keeps them going for this long.
+  Duration linger = 100ms;
+};
+
+}  // namespace varve
