@@ -18,7 +18,7 @@ class Admission {
  public:
   struct Handlers {
     std::function<void(WriteId, Error)> refuse;
-    // Next may now give more.
+    // Commits that were set aside are ready, so call Next again.
     std::function<void()> on_ready;
   };
 
@@ -46,7 +46,7 @@ class Admission {
   Handlers handlers_;
   size_t bytes_ = 0;
   std::deque<Proposal> queue_;
-  // Each began ahead of all of its connection's commits that are still in `queue_`.
+  // Commits set aside for a lookup. They come before any of the same connection in `queue_`.
   std::map<Connection, std::deque<Proposal>> parked_;
   TaskScope tasks_;
 };

@@ -22,9 +22,9 @@ class Census {
 
   // False early in an epoch, while nodes are still finding the new leader.
   virtual bool settled() const = 0;
-  // The oldest of every node's.
+  // The oldest checkpoint and ticket that any node still holds.
   virtual Holds holds() const = 0;
-  // One for each node, while the cluster's clock says `now`.
+  // How far each node's wall clock is ahead of the cluster's, which says `now`.
   virtual std::vector<ClockLead> clock_leads(Timestamp now) const = 0;
   // The named node if it may lead, or for an empty name any other node that may. Fails with
   // kNoLeader if there is none so far, but the census is not settled.

@@ -52,7 +52,7 @@ Task<> Checkpointer::Begin() {
     REACHED("checkpoint.waits_for_pickup");
     co_await changed_.Wait();
   }
-  // A copy, because the View's own counts as held by a reader.
+  // Work from a copy: holding the View's own would count as a reader, and delay collection.
   const CheckpointPtr adopted = views_.Load()->checkpoint;
   base_ = std::make_shared<const Checkpoint>(adopted->storage(), adopted->manifest());
   options_.on_committed(base_);
@@ -102,7 +102,7 @@ Task<> Checkpointer::CompactLoop() {
     } else {
       Report("a compaction", done.error());
       changed_.Notify();
-      // Each try in a full store leaves a root.
+      // Each try in a full store leaves a root that is never deleted, so those are spaced further.
       co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
     }
   }

@@ -47,8 +47,8 @@ void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
 Task<> Collector::RootLoop() {
   for (;;) {
     while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
-    // A root's floor is behind its own cut unless it waits for the nodes. A full store cannot leave
-    // that much of the log until the next root.
+    // The log is kept from the root's floor, which stays behind its cut while nodes still hold
+    // older checkpoints. A full store has no room for that much log, so wait for the nodes first.
     while (reserve_.full() && !Reached(kept_.back())) co_await Sleep(kRetireCheckInterval);
     Retire();
     const Manifest& newest = kept_.back().checkpoint->manifest();

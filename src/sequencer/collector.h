@@ -33,9 +33,9 @@ class Collector {
 
   Task<> RootLoop();
   Task<> SweepLoop();
-  // Whether nobody is waited for any more on account of the checkpoints before this one.
+  // Whether every node has let go of the checkpoints before this one, or has had long enough to.
   bool Reached(const Committed& committed) const;
-  // Forgets the checkpoints that nobody is waited for any more, as far as a root allows.
+  // Forgets the checkpoints that no node needs any more, but none that the newest root needs.
   void Retire();
 
   Roots& roots_;
@@ -47,7 +47,7 @@ class Collector {
   std::deque<Committed> kept_;
   std::optional<CheckpointId> rooted_;
   Slot floor_;
-  // Nobody is waited for any more on account of the checkpoints before this epoch's first.
+  // Whether the checkpoints from before this epoch no longer need to be kept for any node.
   bool inherited_retired_ = false;
   Signal added_;
   Signal root_written_;

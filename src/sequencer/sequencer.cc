@@ -15,7 +15,8 @@ namespace {
 Counter commits("commits", "Commands that this node has accepted as leader");
 Counter refusals("refusals", "Commands that this node has refused as leader");
 
-// Even under a long lease, since a read just ahead of the last record waits for the next.
+// An idle leader writes a record at least this often, however long its lease, since a read at a
+// timestamp just after the last record must wait for the next.
 constexpr Duration kLongestHeartbeat = 500ms;
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
@@ -270,7 +271,8 @@ void Sequencer::MarkCut(const View& view) {
     horizons_moved_at_ = sealed_at_;
     AdvanceHorizons(open_.closed, state_);
     Timestamp oldest_open = census_.holds().oldest_blob_ticket;
-    // A ticket from before a step only looks old (F7).
+    // Close overdue tickets, unless the clock has just stepped, which makes recent ones look old
+    // (F7).
     const Timestamp overdue = open_.closed.ts - tuning_.ticket_patience;
     if (overdue >= state_.last_step_ts) oldest_open = std::max(oldest_open, overdue);
     state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
@@ -285,7 +287,8 @@ void Sequencer::MarkCut(const View& view) {
 
 // Each checkpoint leaves a root for ever, so a full store gets only those that free something.
 bool Sequencer::IsWorthCutting(const View& view) const {
-  // The second condemns the blobs of the writes that were refused at first.
+  // The first two cuts after the store fills are always made. The second frees the blobs of the
+  // writes that were refused when it filled.
   if (!reserve_.full() || cuts_since_full_ < 2) return true;
   if (view.generations.size() > 1 || cuts_in_flight_ > 0) return false;
   const Cut& last = *view.last_cut;

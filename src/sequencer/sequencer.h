@@ -44,7 +44,8 @@ class Sequencer {
   void Announce(CheckpointRef checkpoint);
   // Makes the next batch the last. An empty name lets any node take over.
   void HandOver(std::string successor);
-  // Until Release, nothing is confirmed and no handover is written. Refused once one is due.
+  // Begins a lull: until Release, nothing is confirmed and no handover is written. False if a
+  // handover is already due.
   bool Hold();
   void Release();
   // Whether no verdict awaits its confirmation.

@@ -9,7 +9,7 @@ constexpr Duration kRetestInterval = 50ms;
 
 }  // namespace
 
-// Sessions of two threads that drew the same id would only wait for each other's lookups.
+// Ids need not be unique: two sessions with the same id would only wait for each other's lookups.
 Gateway::Gateway(Node& node) : node_(node), next_session_id_(Executor::Current().Random() >> 32) {
   tasks_.Spawn(WatchViews());
   tasks_.Spawn(WatchTime());
@@ -69,7 +69,7 @@ void Gateway::Waiter::await_suspend(std::coroutine_handle<> task) {
   gateway_.waiters_.push_back(*this);
 }
 
-// A task that goes on may add waiters, and cancel others.
+// A task that is resumed here may add waiters, and cancel others.
 void Gateway::TestWaiters() {
   const ViewPtr view = TakeView();
   const Instant now = Now();

@@ -43,7 +43,7 @@ class PipelineDepth {
  private:
   PipelineTuning tuning_;
   std::list<Write> writes_;  // The unanswered, oldest first.
-  size_t chosen_ = 0;
+  size_t chosen_ = 0;        // The depth that the client filled its pipeline to.
 };
 
 }  // namespace varve

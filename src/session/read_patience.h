@@ -8,8 +8,8 @@
 
 namespace varve {
 
-// How long a connection's next read may wait. The reads of a backlog share an allowance for
-// waiting in vain, so they do not time out one after another. Reads that succeed use none of it.
+// How long a connection's next read may wait. Pipelined reads share one allowance for waiting in
+// vain, so that they do not each take a full timeout in turn. Reads that succeed use none of it.
 class ReadPatience {
  public:
   // Each has its own allowance, since a node that lags may have a sound store, and the reverse.
@@ -30,6 +30,7 @@ class ReadPatience {
     lost_at_ = now;
   }
 
+  // Whether any of the allowance has been used.
   bool worn() const { return lost_[kCatchUp] + lost_[kFetch] > 0s; }
   void Reset() { lost_ = {}; }
 

@@ -2,7 +2,7 @@
 
 namespace varve {
 
-// A task that goes on may add members, and cancel others.
+// A task that is resumed here may add members, and cancel others.
 void SearchBatch::Run() {
   while (!members_.empty()) {
     Members group;

@@ -32,10 +32,10 @@ class SearchBatch {
     std::coroutine_handle<> task_;
   };
 
-  // To be awaited at once. The task goes on inside Run.
+  // Await the result at once. The task is resumed inside Run.
   Member Join(Search& search) { return {*this, search}; }
 
-  // Takes every search as far as memory allows.
+  // Advances every search until it ends or needs something that is not in memory.
   void Run();
 
  private:

@@ -117,7 +117,7 @@ Task<Result<Entries>> GetFirstFew(Gateway& gateway, const Snapshot& snapshot,
   Entries result{snapshot.ts()};
   result.entries.reserve(keys.size());
   if (snapshot.GetFromMemory(keys, {}, result.entries) < keys.size() && keys.size() > 1) {
-    // A later key's trouble must not become the first one's.
+    // Give up early, so that a slow later key leaves time to read the first one alone.
     const auto deadline = [limit = Now() + std::min(kTogetherPatience, patience / 2)] {
       return limit;
     };
@@ -162,7 +162,7 @@ Task<Result<Snapshot>> Session::Open(When when, Instant began, Duration patience
     const Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
     if (ts.ok()) co_return Snapshot::At(std::move(view), *ts);
 
-    // A stalled reader's View may be stale while the node is not.
+    // If this read was held up, its View may be out of date though the node is not. Try the newest.
     if (view != gateway_.TakeView() && now < deadline) continue;
     if (!ts.Is(ErrorCode::kNotYet)) co_return ts.error();
     if (patience == 0s) REACHED("read.no_patience_to_catch_up");
@@ -250,8 +250,9 @@ Task<Result<Entries>> Session::Get(When when, std::vector<std::string> keys, Val
   co_return co_await Read<Entries>(when, read, row_bytes);
 }
 
-// A lone key waits for other connections' keys. The later ones of a pipeline do not, since each
-// would take a turn, and its reply a system call.
+// A connection's first key is searched for together with other connections' keys. The later keys of
+// a pipeline are not, since each would wait a turn of the event loop and need its own system call
+// to reply.
 Task<Result<Entries>> Session::GetSome(When when, std::span<const std::string> keys) {
   const bool lone = std::exchange(first_since_arrival_, false) && keys.size() == 1;
   return Read<Entries>(when, [this, keys, lone](const Snapshot& snapshot, Duration patience) {

@@ -64,14 +64,14 @@ class Session {
     first_since_arrival_ = true;
   }
 
-  // Reset it whenever every request that has reached this machine is answered.
+  // The caller resets this whenever it has answered every request that has reached this machine.
   ReadPatience& patience() { return patience_; }
 
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
   Task<Result<Entries>> Get(When when, std::vector<std::string> keys, ValueRange part = {});
-  // Whole values of the first key, and of some of the next, within 1 MiB. A failure is the first
-  // key's. The keys must outlive the task.
+  // Reads the first key, and as many of the next as fit within 1 MiB. Only the first key can make
+  // it fail. The keys must outlive the task.
   Task<Result<Entries>> GetSome(When when, std::span<const std::string> keys);
   // Brings the key's row at `ts` into the cache, if it can. This may overlap any other call.
   Task<> Warm(Timestamp ts, std::string key);

@@ -20,7 +20,7 @@ size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
                         : node.environment.storage.tuning.large_value_bytes);
 }
 
-// A node that lags may only be replaying a time when it was.
+// A node that lags cannot know: it may be replaying records from when the store was full.
 bool KnowsStoreIsFull(const View& view) {
   return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
 }
@@ -62,13 +62,14 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   std::optional<OpenTickets::Hold> ticket;
   Status prepared = kOk;
   if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
-    // An empty commit stands in for reads.
+    // An empty commit only checks what its client has read, so like a read it is never shed.
     submission.surplus = unanswered_.surplus() && !commit->ops.empty();
     if (!commit->token.empty()) proposal.fingerprint = Fingerprint(*commit);
     const size_t threshold = SeparationThreshold(proposal, node);
     const bool uploads = std::ranges::any_of(
         commit->ops, [&](const Op& op) { return op.value.size() >= threshold; });
-    // An upload, or the leader's refusal in the log, would take room.
+    // In a full store, refuse the write here: an upload, or the leader's refusal in the log, would
+    // take room.
     const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
     if (uploads && !no_room) {
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
@@ -86,7 +87,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
-    // A copy of a write that has committed still gets its receipt.
+    // But a retry of a write that has already committed goes on, to get its receipt.
     if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
   }
 

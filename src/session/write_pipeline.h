@@ -22,7 +22,8 @@ class WritePipeline {
         session_(gateway.NextSessionId()),
         unanswered_(gateway.node().tuning().pipeline) {}
 
-  // Every command up to the next such call has now reached this process.
+  // Says that every command that will be submitted before the next such call has now reached this
+  // process.
   void MarkArrival(Instant now) { arrived_ = now; }
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
 
@@ -31,8 +32,9 @@ class WritePipeline {
   Task<> Drain();
 
  private:
+  // One command's place in the connection's order.
   struct Turn {
-    // The writes before it may use less time than they were allowed, and it does not get the rest.
+    // Its time counts from when its turn began, so it gains nothing if earlier writes were quick.
     Instant Deadline() const { return std::min(latest, std::min(began, Now()) + allowed); }
 
     Instant latest;
@@ -45,6 +47,7 @@ class WritePipeline {
   Task<Result<Receipt>> Write(Command command, Instant awaited_until);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
+  // Hands on the prepared commands that have no unprepared one before them.
   void Release();
 
   Gateway& gateway_;

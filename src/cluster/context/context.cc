@@ -54,7 +54,7 @@ NodeContext::NodeContext(NodeShared& shared)
                    }}) {}
 
 Holds NodeContext::holds() {
-  // The second bug is the first together with one in FetchPiece.
+  // The second planted bug needs this fault as well as one in FetchPiece.
   const bool holds_none =
       PLANTED_BUG("collection_waits_for_nobody") || PLANTED_BUG("read_trips_over_collection");
   return {holds_none ? CheckpointId::Max() : replica.OldestHeld(),

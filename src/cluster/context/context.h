@@ -16,7 +16,7 @@
 
 namespace varve {
 
-// For every thread.
+// The part of a node that any thread may use.
 class NodeShared {
  public:
   NodeShared(NodeEnvironment environment, Member self, Tuning tuning);
@@ -50,7 +50,7 @@ class Role {
   virtual void OnRetire() {}
 };
 
-// For the protocol thread. It outlives each role.
+// The part of a node that only the protocol thread may use. It outlives each role.
 struct NodeContext {
   explicit NodeContext(NodeShared& shared);
 

@@ -8,8 +8,9 @@
 
 namespace varve {
 
-// The blob tickets that this node's undecided writes may use, which the leader is asked to keep
-// open. Any thread may call.
+// A ticket is the timestamp in a blob's name, and the leader refuses a write whose ticket it has
+// closed. These are the tickets that this node's undecided writes may use, which the leader is
+// asked to keep open. Any thread may call.
 class OpenTickets {
  public:
   // Keeps `ticket` and all later ones open while it lives.

@@ -21,7 +21,7 @@ class ProbeDemand {
 
   // The rest is for the protocol thread.
 
-  // The newest arrival that no probe serves yet, or kLongAgo.
+  // When the newest read arrived that still needs a probe, or kLongAgo if none does.
   Instant newest() const { return newest_.load(); }
 
   void OnProbeSent(Instant sent) {

@@ -43,7 +43,7 @@ Status Feed::Take(const Push& push) {
                                                  push.position, push.object));
     node_.replica.tailer().Offer(std::move(record));
   }
-  // Not before the check, or a damaged record would never be asked for again.
+  // Only now that the record is known to be sound, or a damaged one would never be asked for again.
   newest_ = std::max(newest_, slot);
   if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
   handlers_.on_push();
@@ -82,7 +82,8 @@ void Feed::OnRelayMessage(const Bytes& message) {
     debt_.reset();
     handlers_.send(Unsubscribe{});
   }
-  // The leader withheld records from the relay, and this node may be unable to read the store.
+  // The relay has skipped records that the leader withheld from it. Go back to the leader for them,
+  // since this node may be unable to read the store.
   if (push != nullptr &&
       push->position.slot > std::max(newest_, node_.replica.applied_slot()) + 1) {
     AbandonRelay();

@@ -17,7 +17,7 @@ namespace varve {
 // it works, and comes back as soon as the relay is gone or late.
 class Feed {
  public:
-  // None may destroy the feed.
+  // A handler must not destroy the feed.
   struct Handlers {
     std::function<void(const ToLeader&)> send;
     // A record has come, whether or not the tailer could use it.
@@ -31,12 +31,13 @@ class Feed {
   Status OnPush(const Push& push, const Bytes& message);
   void OnLull(const Lull& lull, const Bytes& message);
   void OnMove(const UseRelay& move);
-  // The leader has said, `round_trip` after it was asked, that it has pushed `slot`.
+  // A probe's reply, which took `round_trip`, says that the leader has pushed `slot`. A relay that
+  // does not bring that record soon is left.
   void Expect(Slot slot, Duration round_trip, bool backed_up);
 
   // Whether the leader has been told to stop pushing.
   bool relayed() const { return relayed_; }
-  // Of the records that have been pushed.
+  // The newest record that has been pushed to this node.
   Slot newest() const { return newest_; }
 
  private:
@@ -46,10 +47,12 @@ class Feed {
   };
 
   Status Take(const Push& push);
-  // The leader may still have the records that there was no room for, which spares the store.
+  // Asks the leader again for the pushes that were dropped while ingest was full, which is cheaper
+  // than reading them from the store.
   void AskAgain() const;
   void OnRelayMessage(const Bytes& message);
   Task<> WatchRelay();
+  // Leaves the relay, and tells the leader that it failed.
   void AbandonRelay();
   void LeaveRelay();
 
@@ -57,8 +60,8 @@ class Feed {
   const RelayTuning& tuning_;
   Handlers handlers_;
   Relay children_;
-  Slot newest_;  // Of all pushes but damaged ones.
-  bool dropped_ = false;
+  Slot newest_;
+  bool dropped_ = false;  // A push came while ingest was full.
 
   std::string relay_address_;
   std::unique_ptr<Link> relay_;

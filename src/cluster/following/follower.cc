@@ -31,7 +31,7 @@ Follower::Follower(NodeContext& node) : node_(node), tailer_(node.replica.tailer
 }
 
 void Follower::OnLogMoved() {
-  // The upstream link may be what is calling, so Run replaces it.
+  // The caller may be the upstream link itself, so leave it to Run to replace that link.
   log_moved_ = true;
   wake_.Notify();
 }
@@ -46,7 +46,7 @@ Task<> Follower::Run() {
     }
     WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
-      // Pushes that come faster bring that time closer.
+      // Look again soon, since quicker pushes make the next one overdue sooner.
       co_await wake_.WaitUntil(std::min(poll_time, Now() + 2 * kLongestPollInterval));
       continue;
     }
@@ -77,7 +77,8 @@ Task<> Follower::Run() {
 Instant Follower::PollTime() const {
   const Duration lease = node_.replica.view().state->settings.lease;
   const Tailer::Tail& tail = tailer_.tail();
-  // Run is woken by a pickup, but must also look for a newer checkpoint than one that is gone.
+  // With ingest full, wait for the pickup. If that is failing, look in the store for a newer
+  // checkpoint.
   if (node_.replica.full()) {
     return node_.replica.pickup_failing() ? kLongAgo : Now() + kLongestPollInterval;
   }
@@ -134,11 +135,11 @@ void Follower::Report(const Error& error) {
 
 void Follower::ComplainIfUnheard() {
   const Instant now = Now();
-  // After a fence, the silence was the last leader's.
+  // If a new epoch has just begun, it was the previous leader that did not reply.
   if (!upstream_ || log_moved_) return;
   const Instant since = std::max(upstream_->replied_at(), complained_at_);
-  // On a slow store, the proof that the log grew is already old when it comes. A busy leader's
-  // pushes overtake every read of the store, which then proves nothing.
+  // Complain only of a leader that is still writing the log. Reading the store shows that, unless
+  // pushes always bring the records first, and then the pushes show it.
   const bool log_has_grown = tailer_.fresh_at() > since || upstream_->pushed_steadily();
   if (!log_has_grown || now < since + kComplaintInterval) return;
   REACHED("follower.complained");
@@ -152,7 +153,8 @@ void Follower::ComplainIfUnheard() {
 }
 
 void Follower::WithdrawIfHeard() {
-  // The wait keeps a link that lets only a rare reply through from clearing the leader.
+  // Wait for a reply well after the complaint, so that a link that lets only a rare reply through
+  // does not withdraw it.
   if (!may_have_complaints_ || !upstream_->established() ||
       upstream_->replied_at() < complained_at_ + kComplaintInterval) {
     return;

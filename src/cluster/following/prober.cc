@@ -58,7 +58,7 @@ void Prober::OnLinkBroken() {
 }
 
 std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
-  // Earlier probes will get no reply, and must make room even if this one has been forgotten.
+  // Replies come in order, so earlier probes will get none. Drop them even if this one is unknown.
   while (!unanswered_.empty() && unanswered_.front().id < reply.id) unanswered_.pop_front();
   if (unanswered_.empty() || unanswered_.front().id != reply.id) return std::nullopt;
   const Instant now = Now();

@@ -10,14 +10,15 @@
 
 namespace varve {
 
-// When a follower should probe its leader, and what the replies and lulls prove about its View.
+// Decides when a follower probes its leader, and works out from the replies and lulls how current
+// the follower's View is. A probe asks which records the leader has confirmed.
 class Prober {
  public:
   explicit Prober(NodeContext& node) : node_(node), tuning_(node.shared.tuning.probes) {}
 
   // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
   Instant Due(bool awaits_relay) const;
-  // Send it at once, behind all that has been forwarded.
+  // The next probe. Send it at once, behind every command that has been forwarded.
   Probe Next();
   // No probe sent so far will be answered.
   void OnLinkBroken();
@@ -25,13 +26,14 @@ class Prober {
   // Gives the round trip, unless the reply answers no probe.
   std::optional<Duration> OnReply(const ProbeReply& reply);
   void OnLull(const Lull& lull);
-  // Gives the View the freshness of each reply whose records have been applied (F3, F4).
+  // A reply shows that the View was current when its probe left, but only once the records that it
+  // names have been applied (F3, F4). This records that for each such reply.
   void CreditReplies();
   // Makes room in the forwarder's windows, now that the records up to `pushed` have been pushed.
   // Records read from the store do not count, since their pushes are still queued.
   void CreditLink(Slot pushed);
 
-  // What the leader last asked for.
+  // The least time between packets that the leader last asked for.
   Duration spacing() const { return spacing_; }
 
  private:
@@ -40,18 +42,20 @@ class Prober {
     Instant at;
     uint64_t forwarded = 0;  // The link window's count.
   };
+  // A reply whose records have yet to be applied.
   struct Answer {
     Instant sent_at;
     Slot confirmed;
   };
+  // A reply whose records have yet to be pushed.
   struct Mark {
     Slot confirmed;
     uint64_t forwarded = 0;
     Instant sent_at;
   };
 
-  // The leader's clock has passed this time. If it should not have yet, ours has stood still, and
-  // what was known of the leader's is forgotten (F10).
+  // The leader's clock is known to have passed this time. If by our clock it cannot have yet, this
+  // machine was frozen: report that, and forget what was known of the leader's clock (F10).
   void CheckForFreeze(LeaderTime passed);
 
   // How overdue the oldest probe is that waits for its reply, or for the pushes before that.
@@ -61,7 +65,7 @@ class Prober {
   const ProbeTuning& tuning_;
   uint64_t last_id_ = 0;
   Instant probed_at_ = kLongAgo;
-  uint64_t forwarded_ = 0;  // By the last probe.
+  uint64_t forwarded_ = 0;  // The link window's count when the last probe left.
   Duration round_trip_{};
   QueueGauge round_trips_;
   Duration spacing_{};

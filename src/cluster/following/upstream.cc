@@ -49,7 +49,8 @@ Task<> Upstream::SendUntilBroken() {
       REACHED("upstream.silent_link");
       Break();
     } else if (link_->queued_bytes() > tuning_.queue_bytes + kMaxPeerMessageBytes) {
-      // More than all the undecided writes, so it is clogged with expired ones (W7).
+      // That is more than all undecided writes can take, so the link is clogged with expired ones
+      // (W7).
       Break();
     } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
       co_await demand.signal().WaitUntil(std::min(due, heard_at_ + silence_limit));
@@ -135,7 +136,7 @@ void Upstream::OnReply(const ProbeReply& reply) {
   const std::optional<Duration> round_trip = prober_.OnReply(reply);
   if (!round_trip) return;
   replied_at_ = heard_at_;
-  // With no relay, the reply came behind the pushes.
+  // With no relay, the pushes that the reply names came before it on the same link.
   prober_.CreditLink(feed_->relayed() ? feed_->newest() : reply.confirmed);
   feed_->Expect(reply.confirmed, *round_trip, reply.backed_up);
   withheld_ = !feed_->relayed() && reply.confirmed > node_.replica.applied_slot();

@@ -22,12 +22,12 @@ class Upstream {
 
   // Whether a leaseholder has replied on the current link.
   bool established() const { return established_; }
-  // Whether the last reply came ahead of records that the leader would otherwise have pushed.
+  // Whether the leader is withholding pushes: its last reply named records that had not come.
   bool withheld() const { return withheld_; }
-  // When it last did, or when this object was made.
+  // When the leader last replied, or else when this object was made.
   Instant replied_at() const { return replied_at_; }
 
-  // Whether records have been pushed, with no long gap, for as long as a complaint takes.
+  // Whether pushes have kept coming for kComplaintInterval, with no gap as long as that.
   bool pushed_steadily() const;
 
   // Call when records have been applied from the store.

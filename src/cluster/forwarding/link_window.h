@@ -10,17 +10,17 @@ namespace varve {
 // Keeps a follower from putting more on its link to the leader than the link has lately carried,
 // so that probes and pin renewals never have a long queue ahead of them.
 //
-// Bytes have been carried once a later probe's reply, and the pushes before it, have come. That
-// takes the way up and the way down, through any relay, but not the store. A write that times out
-// makes no room.
+// Bytes count as carried once a probe sent after them has its reply, and the records that the
+// leader pushed before that reply have come. That measures the link both ways, through any relay,
+// and leaves out the store. A write that times out frees no room.
 class LinkWindow {
  public:
   explicit LinkWindow(const Tuning& tuning) : tuning_(tuning) {}
 
-  // A count that never goes back.
+  // All the bytes ever sent. The value at some moment is called a mark.
   uint64_t sent() const { return sent_; }
   bool has_room() const { return sent_ - carried_ < size(); }
-  // Whether to probe now, if the last probe left when the count was `mark`.
+  // Whether so much has been sent since the last probe, at `mark`, that another should measure it.
   bool NeedsProbe(uint64_t mark) const {
     return tuning_.window.probes_per_window * (sent_ - mark) >= size();
   }
@@ -44,7 +44,7 @@ class LinkWindow {
     uint64_t carried_before = 0;
   };
 
-  // It doubles with each round trip that is filled and does not queue.
+  // What the link has lately carried, and a little more. So it grows while the link keeps up.
   uint64_t size() const {
     const uint64_t lately = recent_.empty() ? 0 : carried_ - recent_.front().carried_before;
     return lately + 2 * tuning_.window_spare_bytes;

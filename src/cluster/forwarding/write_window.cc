@@ -13,7 +13,7 @@ void WriteWindow::Pace(size_t sent_bytes, Instant now) {
 }
 
 void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
-  // A repeated token gets the first copy's timestamp.
+  // A repeated token's receipt has the timestamp of the first copy, which measures nothing.
   if (trip.to_judge < -tuning_.queue_time) return;
   const Duration own = std::max<Duration>(trip.to_verdict + trip.verdict_to_push, 1us);
   const Duration total = own + trip.push_delay;
@@ -25,7 +25,8 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   const Duration queued =
       std::max(distance_.Queued(delay) + trip.verdict_to_push, std::min(trip.probe_delay, own));
 
-  // By Little's law, this many bytes would have queued for as long as they should.
+  // Throughput is bytes over time (Little's law). At this trip's throughput, `fitting` bytes would
+  // have queued for just the queue time.
   const auto scaled = [&](size_t bytes, Duration time) {
     return bytes * (time / 1us) / (total / 1us);
   };

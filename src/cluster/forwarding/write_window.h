@@ -12,16 +12,17 @@ namespace varve {
 // busy, and so few that they queue only briefly. The rest wait in the node, where they hold up no
 // record and no read, and where a refusal is certain and costs the leader nothing (W7).
 //
-// It goes by how long commits take to be judged, and their records to be pushed. That leaves out
-// the time in the store, so a distant store does not look like a queue.
+// It is sized from how long commits take to be judged, and their records to be pushed. That leaves
+// out the time in the store, so a distant store does not look like a queue.
 class WriteWindow {
  public:
-  // What became of one commit.
+  // The measurements of one commit, from its arrival in this node until its room is freed.
   struct Trip {
     size_t bytes_ahead = 0;  // Undecided when it was sent, its own included.
-    Duration held{};         // In this node.
-    // From its sending, by the cluster's clock as this node knew it. Without a relay that
-    // knowledge comes behind the leader's pushes, so their queue counts too.
+    Duration held{};         // In this node, before it was sent.
+    // From its sending until its timestamp, by the cluster's clock as this node knew it. A follower
+    // with no relay learns that clock from replies that queue behind pushes, so that queue counts
+    // too.
     Duration to_judge{};
     Duration to_verdict{};
     Duration verdict_to_push{};  // If the verdict was read from the store.
@@ -39,12 +40,13 @@ class WriteWindow {
   // No commit should be sent before this.
   Instant open_at() const { return open_at_; }
   Duration last_to_judge() const { return to_judge_; }
-  // What a commit that is sent now can be expected to need. It is the lesser of two trips' times.
-  // The first ended before the second began, so one stall does not count.
+  // How long a commit that is sent now will probably take to be judged. It is the lesser of two
+  // trips that did not overlap, so that a single stall does not raise it.
   Duration time_to_judge() const { return std::min(to_judge_, earlier_to_judge_); }
 
-  // While commits queue, spreads the window over a round trip. Sent at once, it would share one
-  // record, and so be freed at once and sent at once again.
+  // Call for each commit that is sent. While commits queue, it moves open_at() so as to spread the
+  // window over a round trip. Otherwise a whole window would share one record, be freed at once,
+  // and go out as a burst again.
   void Pace(size_t sent_bytes, Instant now);
   void OnVerdict(const Trip& trip, Instant now);
   void OnNewLink() {
@@ -52,15 +54,17 @@ class WriteWindow {
     to_judge_ = earlier_to_judge_ = spread_ = {};
   }
 
-  // Whether to give up a commit that has been held this long. Only once waits have grown
-  // while verdicts kept coming, so the backlog of a failover or a stall is served.
+  // Whether to refuse a surplus commit that has been held this long. That happens only after waits
+  // have kept growing while verdicts came, so the backlog of a failover or a stall is served.
   bool Sheds(Duration held, Instant now) const;
   // A commit has been given up, so the overload is not over.
   void OnShed(Instant now);
 
  private:
+  // Starts shedding if commits have been late for long enough.
   void WatchDelay(Duration delay, Instant now);
 
+  // An unbroken run of late commits.
   struct Late {
     Instant since;
     Duration peak;
@@ -74,7 +78,7 @@ class WriteWindow {
   Duration earlier_to_judge_{};
   QueueGauge distance_;  // Of `to_judge`.
   Instant verdict_at_ = kLongAgo;
-  Duration stall_{};  // The longest of late that a commit waited with no verdict coming.
+  Duration stall_{};  // The longest recent wait during which no verdict came at all.
   std::optional<Late> late_;
   Instant shed_until_ = kLongAgo;
 };

@@ -32,7 +32,7 @@ class CheckpointWatch {
     if (std::exchange(committed_, committed) != committed || !due) {
       stuck_here_ = stuck_before_ = {};
     } else if (!view_.leading) {
-      // A pickup that hangs here says nothing of the leader.
+      // If it is this follower's own pickup that hangs, the leader is not to blame.
       if (!pickup_due() || node_.replica.pickup_failing()) stuck_before_ += kTick;
       stuck_before_ += std::exchange(stuck_here_, {});
     } else if (uploaded) {

@@ -17,7 +17,7 @@ Counter forwarded_bytes("peer_received_bytes", "Bytes that this node has receive
 Counter pushes_withheld("pushes_withheld",
                         "Times this node stopped pushing to a follower whose link stayed full");
 
-// Followers probe ten times a second.
+// A follower that has been silent for this long is not live. They probe several times a second.
 constexpr Duration kLiveWithin = 1s;
 // Long enough for live nodes to find a new leader.
 constexpr Duration kSettleTime = 2s;
@@ -139,7 +139,8 @@ void Downstream::PacePushes(Peer& peer) {
     peer.full_since = now;
   } else if (now >= *peer.full_since + tuning_.pushes.longest_full) {
     peer.piece_bytes = tuning_.pushes.least_piece_bytes;
-    // If most links are full, the leader's own is the narrow one, and their queue slows writers.
+    // If most links are full, it is the leader's own that is narrow. Keep pushing then, since the
+    // queue is what slows the writers.
     if (peer.withheld_from || BackedUp()) return;
     REACHED("downstream.pushes_withheld");
     pushes_withheld.Add();
@@ -273,7 +274,8 @@ Duration Downstream::PushDelay() {
   std::ranges::sort(delays);
   Duration delay = delays[(delays.size() - 1) / 2];
   if (const Instant now = Now(); BackedUp() && now < narrow_at_ + tuning_.pushes.narrow_memory) {
-    // The leader's window all but stops growing, and shrinks for as long as the links stay full.
+    // Report at least the queue time, which stops the leader's write window growing, and more the
+    // longer the links stay full, which shrinks it.
     const Duration full_for = Elapsed(full_since_.value_or(now), now);
     delay = std::max(delay, tuning_.queue_time + tuning_.pushes.full_link_overload * full_for);
   }
@@ -312,8 +314,8 @@ std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
   const Duration own = Executor::Current().WallTime() - now;
   std::vector<ClockLead> leads = {{own, own}};
   for (const Peer& peer : peers_) {
-    // A node that has lately gone quiet still counts, or a leader that is cut off would be its own
-    // majority.
+    // A node that has lately gone quiet still counts, or the clock of a leader that is cut off
+    // would be a majority by itself.
     if (!peer.report) continue;
     const Timestamp wall_time = peer.report->wall_time;
     leads.push_back({.least = wall_time + Elapsed(peer.heard_at, Now()) - now,

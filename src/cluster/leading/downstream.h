@@ -37,10 +37,11 @@ class Downstream : public Census {
   // The followers that have lately been heard from.
   std::vector<Member> live_followers() const;
 
-  // How long pushes queue for most of the followers that get them, and never for just one (W7).
-  // Followers' reports come late, so it errs high while the leader's own link is too narrow.
+  // How long pushes queue for the median follower that gets them, or zero with fewer than two, so
+  // that one slow node cannot slow the rest (W7). Followers' reports come late, so it errs high
+  // while the leader's own link is too narrow.
   Duration PushDelay();
-  // Whether the probes of half of the live followers are late, and never for just one.
+  // Whether at least half of the live followers, and at least two, report that their probes queue.
   bool Queues() const;
 
   bool settled() const override;
@@ -52,13 +53,13 @@ class Downstream : public Census {
   struct Peer {
     std::unique_ptr<Link> link;  // Null once broken, while collection still waits for the node.
     std::optional<Member> member;
-    std::optional<Probe> report;
+    std::optional<Probe> report;  // Its last probe.
     Instant heard_at;
     bool awaits_reply = false;
     bool subscribed = false;
     Instant looked_at = kLongAgo;
     std::optional<Instant> full_since;  // Its link has been backed up at every look since.
-    // While new records are withheld, the first that it was not sent.
+    // While pushes are withheld, the first record that the follower has not been sent.
     std::optional<Slot> withheld_from;
     size_t piece_bytes = 0;
   };
@@ -79,7 +80,8 @@ class Downstream : public Census {
   // Withholds pushes from a follower whose own link stays full, since its replies would wait behind
   // them. It reads the store meanwhile.
   void PacePushes(Peer& peer);
-  // Sends some of the withheld records that it still lacks, and twice as much the next time.
+  // Sends the next piece of the records that were withheld from the follower. Each piece is twice
+  // the last.
   void SendPiece(Peer& peer);
   void Reply(Peer& peer);
   void Send(Peer& peer, const Bytes& message);
@@ -87,7 +89,7 @@ class Downstream : public Census {
   LeaderTime TimeAt(Instant instant) const;
   bool IsLive(const Peer& peer) const;
   void LookAtLinks();
-  // Whether most of the links that carry pushes have just been full, and never for just one.
+  // Whether most of the links that carry pushes, and at least two, have just been full.
   bool BackedUp();
   void MendTree();
   Task<> RosterLoop();
@@ -99,11 +101,11 @@ class Downstream : public Census {
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
-  // Of looks at all the links that carry pushes.
+  // What LookAtLinks has seen of the links that carry pushes.
   Instant looked_at_ = kLongAgo;
-  Instant full_at_ = kLongAgo;         // The last that found most of them full.
-  std::optional<Instant> full_since_;  // Every look since has.
-  Instant narrow_at_ = kLongAgo;       // The last that found them full for too long.
+  Instant full_at_ = kLongAgo;         // When most of them were last full.
+  std::optional<Instant> full_since_;  // They have been full at every look since.
+  Instant narrow_at_ = kLongAgo;       // When they had last been full for too long.
   RelayTree tree_;
   Bytes roster_;
   Signal membership_;

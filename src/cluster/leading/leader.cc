@@ -10,7 +10,8 @@
 namespace varve {
 namespace {
 
-// Listings are dear, so the leader reads complaints often only when it has just lost followers.
+// Listing the store is costly, so the leader reads complaints often only when it has just lost
+// followers.
 constexpr Duration kCalmListInterval = 1500ms;
 constexpr Duration kAlertListInterval = 100ms;
 constexpr Duration kAlertLength = 2 * kComplaintInterval;
@@ -80,7 +81,8 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
   node_.forwarder.gate().SetPushDelay(downstream_.PushDelay());
-  // Large values from peers would only lengthen the queue that forwarded writes and probes are in.
+  // Fetching large values from peers would lengthen the queue that followers' writes and probes are
+  // in.
   if (downstream_.Queues()) node_.shared.environment.storage.cache->SparePeerLinks();
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,

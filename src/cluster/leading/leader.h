@@ -30,13 +30,16 @@ class Leader : public Role {
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
+  // Hands over if more nodes complain that they cannot reach this leader than are in touch with it
+  // (F5).
   Task<> WatchReach();
   Task<> YieldIfUnreachable();
 
   NodeContext& node_;
   const Epoch epoch_;
   bool established_ = false;
-  // The last sequence taken from each origin.
+  // For each process that forwards commands, the last sequence taken, so that repeats are dropped
+  // (W4).
   std::map<uint64_t, uint64_t> sequences_;
   Downstream downstream_;
   Reserve reserve_;

@@ -23,7 +23,7 @@ void RelayTree::Remove(const std::string& node) {
 
 void RelayTree::OnLeft(const std::string& node, const std::string& relay, Instant now) {
   Place* const child = Find(node);
-  // The report may have crossed a move.
+  // The node may have been moved while its report was on the way.
   if (child == nullptr || relay.empty() || child->relay != relay) return;
   Find(relay)->suspect_until = now + suspicion_;
   Detach(*child);

@@ -23,11 +23,12 @@ class RelayTree {
   // The leader feeds a new node.
   void Add(std::string node);
   void Remove(const std::string& node);
-  // `node` has left `relay` unasked. That relay gets no more children for a while, and gives up its
-  // place if it has none.
+  // `node` has given up on `relay`. That relay gets no new children for a while, and if it has none
+  // left, another follower may take its place.
   void OnLeft(const std::string& node, const std::string& relay, Instant now);
 
-  // The moves that restore the shape, which it takes as made. A relay with children stays put.
+  // The moves after which the leader feeds `fan_out` followers again. The plan assumes that they
+  // are made. A relay that has children is never moved.
   std::vector<Move> Mend(Instant now);
 
  private:
@@ -38,7 +39,7 @@ class RelayTree {
     Instant suspect_until = kLongAgo;
   };
 
-  // These fill the places that are free with the leader, and empty those beyond the fan-out.
+  // Recall brings followers back to the leader, and Shed moves those beyond the fan-out to relays.
   std::vector<Move> Recall(size_t most);
   std::vector<Move> Shed(std::vector<Place*> fed, Instant now) const;
   Place* Find(const std::string& node);

@@ -16,14 +16,14 @@ constexpr Duration kLifetime = 4 * kComplaintInterval;
 }  // namespace
 
 Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now) {
-  // One that is lost is made again soon.
+  // A failure does no harm, since the node soon complains again.
   std::ignore = co_await store.Create(fmt::format("{}{:016x}-{:016x}-{:016x}-{}", kPrefix, now,
                                                   epoch.number, self.may_lead ? 1 : 0, self.name),
                                       {}, Lane::kClient);
 }
 
 Task<> WithdrawComplaints(Store& store, std::string name) {
-  // Those that are missed run out by themselves.
+  // A failure does no harm, since complaints expire.
   auto objects = co_await store.List(std::string(kPrefix), "", Lane::kClient);
   if (!objects.ok()) co_return;
   std::vector<std::string> own;

@@ -20,7 +20,7 @@ bool IsSound(const Probe& probe) {
 bool IsSound(LeaderTime time) {
   return time.since_start >= 0s && time.since_start <= std::chrono::years(100);
 }
-// Its record is checked as a stored one is, but a follower counts on from its slot before that.
+// The record is checked later, but a follower first adds to its slot, which must not overflow.
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
 bool IsSound(const Lull& lull) {
   return IsSound(lull.end) && lull.length >= 0s && lull.length <= kLongestLease;
@@ -29,7 +29,7 @@ bool IsSound(const ProbeReply& reply) {
   return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min &&
          IsSound(reply.sent_at);
 }
-// The rest can hold nothing impossible.
+// Any value of the other messages is one that a sound node could send.
 template <typename Body>
 bool IsSound(const Body& /*body*/) {
   return true;

@@ -12,7 +12,7 @@
 
 namespace varve {
 
-// The first message on a link. It subscribes too.
+// The first message on a link. It also asks for the records from `next_slot` on.
 struct Hello {
   Member member;
   Slot next_slot;
@@ -25,14 +25,14 @@ struct Probe {
   Timestamp wall_time;
   bool for_read = false;
   Slot applied;
-  // How much longer than their least the sender's round trips now take.
+  // How much longer than the quickest the sender's round trips now take.
   Duration queued{};
   // The cluster's clock had reached this when `wall_time` was read.
   Timestamp cluster_time;
 };
 
-// Every link carries all of its origin's undecided proposals, in order of sequence. So the leader
-// can drop any whose sequence it has already passed.
+// Commands for the leader. A node sends all its undecided ones again on each new link, in order of
+// sequence, so the leader can drop any whose sequence it has already passed.
 struct Forward {
   Epoch epoch;  // Any other epoch drops them (W4).
   std::vector<Proposal> proposals;

@@ -12,12 +12,14 @@ namespace {
 Counter freezes_noticed("freezes_noticed",
                         "Times this node found that its machine's clock had stood still");
 
-// A stamp can be this much ahead of the reference with no freeze, if that came from the store.
+// A leader's timestamp can be this far ahead of a reference that came from the store, with no
+// freeze.
 constexpr Duration kStampSlack = 1s;
-// The host's clock may gain this much between two comparisons, and this share of their distance.
+// With no freeze, the host's clock may gain this much between two comparisons, and one part in this
+// many of the time between them.
 constexpr Duration kHostSlack = 100us;
 constexpr int kHostDriftDivisor = 50;
-// So that serving threads seldom write to memory that they share.
+// A comparison is stored at most this often, so that serving threads seldom write to shared memory.
 constexpr Duration kComparisonLife = 1ms;
 // A node that is not known to be current takes no clients for this long after its start.
 constexpr Duration kTimeWithoutClients = 1s;
@@ -55,7 +57,8 @@ void Freezes::CheckStamp(ClusterTime time) {
 void Freezes::SetReference(ClusterTime time, Instant at) {
   const std::lock_guard lock(mutex_);
   if (at <= noticed_at_.load()) return;
-  // Until now, nothing could have shown a freeze.
+  // With no reference, a freeze would have gone unnoticed, so treat the writes that are held as
+  // stale.
   if (!reference_ && Now() >= made_at_ + kTimeWithoutClients) long_noticed_at_ = Now();
   reference_ = {time.steady(), at};
   lost_since_reference_ = {};
