@@ -27,8 +27,8 @@ Only the last was built.
   everything and waits in line for what it needed, plus three times what it held. Its time limit starts again too.
 
 A read that waits holds nothing but its request, and requests do not count against the reads' quarter of
-the buffers. So the line always moves. It is first come, first served, and a read too large for its line
-runs alone, so none starves. Reads of up to 1 MiB have a line of their own, or a document would wait behind
+the buffers. So the line always moves. It is first come, first served but for slow clients (see below), and a
+read too large for its line runs alone, so none starves. Reads of up to 1 MiB have a line of their own, or a document would wait behind
 2,000 pages.
 
 A finished reply moves to its connection's share. Once that is over half the buffers, it keeps its read's
@@ -37,6 +37,26 @@ closed. Keeping it always would let four slow clients hold up every large read.
 
 A transaction that writes cannot wait for long, since it could then commit after its client had given
 up. A commit's lookups wait for their usual second, and are then left to the leader.
+
+## Slow clients
+
+At first nobody could pass the head of a line. With 256 MiB of buffers and nine clients slowly taking a
+value of 20 MiB, the head needed 40 of the line's 48 MiB, and a reply kept 15. A `GET` of 1 MiB behind it
+waited 40 s and got `OVERLOADED`, where the release answered in 7 ms.
+
+- **Close clients that trickle.** A slow link is no fault, and any least rate is one more constant.
+- **Let whatever fits pass.** A stream of small reads would starve a large one.
+- **Pass only a read that cannot fit beside the replies.** The passers' own replies can keep that true for ever.
+- **The same, but the passers' replies count only against other passers.** This was built. The head waits for
+  the replies of those that came before it, and then only for reads under way. A line can so have up to twice its
+  room on its books. The excess is all replies, which the connections' shares already count.
+
+A read that grows asks for four times what it held, which might never fit beside the replies though the read
+would. So it takes what they leave, if that is more than it failed at. A passer that outgrows its room goes to
+the back, or it would come to count as one that had its turn.
+
+A read that does not fit beside the replies still gets `OVERLOADED` after 40 s. Until it is at the head, that
+includes the passers' replies.
 
 ## Measured
 
@@ -57,8 +77,25 @@ So the times are rough. One Python process took all the replies.
 | 2,000 `COMMIT` of 200 deletes | 235 | 0 | 171 | 0 | 1 s |
 
 During the 2,000 pages, the slowest small `GET` of another client took 8.6 s before, and 11 and 531 ms
-in two runs after. The `SCAN`s were probably quicker before because a page ends after 1 s, so the crowd got
-short ones. That was not checked.
+in two runs after.
+
+The `SCAN`s were quicker before only because a page ends after 1 s, so the crowd got short ones. On 200,000
+rows, the release gave 500 clients 7.6 and 7.9 million keys in 3.4 and 3.2 s, at 680 and 600 ns of CPU for each.
+Now they get all 50 million in 11 s, at 370 and 290 ns.
+
+One read at a time takes the CPU time that it did. These are medians of the node's, with the two release builds
+taking turns, and rows of 300 bytes. Charging row by row adds about 120 instructions to each row of a page.
+
+| Request | CPU before | After | Instructions before | After |
+| --- | --- | --- | --- | --- |
+| `RANGE LIMIT 10000` | 6.1 ms | 6.2 ms | 19.1 million | 20.4 million |
+| `SCAN COUNT 100000` | 17.0 | 16.4 | 137 | 148 |
+| `MGET` of 10,000 keys | 11.3 | 10.7 | 59.8 | 59.9 |
+| `GET` of 64 MiB | 64 | 56 | | |
+| `varve export` of all those | 155 | 152 | | |
+
+The first two are with both nodes on one core. Left to roam a busy machine, the new build's took 1.2 to 1.8
+times as long in two runs, which neither the profiles nor the instruction counts bear out.
 
 The machine was too busy to time a point read, so Cachegrind counted the whole process's instructions
 for each cached `GET`: 11,611 before and 11,653 after, or 5,352 and 5,354 in pipelines of 16. Two runs of
