@@ -158,7 +158,7 @@ class ErrorChecker {
   const Plan& plan_;
   const Truth& truth_;
   const Excuses& excuses_;
-  const std::span<const ErrorRule> rules_ = ErrorRules();
+  const std::vector<ErrorRule> rules_ = ErrorRules(plan_);
   std::map<size_t, Backlog> backlogs_;  // By connection.
   ErrorTally tally_{};
 };

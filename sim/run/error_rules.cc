@@ -21,7 +21,20 @@ List operator+(List a, const List& b) {
   return a;
 }
 
-std::vector<ErrorRule> MakeRules() {
+// How long commits must have been late before a node sheds any.
+Duration TimeToShed(const Tuning& tuning) {
+  return std::min(tuning.shedding.longest_delay, tuning.shedding.late_span);
+}
+
+// How long a large value may wait for its upload to begin.
+Duration TimeToBeginUpload(const Tuning& tuning) {
+  return kRequestTimeout - tuning.pipeline.upload_and_commit_time;
+}
+
+}  // namespace
+
+std::vector<ErrorRule> ErrorRules(const Plan& plan) {
+  const auto to_shed = plan.Range(TimeToShed);
   // The node cannot be current with a leader.
   const List lag = {kDown,       kFrozen,   kCutOff,      kLinksNarrow,    kIngestFull,
                     kCatchingUp, kElection, kLeaderUnfit, kLeaderSplitting};
@@ -47,7 +60,7 @@ std::vector<ErrorRule> MakeRules() {
       {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
-      {Code::kOverloaded, "offered more writes", kWriter, write, 2s, 2s},
+      {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout},
       // The deadline rests on the node's last news of the leader's clock, which may have been slow.
       {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout, kJudgeTimeout},
@@ -57,8 +70,10 @@ std::vector<ErrorRule> MakeRules() {
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s, fetch},
       {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},
        kRequestTimeout / 2},
-      {Code::kUnavailable, "was not tried", kReader, fetch, kRequestTimeout},
-      {Code::kUnavailable, "behind with large values", kWriter, upload, 2s},
+      // The reads before it may have waited for a newer checkpoint (V6).
+      {Code::kUnavailable, "was not tried", kReader, fetch + List{kOutdated}, kRequestTimeout},
+      {Code::kUnavailable, "behind with large values", kWriter, upload,
+       plan.Range(TimeToBeginUpload).min},
       {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
       // V6: the node must have waited for a newer checkpoint, or lost the time to try it.
       {Code::kUnavailable, "is missing", kReader, read + fetch + List{kOutdated}, kRequestTimeout},
@@ -79,13 +94,6 @@ std::vector<ErrorRule> MakeRules() {
   };
 }
 
-}  // namespace
-
-std::span<const ErrorRule> ErrorRules() {
-  static const std::vector<ErrorRule> rules = MakeRules();
-  return rules;
-}
-
 void ErrorTally::AddAtomically(const ErrorTally& other) {
   for (size_t rule = 0; rule < kMostRules; ++rule) {
     Counts& sum = rules.at(rule);
@@ -100,7 +108,7 @@ void ErrorTally::Print() const {
   const auto percent = [](uint64_t part, uint64_t whole) {
     return 100.0 * static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
   };
-  for (size_t i = 0; const ErrorRule& rule : ErrorRules()) {
+  for (size_t i = 0; const ErrorRule& rule : ErrorRules({.nodes = {{}}})) {
     const auto& [errors, moments, excused_moments] = rules.at(i++);
     const uint64_t total = std::reduce(errors.begin(), errors.end());
     fmt::print("{:>8} {} \"{}\"{}: no excuse {:.1f}% of the time\n        ", total,

@@ -3,12 +3,12 @@
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "base/types.h"
+#include "sim/run/plan.h"
 
 namespace varve::sim {
 
@@ -106,7 +106,8 @@ struct ErrorRule {
 };
 
 // An error is a violation unless some rule both matches it and excuses it.
-std::span<const ErrorRule> ErrorRules();
+// Only their waits depend on the plan.
+std::vector<ErrorRule> ErrorRules(const Plan& plan);
 
 // Counts for each rule. It is plain data, so that the processes of a sweep can share one.
 struct ErrorTally {

@@ -9,8 +9,6 @@ namespace {
 
 using enum Excuse;
 
-// The longest pause before a follower dials again, and then its idle probe.
-constexpr Duration kRedialTime = 300ms;
 // Between a starting node's tries.
 constexpr Duration kLongestStartPause = 500ms;
 // A node that waits for a peer pings it, and waits this long for the answer.
@@ -19,6 +17,16 @@ constexpr Duration kLongestPingGap = 200ms;
 constexpr Duration kLongestRebuilding = 30s;
 // Of the disk cache and then memory, in a pickup.
 constexpr Duration kLongestWarming = 4s;
+
+// The longest pause before a follower dials again, and then its idle probe.
+Duration RedialTime(const Tuning& tuning) {
+  return tuning.upstream.longest_redial_pause + tuning.probes.idle_interval;
+}
+
+// The longest that a write which the gate has passed over waits for its refusal.
+Duration PassedOverTime(const Tuning& tuning) {
+  return std::max(tuning.lateness.most_time_to_judge, tuning.lateness.most_time_after_miss);
+}
 
 Spans Extended(const Spans& spans, WorldTime tail) {
   Spans extended;
@@ -83,7 +91,10 @@ Spans Between(WorldTime from, WorldTime to) {
 WorldTime Length(const Spans& spans) { return WorldTime(boost::icl::length(spans)); }
 
 Excuses::Excuses(const History& history, const Plan& plan)
-    : usual_time_(kRedialTime + 8 * (plan.store.most_latency + plan.network.most_latency)) {
+    // The redial time also stands for other short waits, which a quicker tuning does not shorten.
+    : redial_time_(std::max(plan.Range(RedialTime).max, RedialTime({}))),
+      passed_over_time_(plan.Range(PassedOverTime).max),
+      usual_time_(redial_time_ + 8 * (plan.store.most_latency + plan.network.most_latency)) {
   for (size_t i = 0; i < plan.nodes.size(); ++i) spans_[NodeName(i)];
   for (const Trouble& trouble : history.troubles) {
     if (!trouble.node.empty()) {
@@ -138,8 +149,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kLinkCut:
       return;  // It depends on who leads.
     case Harm::kLinksNarrow:
-      // The windows take a second to grow, and a write that was passed over as long to expire.
-      return add(kLinksNarrow, usual_time_ + 2s);
+      // The windows take a second to grow.
+      return add(kLinksNarrow, usual_time_ + 1s + passed_over_time_);
     case Harm::kIngestFull:
       return add(kIngestFull);
     case Harm::kOutdated:
@@ -266,8 +277,8 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   const Spans reading = During(node, {kLogFaulty, kReplaying});
   // It may jump to a checkpoint, which it warms first.
   const Spans warming =
-      At(node, kOutdated) & Extended(Prolonged(behind, reading, kRedialTime), kLongestWarming);
-  At(node, kCatchingUp) = Prolonged(behind, reading + warming, kRedialTime) - setbacks;
+      At(node, kOutdated) & Extended(Prolonged(behind, reading, redial_time_), kLongestWarming);
+  At(node, kCatchingUp) = Prolonged(behind, reading + warming, redial_time_) - setbacks;
   // Until it is current with a leader again, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.
   Spans stalls = During(node, {kDown, kLeaderUnfit});
@@ -275,7 +286,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }
   At(node, kUnsureOfTime) &=
-      Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), kRedialTime);
+      Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), redial_time_);
   At(node, kStoreFull) =
       Extended(Prolonged(At(node, kStoreFull), setbacks, kLongestRebuilding), kLongestRebuilding);
   // It takes the log for damaged until it has read on.

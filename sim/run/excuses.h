@@ -46,6 +46,8 @@ class Excuses {
   void AddQueues(const History& history, const Plan& plan);
   void AddToAll(Excuse excuse, const Spans& spans);
 
+  Duration redial_time_;
+  Duration passed_over_time_;
   Duration usual_time_;
   std::map<std::string, std::array<Spans, kExcuses>> spans_;
   // From a node's winning fence until its successor's.

@@ -1,38 +1,10 @@
 #include "sim/run/plan.h"
 
 #include "base/quantities.h"
+#include "sim/run/draw_tuning.h"
 
 namespace varve::sim {
 namespace {
-
-// Half the time the default stands.
-template <typename T>
-void Shake(Random& random, T& value, std::type_identity_t<T> least, std::type_identity_t<T> most) {
-  if (random.Chance(0.5)) value = random.Spread(least, most);
-}
-
-Tuning DrawTuning(Random& random) {
-  Tuning tuning;
-  Shake(random, tuning.record_bytes, 50, 16 * kKiB);
-  Shake(random, tuning.records_in_flight, 1, 16);
-  Shake(random, tuning.record_spacing, 10us, 20ms);
-  Shake(random, tuning.lull, 1ms, 100ms);
-  tuning.probes_for_lulls = random.OneOf({1, 1, 2, 20});
-  Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
-  tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
-  Shake(random, tuning.hurry_bytes_per_second, 1, 1 * kMiB);
-  tuning.compress_records = random.Chance(0.5);
-  Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
-  Shake(random, tuning.queue_time, 10us, 50ms);
-  Shake(random, tuning.window_spare_bytes, 1, 4 * kKiB);
-  Shake(random, tuning.backlog_bytes, 1, 1 * kMiB);
-  Shake(random, tuning.fan_out, 1, 3);
-  Shake(random, tuning.inline_commit_bytes, 1, 16 * kKiB);
-  tuning.reserve_bytes = random.Spread(16 * kKiB, 1 * kMiB);
-  Shake(random, tuning.retire_patience, 1ms, 5s);
-  tuning.ticket_patience = random.Spread(500ms, 10s);
-  return tuning;
-}
 
 StorageTuning DrawStorageTuning(Random& random) {
   StorageTuning tuning;
@@ -143,6 +115,10 @@ Plan DrawPlan(Random& random, size_t nodes) {
   if (plan.calm) plan.store.fault_rate = 0;
   const bool may_overload = nodes == 0 && plan.nodes.size() > 1 && !long_run && !plan.calm;
   if (may_overload && random.Chance(0.15)) AddOverload(random, plan);
+  // The other runs test the defaults together, as users have them.
+  if (random.Chance(0.5)) {
+    for (NodeOptions& node : plan.nodes) ShakeFlowControl(random, node.tuning);
+  }
   return plan;
 }
 

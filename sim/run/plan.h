@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -46,6 +47,15 @@ struct Plan {
   double stall_rate = 0;
 
   std::optional<Overload> overload;
+
+  // The least and the most that `of` makes of any node's tuning.
+  std::ranges::minmax_result<Duration> Range(Duration (*of)(const Tuning&)) const {
+    std::ranges::minmax_result<Duration> range{Duration::max(), Duration::min()};
+    for (const NodeOptions& node : nodes) {
+      range = {std::min(range.min, of(node.tuning)), std::max(range.max, of(node.tuning))};
+    }
+    return range;
+  }
 };
 
 // The name of the node that has this place in a plan.

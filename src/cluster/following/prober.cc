@@ -25,8 +25,8 @@ Instant Prober::Due(bool awaits_relay) const {
   const Duration spacing =
       unanswered_.empty() ? spacing_ : std::max(spacing_, tuning_.overlap_spacing);
   const Duration spacing_in_lulls =
-      std::clamp(tuning_.spacings_in_lulls * spacing_, tuning_.least_spacing_in_lulls,
-                 tuning_.most_spacing_in_lulls);
+      std::min(std::max(tuning_.spacings_in_lulls * spacing_, tuning_.least_spacing_in_lulls),
+               tuning_.most_spacing_in_lulls);
   return std::min(due, std::max({probed_at_ + spacing, std::min(arrived, Now()) + 1ns,
                                  std::min(probed_at_ + spacing_in_lulls, lull_overdue)}));
 }
