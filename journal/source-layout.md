@@ -1,0 +1,57 @@
+# The layout of the source
+
+## The write gate
+
+**The problem.** `Forwarder` (329 lines) did two jobs: it delivered each command exactly once, and it
+decided under overload which commits to send. A reader who wanted to check the first had to get through the second.
+
+**What it is now.** `Forwarder` (159 lines) numbers, resends and answers. `WriteGate` holds the commits, and
+`WriteGate::Decide` is the policy. It changes nothing, and the first rung that applies decides.
+
+| Rung | The oldest held commit | Ruling |
+| --- | --- | --- |
+| 1 | Has waited until the leader would refuse it | Refuse |
+| 2 | Deepens its connection's pipeline, and the overload has lasted | Refuse |
+| 3 | Would probably be late, while a newer one would not | Refuse, when its time is up |
+| 4 | Fits in the write window, and on a follower in the link window and the pace | Send |
+| 5 | Is the leader's own, and fits in the leader's share | Send |
+| 6 | Any other | Hold |
+
+The limit on a node's queue is not a rung. It applies to every command as it arrives, not to the oldest.
+
+**Options.** Only the last was built.
+
+- A free function of a struct of facts. It would be easy to test, but the state behind the facts would stay in `Forwarder`.
+- A gate with its own map of the commits in flight. That is a second lookup for every write.
+- One entry for each command, which the gate hands to the forwarder and is shown again when the command is sent, judged
+  and answered. The cost is that the forwarder stores six fields that it never reads.
+
+**How we know that nothing changed.** With the gate, the constants in the tuning, and `QueueGauge` in the prober and the
+write window, 400 seeds gave the same totals as before (16,389,523 events), and the same count for every marked branch.
+
+## Varying the constants of flow control
+
+56 constants moved into 12 groups in `src/flow`. Half of the simulator's runs draw them, each node by itself. The rest keep
+the defaults together, since with 56 values drawn no run would otherwise resemble what users have. They are drawn last, so
+a seed's nodes, store and clients stay as they were.
+
+Some stayed constants. Drift, leases and `kLongPause` are for safety. The 2.9 s within which a write is judged, and the
+1.5 s that tells `NOLEADER` from `OVERLOADED`, are promised to users.
+
+We expected to find stalls in the product, from a window that never opens or a probe that is never sent. The first 18,000
+seeds found none, and no wrong answer. Four failed, each on an error for which the checker knew no excuse.
+
+| Seeds | What happened | Outcome |
+| --- | --- | --- |
+| 2114, 9906 | A read was not tried, because those before it had waited for a newer checkpoint (V6). That is as designed. | The checker lacked the excuse, and now has it |
+| 8625 | After a narrow link and a cut, writes with 0.8 s left were passed over, and refused when their time was up | The checker's 2 s of recovery was a hidden copy of `most_time_after_miss`, and its redial time stood for other waits too. It now reads the first from the plan, and never shortens the second. Other changes had moved the seed by then, so it does not confirm this. |
+| 12200 | A node that was frozen for 2.9 s reported a lag of 5.1 s | It fails with the defaults too |
+
+One fault in the product showed while choosing the ranges: the prober passed two tuned bounds to `std::clamp`, which is
+undefined if they cross.
+
+Seed 8625 also shows a weakness that remains. For a second after a miss, rung 3 goes by the last trip alone, so one trip
+that spanned a stall makes the gate pass over writes that the recovered leader could have taken.
+
+**Not covered.** The ranges keep each value within what can work: a follower that probes less than once a second, for
+one, would not count as live. The rates that uploads ask for are drawn, but only the S3 back end acts on them.
