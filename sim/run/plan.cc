@@ -116,7 +116,8 @@ Plan DrawPlan(Random& random, size_t nodes) {
   const bool may_overload = nodes == 0 && plan.nodes.size() > 1 && !long_run && !plan.calm;
   if (may_overload && random.Chance(0.15)) AddOverload(random, plan);
   // The other runs test the defaults together, as users have them.
-  if (random.Chance(0.5)) {
+  plan.flow_control_varied = nodes == 0 && random.Chance(0.5);
+  if (plan.flow_control_varied) {
     for (NodeOptions& node : plan.nodes) ShakeFlowControl(random, node.tuning);
   }
   return plan;
@@ -130,6 +131,7 @@ std::string Describe(const Plan& plan) {
       FormatDuration(plan.settings.retention), FormatDuration(plan.settings.checkpoint_interval),
       FormatDuration(plan.settings.lease), FormatDuration(plan.store.most_latency),
       plan.store.fault_rate);
+  if (plan.flow_control_varied) text += "; flow control varied";
   if (const std::optional<Overload>& overload = plan.overload) {
     text += fmt::format(
         "\n  overload: {} writers, each every {} ms, and one {} deep; bytes a second {} in, {} out",

@@ -47,6 +47,7 @@ struct Plan {
   double stall_rate = 0;
 
   std::optional<Overload> overload;
+  bool flow_control_varied = false;
 
   // The least and the most that `of` makes of any node's tuning.
   std::ranges::minmax_result<Duration> Range(Duration (*of)(const Tuning&)) const {

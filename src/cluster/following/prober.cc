@@ -17,8 +17,9 @@ Instant Prober::Due(bool awaits_relay) const {
   if (node_.forwarder.gate().link_window().NeedsProbe(forwarded_)) return kLongAgo;
   const Instant lull_overdue = lull_heard_at_ + 2 * node_.shared.tuning.lull;
   Instant due = probed_at_ + tuning_.idle_interval;
-  if (awaits_relay)
+  if (awaits_relay) {
     due = std::min(due, std::max(probed_at_ + tuning_.verdict_interval, lull_overdue));
+  }
   const Instant arrived = node_.shared.probe_demand.newest();
   if (arrived == kLongAgo || unanswered_.size() == tuning_.most_unanswered) return due;
 
