@@ -30,6 +30,9 @@ is what is free, on any store, with no capacity to configure.
 | The leader notices a full store by itself. | An upload of 2.5 MiB failed on a follower while every record fitted, so garbage under the usual 20% stayed. | Probes report failed uploads. |
 | A full disk is a 507 from MinIO. | When it fills during an upload, it is a 400 `IncompleteBody`, or a 500. | Both count as full. |
 | Deleting gives room at once. | A file keeps it until every node has closed it, and MinIO moves objects to a trash. The log's retries deleted the whole reserve at once. | One release each 100 ms, and jobs wait 5 s for their room. |
+| Filler takes the clients' lane while commits wait for it. | The flag was cleared just before it was read, so all filler was paced. On MinIO, 256 MB of rows took 19 and 21 s, where 0.1.0 took 5.4 and 5.9. | Once a commit has waited, four pieces go at once, unpaced, until the reserve next shrinks: 6.2 s. |
+| Rebuilding can go at the pace of background uploads. | It follows every job, so it set the time that a full store took to free itself: 31 s in the simulator, with 1 s for each piece. | Only its first piece is paced: 8 s. |
+| A full store's log holds little but heartbeats. | A client that deleted absent keys took a block for each, and so a root every 2 s: 170 MiB a day. | From a quarter of the log's share, what changes no row waits for the heartbeat. |
 
 A root's floor used to trail its own cut by a checkpoint, so a flush freed none of the log that it covered.
 In a full store the root waits for the nodes instead.
@@ -39,7 +42,8 @@ In a full store the root waits for the nodes instead.
 Roots are never deleted (L4), heartbeats take 16 KiB a second on a file system, and only a root lets them
 go. So a full store leaks one block for each half of the log's share: every three minutes at 64 MiB, and
 every 34 minutes from 512 MiB. A store that is not full leaks one for each checkpoint, 11 MiB a day by
-default. Deleting old roots would end both, but L5's check would then need a listing.
+default. Each step of compaction leaves one too: 13 MB of rows, overwritten without a pause in a store of
+64 MiB, left 284 in 147 s. Deleting old roots would end all that, but L5's check would then need a listing.
 
 MinIO's bucket quota rests on a background count. With a quota of 64 MiB it took 600 MiB in 15 s, and no
 reserve covers that.

@@ -29,11 +29,11 @@ class SimStore::Client : public Store {
  public:
   Client(SimStore& store, Process& process) : store_(store), process_(process) {}
 
-  Future<Status> Create(std::string name, Bytes bytes, Lane /*lane*/) override {
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     store_.world_.Note(Checksum(bytes.view()));
     return store_.Submit<Done>(store_.Admit(process_, StoreOp::kCreate, {name}),
-                               [&store = store_, name, bytes](Request& request) {
-                                 return store.Create(request, name, bytes);
+                               [&store = store_, name, bytes, lane](Request& request) {
+                                 return store.Create(request, name, bytes, lane);
                                });
   }
 
@@ -139,7 +139,9 @@ Future<Done> SimStore::Travel(size_t bytes) {
                Duration(bytes * 1'000'000 / conditions_.bytes_per_second));
 }
 
-Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes) {
+Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes,
+                              Lane lane) {
+  if (lane == Lane::kBulk && conditions_.bulk_delay > 0s) co_await Sleep(conditions_.bulk_delay);
   if (conditions_.full) co_return Error{ErrorCode::kUnavailable, "the simulated store is full"};
   if (capacity_ != UINT64_MAX && UsedBytes() + Footprint(bytes) > capacity_) {
     co_await Travel();

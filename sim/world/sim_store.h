@@ -35,6 +35,8 @@ struct StoreConditions {
   Duration least_latency = 200us;
   Duration most_latency = 2ms;
   uint64_t bytes_per_second = 300 * kMiB;
+  // Creates in Lane::kBulk take this much longer, as when they are paced or queue behind tables.
+  Duration bulk_delay{};
   // The share of requests that draw a fate other than kNormal and kGarble, and the longest hold
   // that they get.
   double fault_rate = 0;
@@ -134,7 +136,7 @@ class SimStore {
   Future<Done> Hold(Request& request);
   Future<Done> Travel(size_t bytes = 0);
 
-  Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes);
+  Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes, Lane lane);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
   Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const std::string& after);
   Task<Status> Delete(const std::vector<std::string>& names);

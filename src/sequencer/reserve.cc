@@ -20,6 +20,8 @@ constexpr uint64_t kManifestsAtOnce = 3;
 // A file system gives the smallest record a whole block.
 constexpr uint64_t kRecordFootprint = 4 * kKiB;
 constexpr uint64_t kMostFillerBytes = 8 * kMiB;
+// One upload at a time would be slower than the log.
+constexpr size_t kHurriedUploads = 4;
 
 constexpr Duration kRetryPause = 500ms;
 // A store may be slow to free what was deleted, and the whole reserve must not go meanwhile.
@@ -91,6 +93,7 @@ bool Reserve::Covers() {
   if (filler_.bytes() < wanted.all()) wake_.Notify();
   // The first writes of a new cluster do not wait.
   commits_wait_ = wanted.flush + wanted.log / 2 > std::max(filler_.bytes(), wanted.log);
+  hurried_ |= commits_wait_;
   return !commits_wait_;
 }
 
@@ -188,10 +191,11 @@ Task<> Reserve::KeepWhole() {
     if (!listed_) {
       done = co_await filler_.List();
     } else if (filler_.bytes() < wanted) {
-      done = co_await AddFiller(commits_wait_ ? Lane::kClient : Lane::kBulk);
+      done = co_await Grow(wanted - filler_.bytes());
     } else if (Now() >= shrink_time) {
       co_await filler_.ShrinkTo(std::exchange(peak, 0));
       peak_since = Now();
+      hurried_ = false;
       done = co_await filler_.List();
     } else {
       co_await wake_.WaitUntil(Now() + kRetryPause);
@@ -233,12 +237,15 @@ Task<> Reserve::Rebuild() {
 
 Task<Result<bool>> Reserve::TakeRoom() {
   CO_RETURN_IF_ERROR(co_await filler_.List());
+  // Only the first piece is paced. While nothing has been freed it is tried again and again.
+  Lane lane = Lane::kBulk;
   // With no room beyond the reserve, the first write would fill the store again.
   for (const uint64_t shortages = shortages_;
        filler_.bytes() < shares().all() + shares().log / 2;) {
     // It must not take back what the log has just been given.
     if (shortages != shortages_) co_return false;
-    const Status added = co_await AddFiller(Lane::kBulk);
+    const Status added =
+        co_await filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_);
     if (added.Is(ErrorCode::kFull)) co_return false;
     CO_RETURN_IF_ERROR(added);
   }
@@ -246,10 +253,25 @@ Task<Result<bool>> Reserve::TakeRoom() {
   co_return true;
 }
 
+Task<Status> Reserve::Grow(uint64_t missing) {
+  const uint64_t piece = PieceBytes();
+  if (!hurried_) co_return co_await filler_.Add(piece, Lane::kBulk, background_);
+  TaskScope scope;
+  std::vector<Future<Status>> uploads;
+  while (uploads.size() < kHurriedUploads && uploads.size() * piece < missing) {
+    uploads.push_back(Start(scope, filler_.Add(piece, Lane::kClient, background_)));
+  }
+  Status all = kOk;
+  for (const Future<Status>& upload : uploads) {
+    if (const Status added = co_await upload; !added.ok()) all = added;
+  }
+  co_return all;
+}
+
 // A small reserve is in small pieces, so that it can be spent and measured finely.
-Task<Status> Reserve::AddFiller(Lane lane) {
+uint64_t Reserve::PieceBytes() const {
   const uint64_t bytes = std::max(filler_.bytes() / 8, tuning_.reserve_bytes / 16);
-  return filler_.Add(std::clamp<uint64_t>(bytes, 1, kMostFillerBytes), lane, background_);
+  return std::clamp<uint64_t>(bytes, 1, kMostFillerBytes);
 }
 
 }  // namespace varve

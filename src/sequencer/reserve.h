@@ -67,7 +67,9 @@ class Reserve {
   Task<> Rebuild();
   // Takes what room there is, and says whether that was enough for writes to go on.
   Task<Result<bool>> TakeRoom();
-  Task<Status> AddFiller(Lane lane);
+  // Adds some of what is missing.
+  Task<Status> Grow(uint64_t missing);
+  uint64_t PieceBytes() const;
 
   const ViewCell& views_;
   const Census& census_;
@@ -81,6 +83,8 @@ class Reserve {
   bool listed_ = false;
   uint64_t unapplied_bytes_ = 0;
   bool commits_wait_ = false;
+  // Commits have waited lately, so filler must not go at the pace of background uploads.
+  bool hurried_ = false;
   uint64_t delete_allowance_ = 0;
   // What deletes may take beyond that. It is renewed once the horizon has passed the last to use
   // it.

@@ -199,9 +199,12 @@ Instant Sequencer::SealTime() const {
   }
   if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
   const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
-  // In a full store, a log that has nearly used its share grows no faster than it must.
+  // In a full store, a log that has nearly used its share grows no faster than it must. What
+  // changes no row is held back sooner, or a busy client would cost a root every few seconds.
+  const auto changes_rows = [](const Verdict& verdict) { return !verdict.mutations.empty(); };
   const bool sparing =
-      reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) > 0.75;
+      reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
+                             (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint ||
       reserve_.full() != state_.added->store_full) {
     const int64_t spacings = std::clamp<int64_t>(nodes_ / tuning_.sequencer.nodes_per_spacing, 1,

@@ -138,6 +138,13 @@ TEST_P(FullStore, TakesWritesOnceItIsGivenRoom) {
   ExpectRoomWithin(10s);
 }
 
+TEST_P(FullStore, IsFreedFasterThanThePaceOfBackgroundUploads) {
+  const int64_t pin = FillUnderPin();
+  cluster_.store().conditions().bulk_delay = 1s;
+  ASSERT_EQ(Outcome(cluster_.follower().Submit(RemovePin{pin})), "OK");
+  ExpectRoomWithin(15s);
+}
+
 TEST_P(FullStore, StaysServingWithFewRootsWhileItsLogTurnsOver) {
   FillUnderPin();
   // So that collecting the log does not make enough room.
@@ -147,6 +154,17 @@ TEST_P(FullStore, StaysServingWithFewRootsWhileItsLogTurnsOver) {
   cluster_.RunFor(30min);
   EXPECT_EQ(EpochOf(cluster_.leader()), 1);
   EXPECT_LE(cluster_.store().Names("roots/").size(), roots + 15);
+  ExpectFullButServing();
+}
+
+TEST_P(FullStore, LeavesFewRootsWhileAClientSendsWritesThatChangeNothing) {
+  FillUnderPin();
+  cluster_.store().SetCapacity(kCapacity - 2 * kMiB);
+  const size_t roots = cluster_.store().Names("roots/").size();
+  for (const WorldTime end = cluster_.world().now() + 2min; cluster_.world().now() < end;) {
+    ASSERT_EQ(Outcome(cluster_.leader().Submit(Commit{})), "OK");
+  }
+  EXPECT_LE(cluster_.store().Names("roots/").size(), roots + 3);
   ExpectFullButServing();
 }
 
@@ -212,6 +230,41 @@ TEST(NearlyFullStore, FreesALittleGarbageForAValueThatDoesNotFit) {
   cluster.Put("small", "value");
   cluster.RunFor(3s);
   EXPECT_EQ(Outcome(cluster.follower().Submit(large)), "OK");
+}
+
+// Writes half a MiB at a time, in rows that stay in the log.
+void Load(TestCluster& cluster, int mebibytes) {
+  for (int row = 0; row < mebibytes * 2000;) {
+    Commit commit;
+    while (commit.ops.size() < 1000) {
+      commit.ops.push_back({.key = Shipment(row++), .value = Bytes(std::string(500, 'v'))});
+    }
+    ASSERT_EQ(Outcome(cluster.leader().Submit(std::move(commit))), "OK");
+  }
+}
+
+TEST(AmpleStore, DoesNotHoldALoadToThePaceOfBackgroundUploads) {
+  TestCluster cluster({.settings = kShortRetention});
+  cluster.RunFor(1s);
+  cluster.store().conditions().bulk_delay = 500ms;
+  const WorldTime began = cluster.world().now();
+  Load(cluster, 32);
+  EXPECT_LT(cluster.world().now() - began, 2s);
+  EXPECT_GT(cluster.store().TotalBytes("reserve/"), 32 * kMiB);
+}
+
+TEST(AmpleStore, GetsBackTheFillerOfEarlierLeadersAndIsThenLeftAlone) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 2s}});
+  for (int round = 0; round < 2; ++round) {
+    Load(cluster, 16);
+    EXPECT_GT(cluster.store().TotalBytes("reserve/"), 16 * kMiB);
+    cluster.leader().Restart();
+  }
+  cluster.RunFor(30s);
+  EXPECT_LT(cluster.store().TotalBytes("reserve/"), 10 * kMiB);
+  const std::vector<std::string> filler = cluster.store().Names("reserve/");
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.store().Names("reserve/"), filler);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, FullStore,
