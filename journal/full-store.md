@@ -33,6 +33,7 @@ is what is free, on any store, with no capacity to configure.
 | Filler takes the clients' lane while commits wait for it. | The flag was cleared just before it was read, so all filler was paced. On MinIO, 256 MB of rows took 19 and 21 s, where 0.1.0 took 5.4 and 5.9. | Once a commit has waited, four pieces go at once, unpaced, until the reserve next shrinks: 6.2 s. |
 | Rebuilding can go at the pace of background uploads. | It follows every job, so it set the time that a full store took to free itself: 31 s in the simulator, with 1 s for each piece. | Only its first piece is paced: 8 s. |
 | A full store's log holds little but heartbeats. | A client that deleted absent keys took a block for each, and so a root every 2 s: 170 MiB a day. | From a quarter of the log's share, what changes no row waits for the heartbeat. |
+| A compaction can always leave the log's share alone. | A store that 0.1.0 had filled to 90% held less than that share. With half its keys deleted it stayed full, and every step failed while 12 MiB of filler lay there. | Like a flush, a step that needs it may take three quarters of that share. |
 
 A root's floor used to trail its own cut by a checkpoint, so a flush freed none of the log that it covered.
 In a full store the root waits for the nodes instead.

@@ -125,13 +125,11 @@ Task<> Reserve::BeginJob(bool flush) {
   ++jobs_;
   if (!full()) co_return;
   const Shares wanted = shares();
-  if (flush) {
-    // Only a flush can shorten the log, so it may take most of the log's share too.
-    const uint64_t needed = std::min(2 * wanted.flush + wanted.log / 4, filler_.bytes());
-    co_await filler_.ShrinkTo(std::max(filler_.bytes() - needed, wanted.log / 4));
-  } else {
-    co_await filler_.ShrinkTo(wanted.log);
-  }
+  // Only a job can free room, so one that needs it may take most of the log's share too.
+  const uint64_t needed = flush ? 2 * wanted.flush + wanted.log / 4 : wanted.step;
+  const uint64_t kept =
+      std::max(filler_.bytes() - std::min(needed, filler_.bytes()), wanted.log / 4);
+  co_await filler_.ShrinkTo(flush ? kept : std::min(kept, wanted.log));
 }
 
 void Reserve::EndJob(CheckpointId committed) {

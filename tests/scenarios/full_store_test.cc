@@ -125,6 +125,21 @@ TEST_P(FullStore, OfLiveRowsIsFreedByDeletingSome) {
   ExpectRoomWithin(1min);
 }
 
+// As when another program has taken the rest, or the store filled before there were reserves.
+TEST_P(FullStore, IsFreedWithLittleMoreOfItsReserveThanTheLogsShare) {
+  Fill();
+  SimStore& store = cluster_.store();
+  store.SetCapacity(store.UsedBytes() - store.TotalBytes("reserve/") + 7 * kMiB);
+  cluster_.RunFor(5s);
+  for (int first = 0; first < written_; first += 10'000) {
+    for (int tries = 0; !Delete(first, std::min(first + 10'000, written_), 2).ok(); ++tries) {
+      ASSERT_LT(tries, 60);
+      cluster_.RunFor(1s);
+    }
+  }
+  ExpectRoomWithin(1min);
+}
+
 TEST_P(FullStore, IsFreedByLoweringTheRetention) {
   cluster_.Set("retention", 24h);
   Fill(static_cast<int>(kCapacity / 4 / GetParam().value_bytes));
