@@ -50,8 +50,9 @@ seeds found none, and no wrong answer. Four failed, each on an error for which t
 One fault in the product showed while choosing the ranges: the prober passed two tuned bounds to `std::clamp`, which is
 undefined if they cross.
 
-Seed 8625 also shows a weakness that remains. For a second after a miss, rung 3 goes by the last trip alone, so one trip
-that spanned a stall makes the gate pass over writes that the recovered leader could have taken.
+Seed 22487, the one failure in the next 10,000, showed a second, which 8625 probably shares. For a second after a miss,
+rung 3 goes by the last trip alone. So one trip that spanned a stall made the gate pass over writes that the recovered
+leader could have taken, and they were refused 0.8 s later on an idle cluster.
 
 **Not covered.** The ranges keep each value within what can work: a follower that probes less than once a second, for
 one, would not count as live. The rates that uploads ask for are drawn, but only the S3 back end acts on them.
