@@ -14,6 +14,7 @@ namespace varve::sim {
 struct NodeOptions {
   Tuning tuning;
   StorageTuning storage;
+  CopyTuning copies;
   size_t cache_bytes = 16 * kMiB;
   // With a disk, the node shares its cache.
   uint64_t disk_bytes = 0;

@@ -54,8 +54,9 @@ void Machine::Start() {
   run.cache = Cache::Over(*run.store, cluster,
                           {.memory_bytes = options_.cache_bytes,
                            .disk_unit_bytes = options_.disk_unit_bytes,
-                           .peers = {run.transport.get(), &protocol, name_}},
-                          run.disk ? GuardAgainstHangs(run.disk) : nullptr);
+                           .peers = {run.transport.get(), &protocol, name_},
+                           .tuning = options_.copies},
+                          run.disk ? GuardAgainstHangs(run.disk, options_.copies) : nullptr);
   const auto host_clock = [&outside = deployment_.outside()] { return outside.WallTime(); };
   run.node = std::make_unique<Node>(
       NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},

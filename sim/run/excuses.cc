@@ -11,8 +11,6 @@ using enum Excuse;
 
 // Between a starting node's tries.
 constexpr Duration kLongestStartPause = 500ms;
-// A node that waits for a peer pings it, and waits this long for the answer.
-constexpr Duration kLongestPingGap = 200ms;
 // A leader measures the room only after a job, and after its sweep, which may wait for any node.
 constexpr Duration kLongestRebuilding = 30s;
 // Of the disk cache and then memory, in a pickup.
@@ -249,9 +247,12 @@ void Excuses::AddPeers(const Plan& plan) {
     if (plan.nodes[i].disk_bytes == 0) continue;
     homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
   }
-  for (const auto& [node, spans] : spans_) {
-    Spans& asking = At(node, kAskingPeers);
-    asking += homes_busy & Extended(asking, kLongestPingGap);
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    // A node that waits for a peer keeps pinging it, so its questions are never far apart.
+    const CopyTuning& tuning = plan.nodes[i].copies;
+    const Duration ping_gap = 2 * std::max(tuning.ping_after, tuning.ping_spacing);
+    Spans& asking = At(NodeName(i), kAskingPeers);
+    asking += homes_busy & Extended(asking, ping_gap);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "sim/run/plan.h"
 
 #include "base/quantities.h"
+#include "sim/run/draw_copy_tuning.h"
 #include "sim/run/draw_tuning.h"
 
 namespace varve::sim {
@@ -119,6 +120,7 @@ Plan DrawPlan(Random& random, size_t nodes) {
   plan.flow_control_varied = nodes == 0 && random.Chance(0.5);
   if (plan.flow_control_varied) {
     for (NodeOptions& node : plan.nodes) ShakeFlowControl(random, node.tuning);
+    DrawCopyTunings(random, plan);
   }
   return plan;
 }
