@@ -12,7 +12,7 @@ decided under overload which commits to send. A reader who wanted to check the f
 | --- | --- | --- |
 | 1 | Has waited until the leader would refuse it | Refuse |
 | 2 | Deepens its connection's pipeline, and the overload has lasted | Refuse |
-| 3 | Would probably be late, while a newer one would not | Refuse, when its time is up |
+| 3 | Would probably be late, while a newer one would not | Pass over: refuse when its time is up, unless the overload ends first |
 | 4 | Fits in the write window, and on a follower in the link window and the pace | Send |
 | 5 | Is the leader's own, and fits in the leader's share | Send |
 | 6 | Any other | Hold |
@@ -52,7 +52,9 @@ undefined if they cross.
 
 Seed 22487, the one failure in the next 10,000, showed a second, which 8625 probably shares. For a second after a miss,
 rung 3 goes by the last trip alone. So one trip that spanned a stall made the gate pass over writes that the recovered
-leader could have taken, and they were refused 0.8 s later on an idle cluster.
+leader could have taken, and they were refused 0.8 s later on an idle cluster. Now, once a node holds
+nothing else, it takes back those that would be in time, unless a later write of the same connection has gone (W5).
+Ignoring such a trip would be simpler, but on a narrow link every trip can look like a stall. That was not tried.
 
 **Not covered.** The ranges keep each value within what can work: a follower that probes less than once a second, for
 one, would not count as live. The rates that uploads ask for are drawn, but only the S3 back end acts on them.

@@ -18,7 +18,7 @@ class WriteGateTest : public testing::Test {
   WriteGateTest() { gate_.OnConnected(WriteGate::Route::kLocal); }
 
   Answer Add(Command command = Commit{}, Duration time = kRequestTimeout, bool surplus = false) {
-    Submission submission{.proposal = {.command = std::move(command)},
+    Submission submission{.proposal = {.session = session_, .command = std::move(command)},
                           .arrived = Now(),
                           .deadline = Now() + time,
                           .surplus = surplus};
@@ -47,6 +47,7 @@ class WriteGateTest : public testing::Test {
 
   static Tuning WithNoSpareWindow() { return {.window_spare_bytes = 1}; }
 
+  uint64_t session_ = 1;
   Sandbox box_;
   ViewCell views_;
   Freezes freezes_{views_, nullptr};
@@ -121,6 +122,26 @@ TEST_F(WriteGateTest, PassesOverALateCommitOnlyForOneThatIsInTime) {
   std::ignore = Add(Commit{}, too_little);
   gate_.Release();
   EXPECT_EQ(passed_.size(), 1);
+}
+
+TEST_F(WriteGateTest, SendsAPassedOverCommitOnceItIsInTimeUnlessItsConnectionHasGoneOn) {
+  ShrinkWindow();
+  ShrinkWindow();
+  for (const uint64_t session : {1, 2}) {
+    session_ = session;
+    std::ignore = Add(Commit{}, Submission::kVerdictTime + 200ms);
+  }
+  std::ignore = Add();
+  gate_.Release();
+  ASSERT_EQ(passed_.size(), 1);
+
+  JudgeAfter(1ms);
+  gate_.Expire(Now());
+  gate_.Release();
+  ASSERT_EQ(passed_.size(), 1);
+  EXPECT_EQ(passed_.front().submission.proposal.session, 1);
+  JudgeAfter(1ms);
+  EXPECT_TRUE(passed_.empty());
 }
 
 TEST_F(WriteGateTest, ShedsOnlySurplusCommitsAndOnlyOnceOverloadHasLasted) {

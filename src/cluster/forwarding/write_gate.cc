@@ -1,5 +1,7 @@
 #include "cluster/forwarding/write_gate.h"
 
+#include <algorithm>
+
 #include "base/counter.h"
 #include "base/hooks.h"
 
@@ -26,7 +28,7 @@ WriteGate::Ruling WriteGate::Decide(const Entry& oldest, Instant now) const {
 
   // 3. It would only take the place of a newer commit that can still be in time. If none can, it
   //    goes on down, since only a verdict can show that the leader has become quicker.
-  if (WouldBeLate(oldest, now) && !WouldBeLate(held_.back(), now)) return Ruling::kRefuseAtDeadline;
+  if (WouldBeLate(oldest, now) && !WouldBeLate(held_.back(), now)) return Ruling::kPassOver;
 
   // 4. Neither the leader nor the link to it has much of this node's work queued.
   if (HasRoom(now)) return Ruling::kSend;
@@ -68,6 +70,7 @@ void WriteGate::Add(Submission submission, Instant now) {
   const size_t bytes = submission.proposal.bytes();
   Entry entry{.submission = std::move(submission), .bytes = bytes, .submitted_at = now};
   if (std::holds_alternative<Commit>(entry.submission.proposal.command)) {
+    entry.order = ++last_order_;
     held_bytes_ += bytes;
     held_.push_back(std::move(entry));
   } else {
@@ -106,7 +109,7 @@ void WriteGate::Release() {
         Refuse(oldest, Overloaded("the cluster is offered more writes than it can take"));
         if (PLANTED_BUG("shed_write_sent_anyway")) Pass(std::move(oldest));
         break;
-      case Ruling::kRefuseAtDeadline:
+      case Ruling::kPassOver:
         REACHED("forwarder.passed_over");
         missed_at_ = now;
         passed_over_.push_back(std::move(oldest));
@@ -118,7 +121,7 @@ void WriteGate::Release() {
 void WriteGate::Send(Entry held, bool takes_room, Instant now) {
   if (route_ == Route::kLink) window_.Pace(held.bytes, now);
   held_bytes_ -= held.bytes;
-  held.order = ++last_order_;
+  if (!passed_over_.empty()) last_sent_[held.submission.proposal.session] = held.order;
   held.in_window = !WillBeParked(held) && takes_room;
   if (held.in_window) held.bytes_ahead = window_used_ += held.bytes;
   Pass(std::move(held));
@@ -147,6 +150,18 @@ void WriteGate::Refuse(const Entry& held, Error error) {
 void WriteGate::Expire(Instant now) {
   RefuseDue(held_, now);
   RefuseDue(passed_over_, now + Submission::kVerdictTime);
+  if (held_.empty()) Reconsider(now);
+  if (passed_over_.empty()) last_sent_.clear();
+}
+
+void WriteGate::Reconsider(Instant now) {
+  for (Entry& entry : std::exchange(passed_over_, {})) {
+    const auto sent = last_sent_.find(entry.submission.proposal.session);
+    const bool overtaken = sent != last_sent_.end() && sent->second > entry.order;
+    (overtaken || WouldBeLate(entry, now) ? passed_over_ : held_).push_back(std::move(entry));
+  }
+  std::ranges::sort(held_, {}, &Entry::order);
+  if (!held_.empty()) REACHED("forwarder.reconsidered");
 }
 
 void WriteGate::RefuseDue(std::deque<Entry>& entries, Instant due_by) {

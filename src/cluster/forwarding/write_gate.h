@@ -27,7 +27,7 @@ class WriteGate {
     Instant submitted_at;
 
     // The rest is the gate's own.
-    uint64_t order = 0;  // Among the commits that have passed.
+    uint64_t order = 0;  // Among commits, by arrival.
     // Whether it takes room in the write window, which then learns from its trip.
     bool in_window = false;
     size_t bytes_ahead = 0;
@@ -52,7 +52,7 @@ class WriteGate {
   void Add(Submission submission, Instant now);
   // Sends or refuses the held commits, oldest first, until one must be held longer.
   void Release();
-  // Refuses the held commits whose time is up.
+  // Refuses the held commits whose time is up. Call it regularly, and then Release.
   void Expire(Instant now);
   // Whether every command has its answer.
   bool empty() const { return held_bytes_ + passed_bytes_ == 0; }
@@ -94,7 +94,7 @@ class WriteGate {
     kHold,
     kRefuseAsTooLate,
     kRefuseAsSurplus,
-    kRefuseAtDeadline,
+    kPassOver,
   };
 
   // A commit that has been answered, and still takes room in the write window.
@@ -117,6 +117,8 @@ class WriteGate {
   void Pass(Entry entry);
   void Refuse(const Entry& held, Error error);
   void RefuseDue(std::deque<Entry>& entries, Instant due_by);
+  // Holds again the commits that were passed over and would now be in time, as after a stall.
+  void Reconsider(Instant now);
   // Frees the room of the decided commits that wait for no push.
   void MakeRoom(Duration probe_delay);
   void OfferRoom() const;
@@ -128,8 +130,10 @@ class WriteGate {
   Route route_ = Route::kLocal;
 
   std::deque<Entry> held_;
-  // Commits that will never be sent, and wait for their refusal.
+  // Commits that wait for their refusal, unless the overload ends first.
   std::deque<Entry> passed_over_;
+  // While there are any: by session, the order of its last commit sent, which none may follow (W5).
+  absl::flat_hash_map<uint64_t, uint64_t> last_sent_;
   size_t held_bytes_ = 0;    // Of both.
   size_t passed_bytes_ = 0;  // Of the commands that have passed, and have no answer yet.
   uint64_t last_order_ = 0;
