@@ -1,5 +1,32 @@
 # The layout of the source
 
+## Folders
+
+**The problem.** `src/cluster` held five subsystems in 51 files, `cluster/leader.cc` sat beside `src/leader`, and
+followers took their settings, commands and reports from the leader's headers. The layer check saw only top-level
+folders, so it could not say that one role must not use the other.
+
+Each folder is now a library, subfolders too, and the check reads the order from `CMakeLists.txt`. Drawing the graph of
+includes forced four folders that the first plan lacked.
+
+| Folder | Why |
+| --- | --- |
+| `proposal` | Followers and sessions need commands and evidence. In `sequencer`, those would have put the leader's code beneath the follower's. |
+| `cluster/messages`, `replica`, `context` | With these beside `node.cc`, `cluster` would use both roles and be used by them. |
+| `cache/pieces` | All four parts of the cache included `cache.h` for one struct, while `cache.cc` includes them all. |
+
+Two small things moved down for the same reason: what a node reports that it holds, and the filler that a candidate
+deletes to make room for its fence.
+
+| Word | Kept for | The other meanings are now |
+| --- | --- | --- |
+| Probe | A follower's question | The store's *trial*, a branch that `REACHED` marks, and *health checks*. The `probes/` prefix in the store stays. |
+| Unit | A piece of a table in a disk cache | `Done`, the type that carries nothing, and `base/quantities.h` |
+| Ticket | The timestamp in an object's name | `PendingCreate` |
+
+`tests/rig` replaced the launchers, RESP clients and clock shims of the tests and benchmarks. We expected fewer lines, and
+got about 60 more, since the shared code is typed and serves both blocking and asynchronous callers.
+
 ## The write gate
 
 **The problem.** `Forwarder` (329 lines) did two jobs: it delivered each command exactly once, and it
