@@ -6,6 +6,9 @@
 namespace varve::sim {
 namespace {
 
+// Two clocks differ by 2% at most, and the cluster's may be slewed by 0.5%.
+Duration WithDrift(WorldTime time) { return std::chrono::ceil<Duration>(time * 103 / 100); }
+
 class ReadChecker {
  public:
   ReadChecker(History& history, const Truth& truth)
@@ -32,6 +35,7 @@ class ReadChecker {
 
   void CheckTimestamp(When when, Timestamp ts) {
     if (when.kind == When::Kind::kAt) Expect(ts == when.ts, "a read uses the timestamp asked for");
+    if (when.kind == When::Kind::kAgo) CheckAge(when.ago, ts + when.ago);
     if (when.kind == When::Kind::kAt || when.kind == When::Kind::kAgo) return;
     Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
     if (when.kind == When::Kind::kLatest) {
@@ -40,6 +44,31 @@ class ReadChecker {
       Expect(ts >= truth_.Floor(history_.FreshAsOf(*operation_) - kMostStaleness),
              "RECENT is at most 5 s stale");
     }
+  }
+
+  // `clock` is what the node took the time to be.
+  void CheckAge(Duration age, Timestamp clock) {
+    Expect(clock >= seen_[operation_->connection], "an age counts from after the connection's past");
+    Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
+    // A node that is cut off counts on from its last news, which will do while it has that age.
+    const WorldTime fresh = history_.FreshAsOf(*operation_) - kMostStaleness;
+    bool in_time = false;
+    for (Duration since{}; since <= age && !in_time; since += kLongestLook) {
+      in_time = clock >= truth_.NewestAnswer(fresh - WithDrift(since + kLongestLook)) + since;
+    }
+    Expect(in_time, "a read by age is at most 5 s older than that");
+  }
+
+  // No leader's clock had passed this at `when`, even if its successors lost time. A step may have
+  // come at any moment since the sighting before the one that shows it.
+  Timestamp MostClock(WorldTime when) const {
+    Timestamp most;
+    WorldTime previous{};
+    for (const ClockSighting& sighting : history_.clocks) {
+      most = std::max(most, sighting.clock + WithDrift(when - previous));
+      if ((previous = sighting.when) > when) return most;
+    }
+    return Timestamp::Max();
   }
 
   void CheckAnswer(const auto& /*call*/) {}

@@ -119,6 +119,12 @@ struct HorizonSighting {
   Timestamp horizon;
 };
 
+// The cluster's clock, as a leaseholder read it.
+struct ClockSighting {
+  WorldTime when;
+  Timestamp clock;
+};
+
 struct History {
   Settings first_settings;
   // Both in the order first sent.
@@ -128,6 +134,7 @@ struct History {
   std::vector<StoppedClock> stopped_clocks;
   std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
+  std::vector<ClockSighting> clocks;
   std::map<CheckpointId, Timestamp> cuts;
   // When each manifest was first sent to the store.
   std::map<std::string, WorldTime> manifests;

@@ -49,9 +49,10 @@ Task<> Stage::Watch() {
         return freeze.led && freeze.node == machine.name() &&
                world().now() <= freeze.trusted_until();
       };
-      if (machine.view()->freshness.lease_until > machine.process().Now() &&
-          std::ranges::none_of(history.stopped_clocks, thawing))
-        ++leases;
+      const Instant now = machine.process().Now();
+      if (machine.view()->freshness.lease_until <= now) continue;
+      history.clocks.push_back({world().now(), machine.view()->EstimateTime(now).ts});
+      if (std::ranges::none_of(history.stopped_clocks, thawing)) ++leases;
     }
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());
