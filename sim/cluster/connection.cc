@@ -14,7 +14,7 @@ Connection::Connection(Machine& machine) : machine_(machine) {
   if (!machine.serving()) return;
   auto socket = std::make_shared<Socket>();
   socket_ = socket;
-  machine.Serve([socket](Gateway& gateway) { return Serve(socket, gateway); });
+  machine.Serve(std::bind_front(&Connection::Serve, socket));
 }
 
 Connection::~Connection() {
@@ -52,9 +52,7 @@ Task<> Connection::Overlap(TaskScope& scope, Task<> task) {
   co_return;
 }
 
-Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway) {
-  const MemoryBudget buffers(SIZE_MAX);
-  ReadBudget budget(buffers);
+Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget) {
   Session session(gateway, budget);
   TaskScope scope;
   scope.Spawn(ServeRequests(*socket, session));
@@ -67,7 +65,10 @@ Task<> Connection::ServeRequests(Socket& socket, Session& session) {
     if (socket.requests.empty()) session.patience().Reset();
     while (socket.requests.empty()) co_await socket.readable.Wait();
     session.MarkArrival();
-    for (Request& request : std::exchange(socket.requests, {})) co_await request(session, writes);
+    for (Request& request : std::exchange(socket.requests, {})) {
+      co_await request(session, writes);
+      session.reservation().Release();
+    }
   }
 }
 

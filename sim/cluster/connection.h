@@ -45,7 +45,7 @@ class Connection {
     Promise<Answer> promise;
   };
 
-  static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway);
+  static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget);
   static Task<> ServeRequests(Socket& socket, Session& session);
   template <typename Awaitable, typename Answer>
   static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {

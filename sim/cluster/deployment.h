@@ -25,6 +25,8 @@ struct NodeOptions {
   ClockError clock;
   // Whether it can read a clock that runs on while it is frozen.
   bool host_clock = false;
+  // What its connections share, of which reads get a quarter.
+  size_t buffer_bytes = SIZE_MAX;
 };
 
 // A store whose clients can each be given a go-between.

@@ -8,6 +8,10 @@ namespace varve::sim {
 
 // What one process owns.
 struct Machine::Run {
+  explicit Run(size_t buffer_bytes) : buffers(buffer_bytes) {}
+
+  MemoryBudget buffers;
+  ReadBudget reads{buffers};
   Executor* serving = nullptr;
   std::unique_ptr<Store> store;
   std::unique_ptr<Transport> transport;
@@ -45,7 +49,7 @@ void Machine::Start() {
     return options_.separate_threads ? &process_->AddExecutor() : &protocol;
   };
   const ClusterId cluster = deployment_.cluster_id();
-  run_ = std::make_shared<Run>();
+  run_ = std::make_shared<Run>(options_.buffer_bytes);
   Run& run = *run_;
   run.serving = thread();
   run.store = deployment_.store().Connect(*process_);
@@ -119,10 +123,10 @@ void Machine::StepWallClock(Duration step) {
   if (running()) process_->StepWallClock(step);
 }
 
-void Machine::Serve(absl::AnyInvocable<Task<>(Gateway&)> connection) {
+void Machine::Serve(absl::AnyInvocable<Task<>(Gateway&, ReadBudget&)> connection) {
   INVARIANT(serving(), "only a machine that is serving takes connections");
   run_->serving->Post([&run = *run_, connection = std::move(connection)]() mutable {
-    run.connections.Spawn(connection(*run.gateway));
+    run.connections.Spawn(connection(*run.gateway, run.reads));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/read_budget.h"
 #include "cluster/node.h"
 #include "session/gateway.h"
 #include "sim/cluster/deployment.h"
@@ -40,7 +41,7 @@ class Machine {
   ViewPtr view() const { return node().view(); }
 
   // Runs a task on the serving thread, until it ends or the process does. Needs serving().
-  void Serve(absl::AnyInvocable<Task<>(Gateway&)> connection);
+  void Serve(absl::AnyInvocable<Task<>(Gateway&, ReadBudget&)> connection);
 
  private:
   struct Run;

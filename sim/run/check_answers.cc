@@ -18,7 +18,7 @@ void CheckAnswers(History& history) {
   std::map<size_t, WorldTime> last_answers;
   for (const Operation& operation : history.operations) {
     WorldTime& last_answer = last_answers[operation.connection];
-    const WorldTime turn = std::max(operation.sent, last_answer);
+    const WorldTime turn = std::max({operation.sent, last_answer, operation.restarted});
     last_answer = std::max(last_answer, operation.answered);
     if (operation.answered - turn <= kAnswerPromise || MayBeSlow(operation)) continue;
     WorldTime stalled{};

@@ -21,10 +21,19 @@ auto Ask(Session& session, const PinsCall& /*call*/) { return session.Pins(); }
 auto Ask(Session& session, const CheckpointCall& /*call*/) { return session.Checkpoint(); }
 auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(call.successor); }
 
-auto Transmit(Connection& to, const CommitCall& call) { return to.Submit(call.write->commit); }
-auto Transmit(Connection& to, const AdminCall& call) { return to.Submit(call.command); }
-auto Transmit(Connection& to, const auto& call) {
-  return to.Call([&call](Session& session) { return Ask(session, call); });
+auto Transmit(Connection& to, const CommitCall& call, auto /*on_restart*/) {
+  return to.Submit(call.write->commit);
+}
+auto Transmit(Connection& to, const AdminCall& call, auto /*on_restart*/) {
+  return to.Submit(call.command);
+}
+auto Transmit(Connection& to, const auto& call, auto on_restart) {
+  return to.Call([&call, on_restart](Session& session) {
+    return session.reservation().Run([&session, &call, on_restart, started = false]() mutable {
+      if (std::exchange(started, true)) on_restart();
+      return Ask(session, call);
+    });
+  });
 }
 
 }  // namespace
@@ -65,7 +74,9 @@ Future<const Operation*> Client::Send(Call call) {
 
 template <typename T>
 Task<> Client::Record(Operation& operation, T& call, Promise<const Operation*> done) {
-  auto answer = co_await Transmit(*connections_.back(), call);
+  auto answer = co_await Transmit(
+      *connections_.back(), call,
+      [&operation, &world = stage_.world()] { operation.restarted = world.now(); });
   operation.answered = stage_.world().now();
   if (answer.ok()) {
     call.answer = *std::move(answer);

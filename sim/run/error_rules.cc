@@ -58,6 +58,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
       {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}},
       {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
+      {Code::kOverloaded, "no room now", kReader, {kFrozen, kReadHeld}, kTransferTimeout},
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},

@@ -112,6 +112,8 @@ struct Operation {
   std::optional<Error> error;
   // When its connection was opened.
   WorldTime connected;
+  // When a read last started again, having waited for memory.
+  WorldTime restarted{};
 };
 
 struct HorizonSighting {

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/counter.h"
+#include "base/hooks.h"
 #include "base/limits.h"
 
 // jemalloc's. It is null in tests and under sanitizers, which have other allocators.
@@ -121,6 +122,7 @@ void ReadBudget::Reservation::GiveBack() {
 }
 
 Task<Status> ReadBudget::Reservation::Wait(Instant deadline) {
+  REACHED("read.waited_for_room");
   read_waits.Add();
   Waiter waiter{.least = std::min(wanted_, budget_.WithSlack(used_)), .bytes = wanted_};
   wanted_ = 0;
