@@ -103,8 +103,9 @@ class ErrorChecker {
                                    WorldTime to, Duration ahead = 0s) const {
     from -= rule.before;
     const Spans held = excuses_.During(node, rule.excuses, from, to);
-    if (held.empty() || Length(held) < rule.wait - ahead - excuses_.usual_time())
+    if (held.empty() || Length(held) < rule.wait - rule.foresight - ahead - excuses_.usual_time()) {
       return std::nullopt;
+    }
     // The fastest clock gains 1%.
     if (to - from < rule.wait * 98 / 100) return std::nullopt;
     if (!rule.at_end.empty() &&

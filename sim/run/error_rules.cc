@@ -15,6 +15,8 @@ using List = std::vector<Excuse>;
 
 // A write that cannot be judged by then is refused.
 constexpr Duration kJudgeTimeout = 2900ms;
+// After others have missed that, one with this long left may be passed over for a newer one.
+constexpr Duration kPassedOver = 1s;
 
 List operator+(List a, const List& b) {
   a.insert(a.end(), b.begin(), b.end());
@@ -47,7 +49,14 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnknown, "connection was lost", kAny, {kDown, kHungUp}},
       {Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout},
       {Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag},
-      {Code::kNoLeader, "could not reach a leader", kWriter, write, kJudgeTimeout},
+      {Code::kNoLeader,
+       "could not reach a leader",
+       kWriter,
+       write,
+       kJudgeTimeout,
+       0s,
+       {},
+       kPassedOver},
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
       {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
       {Code::kLagging, "long pause", kWriter, write + fetch, kLongPause},
@@ -62,7 +71,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
-      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout},
+      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, kPassedOver},
       // The deadline rests on the node's last news of the leader's clock, which may have been slow.
       {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout, kJudgeTimeout},
       {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout, kJudgeTimeout},

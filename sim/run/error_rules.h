@@ -103,6 +103,8 @@ struct ErrorRule {
   Duration before{};
   // Unless this is empty, one of these must also have held as the request ended.
   std::vector<Excuse> at_end;
+  // The node may have given up this long before the wait ended.
+  Duration foresight{};
 };
 
 // An error is a violation unless some rule both matches it and excuses it.

@@ -55,6 +55,15 @@ Spans Prolonged(const Spans& spans, const Spans& more, WorldTime gap) {
   return prolonged;
 }
 
+// When `length` has passed since `from`, not counting `stopped`.
+WorldTime After(WorldTime from, WorldTime length, const Spans& stopped) {
+  WorldTime end = from + length;
+  for (const auto& span : stopped& Between(from, kForever)) {
+    if (WorldTime(span.lower()) <= end) end += WorldTime(boost::icl::length(span));
+  }
+  return end;
+}
+
 bool IsData(const std::string& object) {
   return object.starts_with("tables/") || object.starts_with("blobs/");
 }
@@ -301,13 +310,18 @@ void Excuses::AddQueues(const History& history, const Plan& plan) {
   std::map<WorldTime, int64_t> all;
   for (const Operation& operation : history.operations) {
     const auto bytes = static_cast<int64_t>(QueuedBytes(operation));
-    // Its client may not have waited for the node, nor the node for the leader.
-    const WorldTime left = operation.answered +
-                           (operation.Is(ErrorCode::kUnknown) ? kRequestTimeout + usual_time_ : 0s);
-    for (auto* changes : {&own[operation.node], &all}) {
-      (*changes)[operation.sent] += bytes;
-      (*changes)[left] -= bytes;
-    }
+    const auto add = [&](std::map<WorldTime, int64_t>& changes, const std::vector<Excuse>& stops) {
+      // Its client may not have waited for the node, nor the node for the leader. Only one that
+      // runs can drop it.
+      const WorldTime left = operation.Is(ErrorCode::kUnknown)
+                                 ? After(operation.answered, kRequestTimeout + usual_time_,
+                                         During(operation.node, stops))
+                                 : operation.answered;
+      changes[operation.sent] += bytes;
+      changes[left] -= bytes;
+    };
+    add(own[operation.node], {kFrozen});
+    add(all, {kFrozen, kLeaderUnfit});
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     const std::string node = NodeName(i);

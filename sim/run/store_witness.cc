@@ -88,6 +88,8 @@ void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
   if (object &&
       bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size)) {
     Open({Harm::kGarbled, get.node, get.name, get.sent, now() + kLongestRetryPause});
+    // A follower reads a damaged root again at once, but the log only after its pause.
+    if (get.name.starts_with("roots/")) open_.erase({get.node, get.name});
   }
 }
 
