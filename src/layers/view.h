@@ -27,8 +27,8 @@ struct Freshness {
   // A leaseholder's clock said `clock` no later than `clock_at`. Unset until one has spoken.
   std::optional<ClusterTime> clock;
   Instant clock_at = kLongAgo;
-  // The machine may have been frozen since, so the time that has passed is unknown (F10).
-  bool clock_predates_freeze = false;
+  // It may have been long before: the news was slow, or the machine may have been frozen (F10).
+  bool clock_unsure = false;
 };
 
 // The layers that one read sees. Nothing that it can reach changes or is freed while it lives,

@@ -11,7 +11,7 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
   freshness.lease_until = freshness.lull_until = kLongAgo;
-  freshness.clock_predates_freeze = true;
+  freshness.clock_unsure = true;
   for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at}) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;

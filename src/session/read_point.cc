@@ -36,10 +36,13 @@ Status CheckDate(Timestamp date, const AddedState& state) {
                    why, date);
 }
 
-// Until a leader has spoken to this node, or has again after a freeze, only a log that is growing
-// tells the time. A fence alone does not: the batch before it is as old as the failover was long.
+// Until a leader has told this node the time, promptly and since any freeze or step, only a log
+// that is growing tells it. A fence alone does not: the batch before it is as old as the failover
+// was long.
 std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
-  if (view.freshness.clock && !view.freshness.clock_predates_freeze) {
+  if (const std::optional<ClusterTime>& told = view.freshness.clock;
+      told && !view.freshness.clock_unsure &&
+      view.applied.gained <= told->gained + kClockTolerance) {
     return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
   }
   const bool leader_has_written = view.last_cut->leadership.epoch == view.leadership->epoch;

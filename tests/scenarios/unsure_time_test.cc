@@ -60,6 +60,24 @@ TEST_P(ThawedFollower, CountsAnAgeFromTheTrueTime) {
   EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
 }
 
+TEST_P(ThawedFollower, CountsNoAgeFromAReplyThatWaitedForIt) {
+  TestCluster cluster({.settings = kKeepsHistory, .node = {.host_clock = true}});
+  TestNode& frozen = cluster.follower();
+  cluster.Put("k", "old");
+  // So that some reply is always on its way.
+  cluster.network().conditions() = {.least_latency = 150ms, .most_latency = 160ms};
+  cluster.RunFor(10s);
+  GetParam() ? frozen.FreezeWithClock() : frozen.Freeze();
+  cluster.RunFor(1s);
+  frozen.Isolate();
+  frozen.CutOffFromStore();
+  cluster.Put("k", "new");
+  cluster.RunFor(1min);
+  frozen.Thaw();
+  cluster.RunFor(10ms);
+  EXPECT_EQ(frozen.Get("k", When::Ago(2s)), "LAGGING");
+}
+
 INSTANTIATE_TEST_SUITE_P(All, ThawedFollower, testing::Bool());
 
 }  // namespace

@@ -84,6 +84,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   freshness.clock = reply.clock;
   freshness.clock_at = now;
   round_trip_ = Elapsed(sent_at, now);
+  freshness.clock_unsure = round_trip_ > kMaxLag;
   round_trips_.Record(now, round_trip_);
   CreditReplies();
   return round_trip_;

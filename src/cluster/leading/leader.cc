@@ -78,6 +78,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freshness.fresh_at = freshness.vouched_at = confirmation.began;
   freshness.clock = closed;
   freshness.clock_at = closed_at;
+  freshness.clock_unsure = false;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
   node_.forwarder.gate().SetPushDelay(downstream_.PushDelay());
