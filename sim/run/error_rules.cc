@@ -77,7 +77,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout, kJudgeTimeout},
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
-      {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s, fetch},
+      // A wait for a newer checkpoint can leave no time to read from it.
+      {Code::kUnavailable, "answer in time", kReader, fetch + lag + List{kOutdated},
+       kRequestTimeout, 0s, fetch},
       {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},
        kRequestTimeout / 2},
       // The reads before it may have waited for a newer checkpoint (V6).
