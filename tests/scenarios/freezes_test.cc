@@ -1,4 +1,5 @@
 // Machines that are frozen together with their monotonic clocks (F10).
+#include "base/counter.h"
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -122,6 +123,25 @@ TEST(Freeze, IsNotSuspectedAfterAPauseOrAStepOfTheClustersClock) {
 
   ASSERT_EQ(cluster.times_reached("clock.majority_step"), 1);
   for (TestNode& node : cluster.nodes()) EXPECT_EQ(node.node().freezes().noticed_at(), kLongAgo);
+}
+
+TEST(Freeze, IsNotReportedByANodeThatStartedWhileTheLogStoodStill) {
+  TestCluster cluster({.nodes = 2, .node = {.host_clock = true}});
+  TestNode& leader = cluster.leader();
+  TestNode& starter = cluster.follower();
+  const Counter& noticed = **std::ranges::find(Counter::All(), "freezes_noticed", &Counter::name);
+  const uint64_t before = noticed.total();
+  starter.Kill();
+  leader.Freeze();
+  cluster.RunFor(10s);
+  starter.options().may_lead = false;
+  starter.Restart();
+  cluster.RunFor(2s);
+  leader.Thaw();
+  cluster.CatchUp();
+
+  ASSERT_GT(cluster.times_reached("freezes.shown_by_stamp"), 0);
+  EXPECT_EQ(noticed.total(), before);
 }
 
 }  // namespace

@@ -61,7 +61,8 @@ Task<> Follower::Run() {
       polled_at_ = kLongAgo;
     }
     if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
-      node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at);
+      node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at,
+                                        Freezes::Source::kEndOfLog);
     }
     if (at_tail.ok()) {
       backoff = first_pauses;

@@ -51,16 +51,16 @@ void Freezes::CheckStamp(ClusterTime time) {
       reference_->steady + Elapsed(reference_->at, Now()) + lost_since_reference_;
   if (time.steady() <= expected + kStampSlack || PLANTED_BUG("freeze_unnoticed")) return;
   REACHED("freezes.shown_by_stamp");
-  ReportLocked(time.steady() - expected);
+  ReportLocked(time.steady() - expected, reference_->source == Source::kLeader);
 }
 
-void Freezes::SetReference(ClusterTime time, Instant at) {
+void Freezes::SetReference(ClusterTime time, Instant at, Source source) {
   const std::lock_guard lock(mutex_);
   if (at <= noticed_at_.load()) return;
   // With no reference, a freeze would have gone unnoticed, so treat the writes that are held as
   // stale.
   if (!reference_ && Now() >= made_at_ + kTimeWithoutClients) long_noticed_at_ = Now();
-  reference_ = {time.steady(), at};
+  reference_ = {time.steady(), at, source};
   lost_since_reference_ = {};
 }
 
@@ -74,15 +74,15 @@ void Freezes::Report(Duration lost) {
   ReportLocked(lost);
 }
 
-void Freezes::ReportLocked(Duration lost) {
+void Freezes::ReportLocked(Duration lost, bool proved) {
   const Instant now = Now();
-  freezes_noticed.Add();
+  if (proved) freezes_noticed.Add();
   const bool was_long = lost_since_reference_ > kLongPause;
   lost_since_reference_ += lost;
   noticed_at_ = now;
   if (lost_since_reference_ > kLongPause) {
     long_noticed_at_ = now;
-    if (!was_long) spdlog::warn("this machine was frozen, and its clock missed the time");
+    if (proved && !was_long) spdlog::warn("this machine was frozen, and its clock missed the time");
   }
   views_.Age(now, lost);
 }

@@ -33,7 +33,9 @@ class Freezes {
   void CheckStamp(ClusterTime time);
   // The cluster's clock had not passed `time` at `at`, or not by much. Later stamps are compared
   // with this. Records cannot serve, since a replay would move it on in steps too small to notice.
-  void SetReference(ClusterTime time, Instant at);
+  // A node that has heard no leader has only the log's end, which is old if the log stands still.
+  enum class Source : uint8_t { kLeader, kEndOfLog };
+  void SetReference(ClusterTime time, Instant at, Source source = Source::kLeader);
   bool has_reference() const;
 
   // The monotonic clock is proved to have missed at least `lost`.
@@ -47,10 +49,11 @@ class Freezes {
   struct Reference {
     Timestamp steady;
     Instant at;
+    Source source = {};
   };
 
   void CompareWithHost();
-  void ReportLocked(Duration lost);
+  void ReportLocked(Duration lost, bool proved = true);
 
   ViewCell& views_;
   const HostClock host_clock_;
