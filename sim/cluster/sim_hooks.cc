@@ -22,6 +22,7 @@ void SimHooks::Reached(std::string_view name) {
   auto found = branches_.find(name);
   if (found == branches_.end()) found = branches_.emplace(name, 0).first;
   ++found->second;
+  if (branch_watcher_) branch_watcher_(name);
 }
 
 Pause::Pause(std::string point, std::string node, size_t limit)

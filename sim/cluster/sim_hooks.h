@@ -30,6 +30,10 @@ class SimHooks : public Hooks {
   void SetStalls(std::function<Duration(Process&)> stall) { stall_ = std::move(stall); }
   // `watcher` is told of each task that is so held.
   void WatchStalls(StallWatcher watcher) { watcher_ = std::move(watcher); }
+  // `watcher` is told of each marked branch, as the current process takes it.
+  void WatchBranches(std::function<void(std::string_view)> watcher) {
+    branch_watcher_ = std::move(watcher);
+  }
 
  private:
   friend class sim::Pause;
@@ -38,6 +42,7 @@ class SimHooks : public Hooks {
   std::list<sim::Pause*> pauses_;
   std::function<Duration(Process&)> stall_;
   StallWatcher watcher_;
+  std::function<void(std::string_view)> branch_watcher_;
   BranchCounts branches_;
 };
 

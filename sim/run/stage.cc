@@ -10,6 +10,11 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchStalls([this](Process& process, std::string_view point, Duration stall) {
     Note(Harm::kTaskHeld, process.name(), stall, std::string(point));
   });
+  // A tiny ingest can fill and be pruned between two looks.
+  hooks().WatchBranches([this](std::string_view branch) {
+    if (branch == "follower.ingest_full")
+      Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
+  });
   network().WatchCacheTraffic(
       [this](const std::string& asker, Duration time) { Note(Harm::kAsking, asker, time); });
   // The first start is like any other after a long stop.
