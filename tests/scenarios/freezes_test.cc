@@ -125,6 +125,18 @@ TEST(Freeze, IsNotSuspectedAfterAPauseOrAStepOfTheClustersClock) {
   for (TestNode& node : cluster.nodes()) EXPECT_EQ(node.node().freezes().noticed_at(), kLongAgo);
 }
 
+TEST(Freeze, CountsOnceThoughBothTheLeaderAndTheHostShowIt) {
+  TestCluster cluster({.node = {.host_clock = true}});
+  TestNode& frozen = cluster.follower();
+  frozen.FreezeWithClock();
+  cluster.RunFor(kLongPause * 4 / 5);
+  frozen.Thaw();
+  cluster.RunFor(2s);
+
+  EXPECT_NE(frozen.node().freezes().noticed_at(), kLongAgo);
+  EXPECT_EQ(frozen.node().freezes().long_noticed_at(), kLongAgo);
+}
+
 TEST(Freeze, IsNotReportedByANodeThatStartedWhileTheLogStoodStill) {
   TestCluster cluster({.nodes = 2, .node = {.host_clock = true}});
   TestNode& leader = cluster.leader();

@@ -92,6 +92,8 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
 
 void Prober::CheckForFreeze(LeaderTime passed) {
   Freezes& freezes = node_.shared.freezes;
+  // Or the host would later show the same freeze again.
+  freezes.CheckHostClock();
   if (leader_clock_.asked_at() <= freezes.noticed_at()) leader_clock_ = {};
   const Duration lost = Elapsed(Now(), leader_clock_.NoLaterThan(passed));
   if (lost <= 0s || PLANTED_BUG("freeze_unnoticed")) return;

@@ -45,6 +45,7 @@ void Freezes::CompareWithHost() {
 }
 
 void Freezes::CheckStamp(ClusterTime time) {
+  CheckHostClock();
   const std::lock_guard lock(mutex_);
   if (!reference_) return;
   const Timestamp expected =
