@@ -92,6 +92,27 @@ TEST(Freeze, DoesNotLengthenLulls) {
   }
 }
 
+TEST(Freeze, EndsALullForGood) {
+  TestCluster cluster(
+      {.node = {.tuning = {.lull = 100ms, .probes_for_lulls = 1}, .host_clock = true}});
+  TestNode& frozen = cluster.follower();
+  for (int reads = 0; frozen.view()->freshness.lull_until < frozen.process().Now() + 50ms;
+       ++reads) {
+    ASSERT_LT(reads, 100);
+    frozen.Get("k");
+    cluster.RunFor(5ms);
+  }
+  frozen.FreezeWithClock();
+  cluster.RunFor(3s);
+  frozen.Thaw();
+  frozen.Get("k");
+
+  frozen.Isolate();
+  frozen.CutOffFromStore();
+  cluster.Put("k", "v");
+  EXPECT_EQ(frozen.Get("k"), "LAGGING");
+}
+
 TEST(Freeze, TheHostsClockShowsItBeforeTheFirstRead) {
   for (const bool leads : {false, true}) {
     TestCluster cluster({.node = {.host_clock = true}});

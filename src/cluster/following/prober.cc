@@ -125,6 +125,8 @@ void Prober::CreditReplies() {
   }
   if (sent_at == kLongAgo) return;
   Freshness& freshness = node_.replica.freshness();
+  // Views hide a lull from before a freeze only until the node is vouched for again.
+  if (freshness.vouched_at <= node_.shared.freezes.noticed_at()) freshness.lull_until = kLongAgo;
   freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
   freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
   node_.replica.Publish();
