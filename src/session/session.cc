@@ -344,8 +344,13 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
   const auto covered = [&receipt](const View& view) {
     return view.checkpoint->cut_ts() >= receipt.ts;
   };
+  // The verdict is news of the leader, though the View of a node that is catching up may not say
+  // so.
+  const auto cut_off = [decided_at = Now()](const View& view, Instant now) {
+    return std::min(view.Lag(now), Elapsed(decided_at, now)) > 2 * kMaxLag;
+  };
   co_await gateway_.WaitForView(
-      [&](const View& view, Instant now) { return covered(view) || view.Lag(now) > 2 * kMaxLag; },
+      [&](const View& view, Instant now) { return covered(view) || cut_off(view, now); },
       Now() + kCheckpointPatience);
   const ViewPtr view = gateway_.TakeView();
   if (covered(*view)) co_return view->checkpoint->id();
