@@ -15,8 +15,6 @@ using List = std::vector<Excuse>;
 
 // A write that cannot be judged by then is refused.
 constexpr Duration kJudgeTimeout = 2900ms;
-// After others have missed that, one with this long left may be passed over for a newer one.
-constexpr Duration kPassedOver = 1s;
 
 List operator+(List a, const List& b) {
   a.insert(a.end(), b.begin(), b.end());
@@ -28,6 +26,11 @@ Duration TimeToShed(const Tuning& tuning) {
   return std::min(tuning.shedding.longest_delay, tuning.shedding.late_span);
 }
 
+// A commit with this long left may be passed over for a newer one.
+Duration TimeToPassOver(const Tuning& tuning) {
+  return std::max(tuning.lateness.most_time_to_judge, tuning.lateness.most_time_after_miss);
+}
+
 // How long a large value may wait for its upload to begin.
 Duration TimeToBeginUpload(const Tuning& tuning) {
   return kRequestTimeout - tuning.pipeline.upload_and_commit_time;
@@ -37,6 +40,7 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
 
 std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const auto to_shed = plan.Range(TimeToShed);
+  const Duration passed = plan.Range(TimeToPassOver).max;
   // The node cannot be current with a leader.
   const List lag = {kDown,       kFrozen,   kCutOff,      kLinksNarrow,    kIngestFull,
                     kCatchingUp, kElection, kLeaderUnfit, kLeaderSplitting};
@@ -49,14 +53,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnknown, "connection was lost", kAny, {kDown, kHungUp}},
       {Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout},
       {Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag},
-      {Code::kNoLeader,
-       "could not reach a leader",
-       kWriter,
-       write,
-       kJudgeTimeout,
-       0s,
-       {},
-       kPassedOver},
+      {Code::kNoLeader, "could not reach a leader", kWriter, write, kJudgeTimeout, 0s, {}, passed},
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
       {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
       {Code::kLagging, "long pause", kWriter, write + fetch, kLongPause},
@@ -71,7 +68,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
-      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, kPassedOver},
+      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, passed},
       // The deadline rests on the node's last news of the leader's clock, which may have been slow.
       {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout, kJudgeTimeout},
       {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout, kJudgeTimeout},
