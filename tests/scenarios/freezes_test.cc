@@ -94,17 +94,19 @@ TEST(Freeze, DoesNotLengthenLulls) {
 
 TEST(Freeze, EndsALullForGood) {
   TestCluster cluster(
-      {.node = {.tuning = {.lull = 100ms, .probes_for_lulls = 1}, .host_clock = true}});
+      {.node = {.tuning = {.lull = 100ms, .probes_for_lulls = 2}, .host_clock = true}});
   TestNode& frozen = cluster.follower();
   for (int reads = 0; frozen.view()->freshness.lull_until < frozen.process().Now() + 50ms;
        ++reads) {
     ASSERT_LT(reads, 100);
     frozen.Get("k");
+    cluster.follower(1).Get("k");
     cluster.RunFor(5ms);
   }
   frozen.FreezeWithClock();
   cluster.RunFor(3s);
   frozen.Thaw();
+  // One reader starts no new lull.
   frozen.Get("k");
 
   frozen.Isolate();
