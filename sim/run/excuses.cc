@@ -167,8 +167,6 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kHungUp:
       return add(kHungUp, 1ms);
     case Harm::kStoreFull:
-      // They may have taken more than the reserve holds.
-      add(kLogFaulty);
       return add(kStoreFull);
     case Harm::kStoreSlow:
       return add(IsData(subject) ? kDataSlow : kLogFaulty);
