@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "compaction/room.h"
 #include "sim/run/truth.h"
 
 namespace varve::sim {
@@ -132,6 +133,24 @@ Task<Status> AwaitSpace(Stage& stage) {
   }
 }
 
+// The reserve is no garbage, but it must shrink to the size that it has for so little data.
+Task<Status> AwaitSmallReserve(Stage& stage) {
+  uint64_t least_share = 0;
+  for (const NodeOptions& node : stage.plan.nodes) {
+    least_share = std::max<uint64_t>(least_share, node.tuning.reserve_bytes);
+  }
+  for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
+    const uint64_t reserve = stage.store().TotalBytes("reserve/");
+    const uint64_t rest = stage.store().TotalBytes("") - reserve;
+    const Extent extent = Extent::Of(stage.Leader().view()->checkpoint->manifest().tree);
+    if (reserve <= 2 * least_share + 4 * (rest + extent.manifest)) co_return kOk;
+    if (Now() > deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "the reserve keeps {} bytes for {} stored",
+                          reserve, rest);
+    }
+  }
+}
+
 }  // namespace
 
 Task<Status> Recover(Stage& stage, Client& client) {
@@ -141,6 +160,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
+  CO_RETURN_IF_ERROR(co_await AwaitSmallReserve(stage));
   const AdminCall outlast_digests{SetSetting{"retention", 1h}};
   CO_RETURN_IF_ERROR(co_await Insist(client, stage.AnyMachine(), Call(outlast_digests)));
   // A new process has no cache, so it shows that collection spared all that is needed.
