@@ -95,6 +95,12 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   stage_.Note(Harm::kFrozen, victim.name(), length);
   stage_.history.stopped_clocks.push_back(
       {victim.name(), now, now + length, blind, victim.view()->leading});
+  // A held task, and the pause before a retry, are timed by the clock that stops.
+  for (Trouble& trouble : stage_.history.troubles) {
+    const bool timed = trouble.harm == Harm::kTaskHeld || trouble.harm == Harm::kStoreFailed ||
+                       trouble.harm == Harm::kGarbled;
+    if (timed && trouble.node == victim.name() && trouble.to > now) trouble.to += length;
+  }
   process.PauseWithClock();
   co_await Sleep(length);
   process.Resume();
