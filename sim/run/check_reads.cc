@@ -48,7 +48,8 @@ class ReadChecker {
 
   // `clock` is what the node took the time to be.
   void CheckAge(Duration age, Timestamp clock) {
-    Expect(clock >= seen_[operation_->connection], "an age counts from after the connection's past");
+    Expect(clock >= seen_[operation_->connection],
+           "an age counts from after the connection's past");
     Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
     // A node that is cut off counts on from its last news, which will do while it has that age.
     const WorldTime fresh = history_.FreshAsOf(*operation_) - kMostStaleness;
@@ -66,7 +67,8 @@ class ReadChecker {
     WorldTime previous{};
     for (const ClockSighting& sighting : history_.clocks) {
       most = std::max(most, sighting.clock + WithDrift(when - previous));
-      if ((previous = sighting.when) > when) return most;
+      if (sighting.when > when) return most;
+      previous = sighting.when;
     }
     return Timestamp::Max();
   }

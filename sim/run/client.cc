@@ -21,19 +21,27 @@ auto Ask(Session& session, const PinsCall& /*call*/) { return session.Pins(); }
 auto Ask(Session& session, const CheckpointCall& /*call*/) { return session.Checkpoint(); }
 auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(call.successor); }
 
-auto Transmit(Connection& to, const CommitCall& call, auto /*on_restart*/) {
-  return to.Submit(call.write->commit);
+// One try of a request. If it finds no memory, its turn is the start of the next.
+template <typename Call>
+auto Try(Session& session, const Call& call, const World& world, WorldTime& turn)
+    -> decltype(Ask(session, call)) {
+  if (turn == kForever) turn = world.now();
+  auto answer = co_await Ask(session, call);
+  if (session.reservation().MustWait(answer)) turn = kForever;
+  co_return answer;
 }
-auto Transmit(Connection& to, const AdminCall& call, auto /*on_restart*/) {
-  return to.Submit(call.command);
-}
-auto Transmit(Connection& to, const auto& call, auto on_restart) {
-  return to.Call([&call, on_restart](Session& session) {
-    return session.reservation().Run([&session, &call, on_restart, started = false]() mutable {
-      if (std::exchange(started, true)) on_restart();
-      return Ask(session, call);
+
+template <typename Call>
+auto Transmit(Connection& to, const Call& call, const World& world, WorldTime& turn) {
+  if constexpr (std::is_same_v<Call, CommitCall>) {
+    return to.Submit(call.write->commit);
+  } else if constexpr (std::is_same_v<Call, AdminCall>) {
+    return to.Submit(call.command);
+  } else {
+    return to.Call([&](Session& session) {
+      return session.reservation().Run([&] { return Try(session, call, world, turn); });
     });
-  });
+  }
 }
 
 }  // namespace
@@ -74,9 +82,7 @@ Future<const Operation*> Client::Send(Call call) {
 
 template <typename T>
 Task<> Client::Record(Operation& operation, T& call, Promise<const Operation*> done) {
-  auto answer = co_await Transmit(
-      *connections_.back(), call,
-      [&operation, &world = stage_.world()] { operation.restarted = world.now(); });
+  auto answer = co_await Transmit(*connections_.back(), call, stage_.world(), operation.restarted);
   operation.answered = stage_.world().now();
   if (answer.ok()) {
     call.answer = *std::move(answer);

@@ -112,7 +112,7 @@ struct Operation {
   std::optional<Error> error;
   // When its connection was opened.
   WorldTime connected;
-  // When a read last started again, having waited for memory.
+  // When a read last started again, having waited for memory. kForever while it waits.
   WorldTime restarted{};
 };
 
