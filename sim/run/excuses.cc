@@ -110,6 +110,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
       for (const auto& [node, spans] : spans_) AddOwn(node, trouble);
     }
   }
+  AddFills();
   for (const auto& [node, spans] : spans_) {
     // A node cannot start until it has read the store.
     At(node, kDown) = Prolonged(At(node, kDown), During(node, {kLogFaulty, kFrozen}),
@@ -180,6 +181,15 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kFetching:
       return add(IsData(subject) ? kFetching : kReplaying);
   }
+}
+
+// A fill that has begun to stop the log may have taken more than the reserve holds. The odd fence
+// that still fits then makes no lasting leader.
+void Excuses::AddFills() {
+  Spans refused;
+  for (const auto& [node, spans] : spans_) refused += At(node, kLogFaulty);
+  const Spans fills = At(NodeName(0), kStoreFull);
+  AddToAll(kLogFaulty, Prolonged(refused & fills, fills, 0s));
 }
 
 void Excuses::AddElections(const History& history, const Plan& plan) {

@@ -38,6 +38,7 @@ class Excuses {
   }
 
   void AddOwn(const std::string& node, const Trouble& trouble);
+  void AddFills();
   void AddElections(const History& history, const Plan& plan);
   void AddLinks(const History& history);
   void AddPeers(const Plan& plan);
