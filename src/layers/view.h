@@ -48,6 +48,8 @@ struct View {
   Instant applied_by = kLongAgo;
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
+  // A batch has followed that leader's fence.
+  bool leader_has_written = false;
   bool leading = false;
   uint64_t pickups = 0;  // Since the node started.
   // Why this node cannot follow the log, if the store is damaged.

@@ -45,8 +45,7 @@ std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& 
       view.applied.gained <= told->gained + kClockTolerance) {
     return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
   }
-  const bool leader_has_written = view.last_cut->leadership.epoch == view.leadership->epoch;
-  if (view.Lag(now) > kMaxLag || !leader_has_written) return std::nullopt;
+  if (view.Lag(now) > kMaxLag || !view.leader_has_written) return std::nullopt;
   return view.applied_ts() + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
 }
 

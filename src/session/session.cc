@@ -365,8 +365,7 @@ Task<Status> Session::StepDown(std::string successor) {
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {
-    return view.leadership->epoch.number > receipt.number &&
-           view.last_cut->leadership.epoch == view.leadership->epoch;
+    return view.leadership->epoch.number > receipt.number && view.leader_has_written;
   };
   co_await gateway_.WaitForView(succeeded, Now() + kHandoverPatience);
   const ViewPtr view = gateway_.TakeView();

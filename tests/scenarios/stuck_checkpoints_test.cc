@@ -30,6 +30,14 @@ INSTANTIATE_TEST_SUITE_P(All, LeaderHangs,
                          testing::Values("checkpoint.flushed", "checkpoint.manifest_saved",
                                          "pickup.loaded"));
 
+TEST(StuckCheckpoints, DoNotHideASuccessorFromStepDown) {
+  TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 100ms}});
+  const SimStore::Trap trap(cluster.store(), {StoreOp::kCreate, "manifests/"}, Fate::kHold);
+  // By now so many cuts await a checkpoint that no leader makes another.
+  cluster.RunFor(15s);
+  EXPECT_EQ(Outcome(cluster.leader().StepDown()), "OK");
+}
+
 class UploadsDoNotEnd : public testing::TestWithParam<Fate> {};
 
 TEST_P(UploadsDoNotEnd, OnTheLeaderAloneSoItHandsOver) {

@@ -89,6 +89,7 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   view_.damage.reset();
   if (const Fence* fence = record.fence()) {
     view_.leadership = std::make_shared<const Leadership>(fence->successor);
+    view_.leader_has_written = false;
     Publish();
     handlers_.on_fence();
   } else if (batch) {
@@ -109,6 +110,7 @@ void Replica::ApplyBatch(Batch& batch) {
   }
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
+  view_.leader_has_written = true;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
   if (batch.cut) {
     StartGeneration(std::make_shared<const Cut>(
@@ -192,6 +194,7 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
     view_.state = std::make_shared<const ClusterState>(cut.state);
   }
   view_.leadership = std::make_shared<const Leadership>(cut.leadership);
+  view_.leader_has_written = true;
   view_.damage.reset();
   view_.pickups += first ? 0 : 1;
   StartGeneration(std::make_shared<const Cut>(cut));
