@@ -10,8 +10,10 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchStalls([this](Process& process, std::string_view point, Duration stall) {
     Note(Harm::kTaskHeld, process.name(), stall, std::string(point));
   });
-  // A tiny ingest can fill and be pruned between two looks.
   hooks().WatchBranches([this](std::string_view branch) {
+    if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
+    if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
+    // A tiny ingest can fill and be pruned between two looks.
     if (branch == "follower.ingest_full")
       Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
   });
@@ -79,6 +81,9 @@ void Stage::Inspect(Machine& machine) {
     history.troubles.push_back(
         {Harm::kAlarmed, machine.name(), "", world().now() - kLongestLook, world().now()});
   }
+  // A reader that joins such a fill waits with it, for seconds at the slowest pace that is drawn.
+  if (paced_fills_[&machine.process()] > 0)
+    Note(Harm::kFetching, machine.name(), kLongestLook, "tables/");
   // From here a leader slows writes.
   if (const Tuning& tuning = machine.options().tuning;
       view->generations.size() > 1 &&

@@ -32,7 +32,7 @@ enum class Harm : uint8_t {
   kStoreFailed,  // A request failed. It lasts until the node's next try.
   kGarbled,      // A get gave wrong bytes.
   kSplitting,    // No fault: a batch was going out in several records.
-  kFetching,     // No fault: a sound store was answering a get.
+  kFetching,     // No fault: a sound store was answering a get, or a fill awaited its pace.
 };
 
 struct Trouble {

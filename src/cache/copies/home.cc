@@ -93,7 +93,11 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
   for (uint64_t done = 0; done < unit.size; done += slices.back().size()) {
     const bool hurried = (waiting_ > 0 || cold_) && !pace_.yielding();
     UnitPart next{unit, {done, std::min(unit.size - done, tuning_.fill_slice_bytes)}};
-    if (!hurried) co_await pace_.Turn(next.wanted.size);
+    if (!hurried) {
+      REACHED("cache.fill_awaits_pace");
+      co_await pace_.Turn(next.wanted.size);
+      REACHED("cache.fill_goes_on");
+    }
     PeerAnswer slice;
     if (former_has_it) {
       const Instant asked_at = Now();
