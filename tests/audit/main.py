@@ -32,6 +32,8 @@ def parse_options() -> argparse.Namespace:
     add("--seconds", type=float, default=45, help="of faults, and at least one of each kind")
     add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
     add("--serve", default="", metavar="OPTIONS", help="more options for each `varve serve`")
+    add("--freeze", type=float, default=record.Settings.freeze, help="seconds that a freeze lasts")
+    add("--fill", action="store_true", help="keep the directory in memory, and fill it up")
     add("--keep", type=Path, metavar="DIR", help="record in this new directory, and keep it")
     add("--check", type=Path, metavar="DIR", help="only judge the record in this directory")
     options = parser.parse_args()
@@ -43,6 +45,8 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"there is no {options.binary}")
     if options.store == "minio" and not shutil.which(options.minio):
         parser.error(f"there is no {options.minio}: give its path with --minio")
+    if options.fill and options.store != "directory":
+        parser.error("--fill needs a directory")
     if options.keep and options.keep.exists():
         parser.error(f"{options.keep} exists")
     return options
@@ -58,6 +62,8 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
         seconds=options.seconds,
         seed=options.seed,
         serve_options=shlex.split(options.serve),
+        freeze=options.freeze,
+        fill=options.fill,
     )
     (folder / record.SETTINGS).write_text(json.dumps(asdict(settings)))
     print(

@@ -42,6 +42,8 @@ class Settings:
     seconds: float
     seed: int
     serve_options: list[str]
+    freeze: float = 6.5
+    fill: bool = False
     retention: float = 3
     checkpoint_interval: float = 0.5
     lease: float = 1

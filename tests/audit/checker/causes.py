@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from audit.checker.timeline import CLOCK_RATE, Timeline
-from audit.record import Event, Request
+from audit.record import Event, Request, full_size
 
 # The docs give no figures for how long a node takes to find that a fault is over. A link is
 # dialled again after 2 s of silence, and an election takes a lease.
@@ -13,6 +13,7 @@ STORE_AFTERMATH = 1
 STORE_PATIENCE = 3.5
 # How long it keeps a connection to S3 on which nothing comes.
 DEAD_CONNECTION = 10
+UPLOADED_SIZE = 4096
 
 
 def without_leader(timeline: Timeline, request: Request) -> list[Event]:
@@ -40,6 +41,10 @@ def without_store(timeline: Timeline, request: Request, writes: bool) -> list[Ev
         for fault in timeline.in_force(("outage", "store-lost"), since, request.received)
         if fault.node in users and (writes or fault.how != "read-only")
     ]
+    if writes and full_size(request.args) >= UPLOADED_SIZE:
+        # To a node that has just thawed, the upload began before the freeze.
+        since = timeline.as_of(request, "clock")
+        faults += timeline.faults(["freeze"], request.node, since, request.received)
     if request.received - request.sent > STORE_PATIENCE * CLOCK_RATE:
         faults += _dead_connections(timeline, request, users)
         # A pause can use up the time that the store had, for a request that the node had taken.

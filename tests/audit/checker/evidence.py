@@ -3,6 +3,7 @@
 from collections import defaultdict
 from functools import cached_property
 
+from audit.checker.dates import Dates
 from audit.checker.deletes import Deletes
 from audit.checker.ledger import Ledger, Sightings
 from audit.checker.order import Order
@@ -46,7 +47,7 @@ class Evidence:
 
     @cached_property
     def order(self) -> Order:
-        return Order(self.connections, self.writes, self.reads)
+        return Order(self.connections, self.writes, self.reads, self.timeline.as_of)
 
     @cached_property
     def deletes(self) -> Deletes:
@@ -55,6 +56,10 @@ class Evidence:
     @cached_property
     def pins(self) -> Pins:
         return Pins(self.requests)
+
+    @cached_property
+    def dates(self) -> Dates:
+        return Dates(self.timeline)
 
     def answered(self, *names: str) -> list[Request]:
         return [r for r in self.requests if r.args[0] in names and not r.error]

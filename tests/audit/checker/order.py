@@ -5,7 +5,7 @@ had not yet left. A slow machine widens them, and cannot make a kept promise loo
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property
 from itertools import accumulate
 
@@ -36,8 +36,13 @@ class HighWater:
 
 class Order:
     def __init__(
-        self, connections: list[list[Request]], writes: list[Write], reads: list[Read]
+        self,
+        connections: list[list[Request]],
+        writes: list[Write],
+        reads: list[Read],
+        as_of: Callable[[Request], float],
     ) -> None:
+        self._as_of = as_of
         applied = [(write, write.ts) for write in writes if write.ts is not None]
         acks = {copy: ts for write, ts in applied for copy in write.told(Outcome.ACKNOWLEDGED)}
         shown = [(read, read.ts) for read in reads if read.ts is not None]
@@ -88,7 +93,7 @@ class Order:
 
     def first(self, request: Request) -> int:
         """The oldest state that a linearizable request may have met."""
-        return max(self.linearized.before(request.sent), self.earlier[request])
+        return max(self.linearized.before(self._as_of(request)), self.earlier[request])
 
     def last(self, request: Request) -> int:
         """The newest: it cannot have met a write that was sent after it was answered."""

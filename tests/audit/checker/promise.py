@@ -31,9 +31,11 @@ class Promise:
     check: Check
     nodes: int
     minio: bool
+    fill: bool
 
     def applies_to(self, settings: Settings) -> bool:
-        return settings.nodes >= self.nodes and (bool(settings.minio) or not self.minio)
+        store = (bool(settings.minio) or not self.minio) and (settings.fill or not self.fill)
+        return settings.nodes >= self.nodes and store
 
     def judge(self, evidence: Evidence) -> Verdict:
         verdict = Verdict()
@@ -47,11 +49,11 @@ class Promise:
 PROMISES: dict[str, Promise] = {}
 
 
-def promise(nodes: int = 1, minio: bool = False) -> Callable[[Check], Check]:
+def promise(nodes: int = 1, minio: bool = False, fill: bool = False) -> Callable[[Check], Check]:
     """Registers a check under its name in promises.md, with what a run needs to exercise it."""
 
     def register(check: Check) -> Check:
-        PROMISES[check.__name__.replace("_", "-")] = Promise(check, nodes, minio)
+        PROMISES[check.__name__.replace("_", "-")] = Promise(check, nodes, minio, fill)
         return check
 
     return register

@@ -27,6 +27,10 @@ class Read:
     def fresh(self) -> bool:
         return self.when in ("LATEST", "RECENT")
 
+    @property
+    def dated(self) -> bool:
+        return self.when == "at" and not self.request.args[1].isdigit()
+
     def __str__(self) -> str:
         return str(self.request)
 

@@ -28,7 +28,11 @@ def judge(record: Record) -> bool:
         if not evidence.timeline.events("final") and name not in WITHOUT_LAST_SCAN:
             continue
         if not promise.applies_to(settings):
-            needs = "MinIO and " * promise.minio + f"{promise.nodes} nodes"
+            needs = (
+                "MinIO and " * promise.minio
+                + "--fill and " * promise.fill
+                + f"{promise.nodes} nodes"
+            )
             print(f"{name:61}  needs {needs}")
             continue
         verdict = promise.judge(evidence)

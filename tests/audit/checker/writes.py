@@ -33,6 +33,7 @@ class Write:
     token: str | None = None
     read_at: int | None = None
     watch: Request | None = None
+    failed_watch: Request | None = None
     copies: dict[Request, Outcome] = field(default_factory=dict)
     # Of its commit. The ledger fills it in where no reply gave it.
     ts: int | None = None
@@ -131,14 +132,16 @@ def _native(args: list[str]) -> Write:
 
 
 def _transaction(request: Request, queued: list[Request], watch: list[Request]) -> Write:
-    """`watch` is the WATCH, if any, and the GET of its key that came next."""
+    """`watch` is the WATCH, if any, and unless it failed the GET of its key that came next."""
     write = Write()
     replies = request.reply if isinstance(request.reply, list) else [{}] * len(queued)
     for command, reply in zip(queued, replies, strict=True):
         _add_plain(write, command.args, reply)
         if command.args[0] == "GET" and not isinstance(reply, dict):
             write.conditions.append(Condition(command.args[1], "value", reply))
-    if watch:
+    if watch and watch[0].error:
+        write.failed_watch = watch[0]
+    elif watch:
         write.watch = watch[0]
         write.conditions.append(Condition(watch[1].args[1], "value", watch[1].reply))
     return write

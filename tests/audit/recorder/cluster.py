@@ -28,7 +28,7 @@ class Cluster:
         self.store: Directory | Minio = (
             Minio(self.data, settings.minio, self.network)
             if settings.minio
-            else Directory(self.data)
+            else Directory(self.data, in_memory=settings.fill)
         )
         self.electable = names[:-1] if len(names) > 3 else names
         self.nodes = {name: self._make_member(name) for name in names}
@@ -54,9 +54,9 @@ class Cluster:
         )
         return Node(name, self.data, command, self.store.environment, self.journal)
 
-    def reach(self) -> list[str]:
-        """The options that lead a tool to the cluster."""
-        addresses = ",".join(f"{host}:{PORT}" for host in self.hosts.values())
+    def reach(self, *hosts: str) -> list[str]:
+        """The options that lead a tool to the cluster, or else to those hosts."""
+        addresses = ",".join(f"{host}:{PORT}" for host in hosts or self.hosts.values())
         return ["--node", addresses, "--password-file", str(self._password)]
 
     def tool(self, *arguments: object, text: str = "") -> subprocess.CompletedProcess[str]:

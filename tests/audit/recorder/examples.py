@@ -62,3 +62,10 @@ def try_limits(client: Client) -> None:
     client.move()
     note(client, "limits", "a value of 64 MiB", abridge(largest), client.insist("GET", KEY))
     client.insist("DEL", KEY)
+
+
+def try_bad_watches(client: Client) -> None:
+    for watch in (["WATCH"], ["WATCH", KEY, ""]):
+        replies = client.pipeline([watch, ["MULTI"], ["SET", KEY, "v"], ["EXEC"]])
+        got = [error_word(replies[0]), replies[-1], client.insist("GET", KEY)]
+        note(client, "watches", str(watch), ["ERR", None, None], got)

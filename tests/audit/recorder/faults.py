@@ -23,6 +23,10 @@ class Faults:
     def pause(self, node: str) -> Fault:
         return self._noted("pause", node, paused(self._cluster.nodes[node].process))
 
+    def freeze(self, node: str, wall_too: bool) -> Fault:
+        pause = self._noted("pause", node, self._cluster.nodes[node].frozen(wall_too))
+        return self._noted("freeze", node, pause)
+
     def down(self, nodes: list[str], number: signal.Signals, *caches: str) -> Fault:
         """The nodes come back with the given fates of their caches, dealt in turn."""
         action = self._down(nodes, number, caches or ("kept",))

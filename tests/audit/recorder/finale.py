@@ -53,7 +53,22 @@ def restore_backup(world: World, cluster: Cluster, tools: ToolUser) -> None:
     before = error_word(client.ask("GETAT", ts - 1, examples.KEY))
     written = client.insist("PUT", examples.KEY, "new")
     world.journal.event("restore", ts=ts, digest=digest, before=before, written=written)
+    _take_over_backups(client, cluster, tools)
     node.stop(SIGTERM)
+
+
+def _take_over_backups(restored: Client, cluster: Cluster, tools: ToolUser) -> None:
+    def back_up(*hosts: str) -> int:
+        return cluster.tool("backup", "--to", tools.backups, *cluster.reach(*hosts)).returncode
+
+    def files() -> set[str]:
+        return {str(path) for path in tools.backups.rglob("*") if path.is_file()}
+
+    code = back_up(restored.world.hosts[SPARE])
+    examples.note(restored, "owners", "the restored cluster", 0, code)
+    before = files()
+    outcome = [back_up(), sorted(before ^ files())]
+    examples.note(restored, "owners", "the first cluster, and what it changed", [2, []], outcome)
 
 
 def read_damaged_store(world: World, cluster: Cluster, operator: Operator, ts: int) -> None:

@@ -8,13 +8,14 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from rig.clocks import Clock
 from rig.processes import Process, flags
 
 from audit.record import Journal
-from audit.recorder.processes import PATIENCE, launch
+from audit.recorder.processes import PATIENCE, launch, paused
 from audit.recorder.stores import damage_file
 
 CACHE_FATES = ("kept", "old", "damaged", "empty")
@@ -28,6 +29,7 @@ class Node:
     ) -> None:
         self.name = name
         self.process: Process
+        self.clock_error = 0
         self._data = data
         self._cache = data / f"{name}-cache"
         self._old_cache = data / f"{name}-old-cache"
@@ -43,7 +45,8 @@ class Node:
         environment = dict(self._environment)
         environment[PLANTED_BUG] = os.environ.get(PLANTED_BUG, "")
         self._clock.set_wall_error(clock_error)
-        command = [*self._clock.prefix, *self._command] if clock_error else self._command
+        self.clock_error = clock_error
+        command = [*self._clock.prefix, *self._command]
         self._journal.event("start", node=self.name, clock_error=clock_error)
         log = self._data.parent / f"{self.name}.log"
         self.process = launch(self.name, command, environment, log)
@@ -69,6 +72,19 @@ class Node:
     def stop(self, number: signal.Signals) -> None:
         self.send_signal(number)
         self.wait()
+
+    @contextlib.contextmanager
+    def frozen(self, wall_too: bool) -> Iterator[None]:
+        """A pause that its monotonic clock misses. `correct_clock` undoes `wall_too`."""
+        with paused(self.process):
+            since = time.monotonic()
+            yield
+            missed = time.monotonic() - since
+            self._clock.miss(missed)
+            self._clock.set_wall_error(self.clock_error - missed * wall_too)
+
+    def correct_clock(self) -> None:
+        self._clock.set_wall_error(self.clock_error)
 
     def save_cache(self) -> None:
         """Keeps a copy, to come back later as the `old` cache."""

@@ -13,7 +13,7 @@ from audit import keys
 from audit.record import BACKLOG, error_word
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
-from audit.recorder.readers import some_keys
+from audit.recorder.readers import some_keys, true_date
 from audit.recorder.wire import Argument, Command, Connection
 
 
@@ -30,6 +30,7 @@ class Operator(Client):
     def __init__(self, world: World, cluster: Cluster) -> None:
         super().__init__(world, "operator")
         self._nodes = cluster.nodes
+        self._unwatched: list[Connection] = []
 
     def ask(self, *command: Argument) -> Any:
         self.move()
@@ -62,16 +63,64 @@ class Operator(Client):
         first = keys.row(self.rng.randrange(keys.ROWS))
         _leave(connection, [["RANGE", ts, "PREFIX", "row/", "FROM", first, "LIMIT", 200]])
 
+    def fail_watches(self, node: str) -> None:
+        """Sends WATCHes to a node that must refuse them. `finish_transactions` carries on."""
+        for _ in range(2):
+            if connection := self.connect(node):
+                if error_word(connection.ask("WATCH", keys.HOT[1])):
+                    self._unwatched.append(connection)
+                else:
+                    connection.close()
+
+    def finish_transactions(self) -> None:
+        """As clients do that ignore the error, or that send the WATCH again."""
+        while self._unwatched:
+            connection = self._unwatched.pop()
+            again: list[Command] = [["WATCH", keys.SCRATCH]] * (len(self._unwatched) % 2)
+            connection.pipeline([*again, ["MULTI"], ["SET", keys.HOT[1], self.value()], ["EXEC"]])
+            connection.close()
+
+    def write_twice(self, connection: Connection, elsewhere: list[str]) -> None:
+        """Leaves a write with a stopped node, gives up on it, and commits it at another."""
+        put: Command = ["PUT", self.rng.choice(keys.HOT), self.value(), "TOKEN", self.unique()]
+        connection.send([put])
+        wait_for(lambda: not error_word(self.ask_node(self.leader(elsewhere)[0], *put)), 30)
+
+    def await_write(self, node: str) -> None:
+        wait_for(lambda: not error_word(self.ask_node(node, "PUT", keys.HOT[0], self.value())), 30)
+
+    def read_dates(self, node: str, since: float) -> None:
+        """Asks for a true date in each quarter of a second since then."""
+        for quarters in range(int((time.monotonic() - since) * 4)):
+            self.ask_node(node, "GETAT", true_date(quarters / 4), *keys.HOT[:3])
+
+    def await_dates(self, node: str) -> None:
+        """Waits until it serves the present date."""
+
+        def served() -> bool:
+            return not error_word(self.ask_node(node, "GETAT", true_date(0), keys.HOT[0]))
+
+        since = time.monotonic()
+        wait_for(served, 10)
+        self.world.journal.event("dates-served", since=since)
+
+    def read_fresh(self, node: str, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            for when in ("LATEST", "RECENT"):
+                self.ask_node(node, "GETAT", when, self.rng.choice(keys.HOT))
+            time.sleep(0.01)
+
     def info_of(self, node: str) -> dict[str, Any]:
         reply = self.ask_node(node, "INFO", "varve")
         return {} if error_word(reply) else dict(reply)
 
-    def leader(self) -> tuple[str, int]:
+    def leader(self, among: Sequence[str] = ()) -> tuple[str, int]:
         """The leader's name and epoch."""
         claims: list[tuple[int, str]] = []
 
         def claimed() -> bool:
-            infos = map(self.info_of, self.world.hosts)
+            infos = map(self.info_of, among or self.world.hosts)
             claims.extend((i["epoch"], i["name"]) for i in infos if i.get("role") == "leader")
             return bool(claims)
 

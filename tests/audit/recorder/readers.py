@@ -14,6 +14,14 @@ from audit.recorder.wire import Argument
 YEAR = 365 * 86_400 * 10**6
 
 
+def as_date(ts: int) -> str:
+    return (datetime.fromtimestamp(0, UTC) + timedelta(microseconds=ts)).isoformat()
+
+
+def true_date(seconds_ago: float) -> str:
+    return as_date(int((time.time() - seconds_ago) * 1e6))
+
+
 def some_keys(client: Client) -> list[str]:
     rows = [keys.row(client.rng.randrange(keys.ROWS)) for _ in range(3)]
     documents = [client.rng.choice(keys.DOCUMENTS)] if client.rng.random() < 0.08 else []
@@ -49,6 +57,7 @@ class Reader(Client):
             self._plain: 5,
             self._near_horizon: 4,
             self._short_range: 3,
+            self._by_date: 2,
             self._history: 0.5,
             self._cursor_scan: 0.4,
             self._digests: 0.2,
@@ -60,12 +69,14 @@ class Reader(Client):
         if not self._timestamps or self.rng.random() < 0.5:
             return self.rng.choice(["LATEST", "LATEST", "RECENT", "-1s", "-2950ms"])
         ts = self.rng.choice(self._timestamps) - self.rng.randrange(2)
-        instant = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=ts)
-        return self.rng.choice([str(ts), str(ts), instant.isoformat()])
+        return self.rng.choice([str(ts), str(ts), as_date(ts)])
 
     def _point(self) -> None:
         if reply := self.get("GETAT", self._when(), *some_keys(self)):
             self._timestamps += [reply[0], reply[1][0][1] or reply[0]]
+
+    def _by_date(self) -> None:
+        self.ask("GETAT", true_date(self.rng.uniform(0, 4)), *self.rng.sample(keys.HOT, 3))
 
     def _plain(self) -> None:
         named = some_keys(self)

@@ -1,9 +1,9 @@
 """The order of the faults. Each scene starts from a healthy cluster, and undoes what it did."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from signal import SIGINT, SIGKILL, SIGTERM
 
@@ -12,10 +12,12 @@ from rig.processes import wait_for
 from audit.recorder.client import World
 from audit.recorder.cluster import Cluster
 from audit.recorder.faults import WAYS, Fault, Faults
+from audit.recorder.filler import Filler
 from audit.recorder.flood import Flood
 from audit.recorder.latecomer import Latecomer
-from audit.recorder.node import CACHE_FATES
+from audit.recorder.node import CACHE_FATES, Node
 from audit.recorder.operator import Operator
+from audit.recorder.stores import Directory
 
 Scene = Callable[[], None]
 
@@ -47,10 +49,11 @@ class Director:
 
     def _round(self, storms: int) -> list[Scene]:
         scenes = [self.stop_the_store, self.kill_all, self.restart_in_turn, self.spoil_caches]
-        scenes += [self.wrong_clock, *[self.storm] * storms]
+        scenes += [self.wrong_clock, self.start_cold, *[self.storm] * storms]
         if len(self._names) >= 3:
             scenes += [self.kill_leader, self.pause_leader, self.take_store_from_leader]
             scenes += [self.isolate_leader, self.strand_followers, self.step_down, self.overload]
+            scenes += [self.freeze, *[self.fill_the_store] * self._world.settings.fill]
         return self._rng.sample(scenes, len(scenes))
 
     def _play(self, scene: Scene) -> None:
@@ -58,6 +61,7 @@ class Director:
         print(f"{time.monotonic():.1f} {scene.__name__.replace('_', ' ')}", flush=True)
         scene()
         self._operator.await_recovery()
+        self._operator.finish_transactions()
         self._cluster.nodes[self._rng.choice(self._names)].save_cache()
 
     def kill_leader(self) -> None:
@@ -87,7 +91,7 @@ class Director:
 
     def strand_followers(self) -> None:
         """Strands as many at once as leaves most nodes with the leader."""
-        strandings = [self._cut_follower, self._pause_follower]
+        strandings = [self._cut_follower, self._pause_follower, self._pause_follower_alone]
         if self._world.settings.minio:
             strandings.append(self._maroon_follower)
         at_once = (len(self._names) - 1) // 2
@@ -115,28 +119,89 @@ class Director:
         self._operator.leave_reads(node)
         time.sleep(6.5)
         self._operator.await_refusal(node)
+        self._operator.fail_watches(node)
         self._operator.probe_liveness(node)
 
     def _pause_follower(self, node: str) -> None:
-        """Leaves writes waiting on a connection that the node has accepted, and on a new one.
+        """It wakes with live links, so only its own check keeps the writes from the leader."""
+        with self._paused_with_writes(node):
+            pass
 
-        It also leaves reads of the past. The node wakes with no cache and no peers, so it must ask
-        the store for the tables of a checkpoint that the cluster has long replaced.
+    def _pause_follower_alone(self, node: str) -> None:
+        """Also leaves reads of the past.
+
+        The node wakes with no cache and no peers, so it must ask the store for the tables of a
+        checkpoint that the cluster has long replaced.
         """
-        accepted = self._operator.greet(node)
         readers = [self._operator.greet(node) for _ in range(8)]
         applied = self._operator.info_of(node).get("applied_ts", 0)
         with self._faults.isolate(node, ("both", "reset")):
-            with self._faults.pause(node):
+            with self._paused_with_writes(node):
                 # Damage spoils the files that it holds open.
                 for fate in ("damaged", "empty"):
                     self._cluster.nodes[node].change_cache(fate, self._rng)
                 for reader in readers:
                     self._operator.leave_scan(reader, applied)
-                self._operator.leave_writes(accepted)
-                self._operator.leave_writes(self._operator.connect(node))
-                time.sleep(6.5)
             time.sleep(0.5)
+
+    @contextmanager
+    def _paused_with_writes(self, node: str) -> Iterator[None]:
+        """Leaves writes waiting on a connection that the node has accepted, and on a new one."""
+        accepted = self._operator.greet(node)
+        with self._faults.pause(node):
+            yield
+            self._operator.leave_writes(accepted)
+            self._operator.leave_writes(self._operator.connect(node))
+            time.sleep(6.5)
+
+    def freeze(self) -> None:
+        """Freezes the leader with its clock, and then a follower of its successor."""
+        leader = self._operator.leader()[0]
+        others = self._others(leader)
+        # Only one wall clock may be wrong at a time.
+        right = not any(node.clock_error for node in self._cluster.nodes.values())
+        slow = self._rng.choice(["leader", "follower"]) if right else None
+
+        def freeze_follower(heir: str) -> None:
+            follower = next(name for name in others if name != heir)
+            self._operator.await_write(follower)
+            with self._frozen(follower, [heir], slow == "follower"):
+                pass
+
+        with ThreadPoolExecutor(1) as pool:
+            with self._frozen(leader, others, slow == "leader"):
+                second = pool.submit(freeze_follower, self._operator.leader(others)[0])
+            second.result()
+
+    @contextmanager
+    def _frozen(self, node: str, elsewhere: list[str], wall_too: bool) -> Iterator[None]:
+        """Leaves writes in it that commit `elsewhere`, and reads from it after the thaw."""
+        accepted = self._operator.greet(node)
+        with self._faults.freeze(node, wall_too):
+            thaw = time.monotonic() + self._world.settings.freeze
+            waiting = list(filter(None, [accepted, self._operator.connect(node)]))
+            for connection in waiting:
+                self._operator.write_twice(connection, elsewhere)
+            yield
+            time.sleep(max(0, thaw - time.monotonic()))
+        self._operator.read_fresh(node, self._world.settings.lease + 0.2)
+        for connection in waiting:
+            connection.collect()
+        self._operator.await_write(node)
+        self._operator.read_fresh(node, 0.2)
+        self._cluster.nodes[node].correct_clock()
+
+    def fill_the_store(self) -> None:
+        """Fills it under a pin, kills its leader, and then leaves it garbage to free."""
+        store, filler = self._cluster.store, Filler(self._world)
+        assert isinstance(store, Directory)
+        with self._faults.staged("store-limited", None, store.limited(200 << 20)):
+            filler.fill()
+            with self._faults.staged("store-full", None, nullcontext()):
+                filler.use(5)
+                self._depose("full-leader-lost", lambda name: self._faults.down([name], SIGKILL))
+                filler.use(5)
+            filler.free()
 
     def stop_the_store(self) -> None:
         with self._faults.staged("store-stopped", None, self._faults.outage()):
@@ -219,6 +284,31 @@ class Director:
             self._operator.await_ready(node.name)
             self._operator.ask("STEPDOWN", node.name)
             time.sleep(1)
+
+    def start_cold(self) -> None:
+        """After every node was down, the first one up has a clock that is an hour out."""
+        node = self._cluster.nodes[self._rng.choice(self._cluster.electable)]
+        for error in self._rng.sample([3600, -3600], 2):
+            since = time.monotonic() - 1
+            with self._faults.staged("clock-unsure", None, nullcontext()):
+                self._start_alone(node, error, since)
+                self._operator.await_recovery()
+                self._operator.await_dates(node.name)
+            self._operator.read_dates(self._rng.choice(self._names), since)
+        with self._faults.down([node.name], SIGTERM):
+            pass
+
+    def _start_alone(self, node: Node, clock_error: int, since: float) -> None:
+        """Every node is down for longer than a date may be out."""
+        others = self._others(node.name)
+        down = self._faults.down(others, SIGKILL) if others else nullcontext()
+        with self._faults.staged("cold-start", node.name, down):
+            node.stop(SIGKILL)
+            time.sleep(1.5)
+            node.start(clock_error)
+            self._operator.await_ready(node.name)
+            time.sleep(0.5)
+            self._operator.read_dates(node.name, since)
 
     def storm(self) -> None:
         """Overlapping faults at up to half of the nodes, with the leader often among them."""

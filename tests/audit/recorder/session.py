@@ -119,6 +119,7 @@ def record(folder: Path, journal: Journal) -> None:
         process.start()
     spawn(journal, partial(stalls.watch_interpreter, journal))
 
+    journal.event("wall", time=time.time())
     cluster.init()
     for node in cluster.nodes.values():
         node.start()
@@ -128,6 +129,7 @@ def record(folder: Path, journal: Journal) -> None:
     aside = Client(world, f"examples-{ASIDE}")
     aside.patiences = (4 * PATIENT,)
     examples.try_limits(aside)
+    examples.try_bad_watches(aside)
     watch_idle_horizon(world, operator, started)
     name_false_heirs(cluster, operator, aside)
     brief_pin = aside.insist("PIN", "LATEST", 1)[0]

@@ -31,11 +31,13 @@ class Directory:
     outages = ("refusing",)
     losses = ("read-only",)
 
-    def __init__(self, data: Path) -> None:
+    def __init__(self, data: Path, in_memory: bool) -> None:
         self.environment: dict[str, str] = {}
         self._root = data / "store"
         self._root.mkdir()
         self.url = str(self._root)
+        if in_memory:
+            subprocess.run(["mount", "-t", "tmpfs", "store", self._root], check=True)
 
     def url_for(self, node: str) -> str:
         view = self._view(node)
@@ -59,12 +61,24 @@ class Directory:
         yield
         self._remount(node, "rw")
 
+    @contextmanager
+    def limited(self, room: int) -> Iterator[None]:
+        """Leaves a store that is in memory only that many bytes more."""
+        usage = shutil.disk_usage(self._root)
+        self._resize(usage.used + room)
+        yield
+        self._resize(usage.total)
+
     def damage(self, rng: random.Random) -> None:
         for path in [*self._root.glob("tables/*"), *self._root.glob("blobs/*")]:
             if path.parent.name == "blobs" and rng.random() < 0.3:
                 path.unlink()
             else:
                 damage_file(path, rng)
+
+    def _resize(self, size: int) -> None:
+        options = ["--options-mode", "ignore", "-o", f"remount,size={size}"]
+        subprocess.run(["mount", *options, self._root], check=True)
 
     def _view(self, node: str) -> str:
         return str(self._root.with_name(f"{node}-store"))

@@ -1,11 +1,13 @@
 """Clients with one fixed job."""
 
 import time
+from typing import Any
 
 from rig.ports import HTTP_OFFSET, PORT
-from rig.processes import http_status
+from rig.processes import http_status, wait_for
 
 from audit import keys
+from audit.record import error_word
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.readers import some_keys
 
@@ -68,12 +70,24 @@ class Historian(Client):
     def step(self) -> None:
         newer = self.pin_latest()
         for key in keys.TRACED:
-            self._read_back(key)
+            self._read_back(key, newer[1])
         self.insist("UNPIN", self._pin[0])
         self._pin = newer
 
-    def _read_back(self, key: str) -> None:
+    def _read_back(self, key: str, until: int) -> None:
         for limit in (30, 120, 1000, 100_000):
-            versions = self.insist("HISTORY", key, "LIMIT", limit)
+            versions = self._history(key, limit, until)
             if len(versions) < limit or versions[-1][0] <= self._pin[1]:
                 return
+
+    def _history(self, key: str, limit: int, until: int) -> Any:
+        """A thawed node may be stale, so NOW must show that it has reached `until`."""
+        replies: list[Any] = []
+
+        def fresh() -> bool:
+            replies[:] = self.pipeline([["NOW"], ["HISTORY", key, "LIMIT", limit]])
+            return not any(map(error_word, replies)) and replies[0] >= until
+
+        if not wait_for(fresh):
+            raise TimeoutError(f"{self.name} kept getting {replies} for HISTORY")
+        return replies[1]

@@ -3,6 +3,6 @@
 Importing this package registers them all.
 """
 
-from audit.tampers import excuses, failures, lives, overload, reads, writes
+from audit.tampers import clocks, excuses, failures, full, lives, overload, reads, writes
 
-__all__ = ["excuses", "failures", "lives", "overload", "reads", "writes"]
+__all__ = ["clocks", "excuses", "failures", "full", "lives", "overload", "reads", "writes"]

@@ -101,3 +101,16 @@ def token_forgotten(f: Forgery) -> None:
 def token_spent_twice(f: Forgery) -> None:
     put = f.write("PUT", Outcome.REFUSED, lambda w: next(iter(w.copies)).error == "ERR")[1]
     f.change(put, reply=f.real.ledger.timestamps[-1] + 1)
+
+
+@breaks("failed-watch")
+def exec_commits_unguarded(f: Forgery) -> None:
+    (copy,) = middle(write for write in f.real.writes if write.failed_watch).copies
+    f.change(copy, reply=["OK"])
+
+
+@breaks("failed-watch")
+def exec_gives_nil_and_commits(f: Forgery) -> None:
+    ((key, value),) = middle(write for write in f.real.writes if write.failed_watch).effects.items()
+    history = middle(r for r in f.real.answered("HISTORY") if r.args[1] == key)
+    f.change(history, reply=[[1, value]])

@@ -1,10 +1,12 @@
 """One function for each promise. Importing this package registers them all."""
 
 from audit.checker.checks import (
+    clocks,
     commits,
     exactness,
     failures,
     freshness,
+    full,
     horizon,
     lives,
     nodes,
@@ -13,10 +15,12 @@ from audit.checker.checks import (
 )
 
 __all__ = [
+    "clocks",
     "commits",
     "exactness",
     "failures",
     "freshness",
+    "full",
     "horizon",
     "lives",
     "nodes",

@@ -3,9 +3,11 @@
 from collections import Counter, defaultdict
 
 from audit import keys
+from audit.checker.checks.tools import expect_examples
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.writes import Outcome, Write
+from audit.record import CLOSED, SILENCE
 
 TOKEN_SECONDS = 60
 TRACED = frozenset(keys.TRACED)
@@ -79,8 +81,9 @@ def conditions_hold(e: Evidence, v: Verdict) -> None:
 
 @promise()
 def conflicts_are_real(e: Evidence, v: Verdict) -> None:
+    """`failed-watch` judges the EXECs that must give nil whatever the state."""
     for write in e.writes:
-        for copy in write.told(Outcome.DECLINED):
+        for copy in [] if write.failed_watch else write.told(Outcome.DECLINED):
             first, last = e.order.first(copy), e.order.last(copy)
             if watch := write.watch:
                 changed = e.ledger.changes(watch.args[1], e.order.first(watch), last)
@@ -92,6 +95,33 @@ def conflicts_are_real(e: Evidence, v: Verdict) -> None:
                 for ts in e.ledger.moments([condition.key], first, last)
             )
             v.expect(real, f"every condition held from {first} to {last}", copy)
+
+
+@promise()
+def failed_watch(e: Evidence, v: Verdict) -> None:
+    for write in e.writes:
+        for copy in write.copies if write.failed_watch else []:
+            nil = copy.reply is None
+            kept = (nil or copy.error in (SILENCE, CLOSED)) and not e.sightings.of(write)
+            v.expect(kept, write.failed_watch, write, tested=nil)
+
+
+@promise()
+def bad_watch(e: Evidence, v: Verdict) -> None:
+    expect_examples(e, v, "watches")
+
+
+@promise(nodes=3)
+def thawed_tokens(e: Evidence, v: Verdict) -> None:
+    """Judges a write that waited in a frozen node while another copy of it committed."""
+    for freeze in e.timeline.events("freeze"):
+        for write in e.writes:
+            acks = write.told(Outcome.ACKNOWLEDGED) if write.token else []
+            if any(ack.received < freeze.end for ack in acks):
+                for copy in write.copies:
+                    if copy.node == freeze.node and freeze.start < copy.sent < freeze.end:
+                        once = {ack.reply for ack in acks} | e.sightings.of(write) == {write.ts}
+                        v.expect(once, write, tested=copy.error not in (SILENCE, CLOSED))
 
 
 @promise()

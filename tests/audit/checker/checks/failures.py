@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from operator import attrgetter
 
+from audit.checker.causes import UPLOADED_SIZE
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.writes import Outcome, Write
@@ -10,7 +11,6 @@ from audit.record import CLOSED, SILENCE, Event, Request, full_size
 
 LAG_LIMIT = 5
 REPLACED_WITHIN = 10
-UPLOADED_SIZE = 4096
 # The docs give no figures for "at once" and "a little over one lease". These are the audit's.
 AT_ONCE = 0.5
 ABOUT_ONE_LEASE = 2

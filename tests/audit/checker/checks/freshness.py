@@ -7,16 +7,15 @@ from audit.checker.evidence import Evidence
 from audit.checker.order import HighWater
 from audit.checker.promise import Verdict, promise
 from audit.checker.reads import Read
-from audit.checker.timeline import CLOCK_RATE
+from audit.checker.timeline import CLOCK_RATE, STALENESS
 from audit.record import Request
-
-STALENESS = 5
 
 
 def _oldest_allowed(e: Evidence, read: Read) -> int:
+    sent = e.timeline.as_of(read.request, read.when)
     if read.when == "RECENT":
-        return e.order.acknowledged.before(read.request.sent - STALENESS)
-    return e.ledger.last_commit(e.order.linearized.before(read.request.sent))
+        return e.order.acknowledged.before(sent - STALENESS)
+    return e.ledger.last_commit(e.order.linearized.before(sent))
 
 
 @promise()
@@ -51,7 +50,7 @@ def lag_is_honest(e: Evidence, v: Verdict) -> None:
         if life in previous and previous[life][0].received < request.sent:
             claim, claimed = previous[life]
             lag = (min(claimed["lag_ms"], claimed["leader_lag_ms"]) + 1) / 1000 / CLOCK_RATE
-            due = e.order.acknowledged.before(claim.sent - lag)
+            due = e.order.acknowledged.before(e.timeline.as_of(claim, "RECENT") - lag)
             behind = claimed["applied_ts"] < e.order.acknowledged.before(claim.sent)
             v.expect(info["applied_ts"] >= due, "misses", due, lag, claim, request, tested=behind)
         previous[life] = request, info
@@ -65,6 +64,18 @@ def returning_node(e: Evidence, v: Verdict) -> None:
         if read.fresh and read.request.sent < started + 3:
             spoiled = any(c.node == node and 0 < started - c.at < 3 for c in changed)
             v.expect(ts >= _oldest_allowed(e, read), read, tested=spoiled)
+
+
+@promise(nodes=3)
+def thawed_reads(e: Evidence, v: Verdict) -> None:
+    """Judges the 2 s after the time in which the docs let a thawed node's LATEST be stale."""
+    for freeze in e.timeline.events("freeze"):
+        start = e.timeline.fresh_again(freeze, "LATEST")
+        for read, ts in e.served():
+            request = read.request
+            here = request.node == freeze.node and read.when == "LATEST"
+            if here and start <= request.sent < start + 2:
+                v.expect(ts >= _oldest_allowed(e, read), read, freeze)
 
 
 @promise()
@@ -93,7 +104,7 @@ def plain_reads(e: Evidence, v: Verdict) -> None:
         first = max(_oldest_allowed(e, read), e.order.earlier[request])
         first = max(first, on_connection[request.connection])
         if read.when == "LATEST":
-            first = max(first, linearized.before(request.sent))
+            first = max(first, linearized.before(e.timeline.as_of(request)))
         moments = e.ledger.moments(named, first, e.order.last(request))
         fits = [ts for ts in moments if [e.ledger.get(key, ts)[0] for key in named] == got]
         lately = any(e.ledger.changes(key, first - 10**5, first) for key in named)

@@ -102,13 +102,18 @@ def error_words(e: Evidence, v: Verdict) -> None:
         for copy in write.copies
     }
     writing = {copy for write in e.writes for copy in write.copies}
+    # `dates-are-served` judges these.
+    doubted = {read.request for read in e.reads if read.request.error == "ERR" and read.dated}
     for request in e.requests:
         word, name = request.error, request.args[0]
-        if word in (None, SILENCE, CLOSED) or request in reusing:
+        if word in (None, SILENCE, CLOSED) or request in reusing or request in doubted:
             continue
         fair = word in FAIR_WORDS or (word == "CORRUPT" and _damaged(e, request))
         if word == "UNKNOWN":
             fair = request in writing or name in ("PIN", "REPIN", "UNPIN", *SLOW_COMMANDS[1:])
+        if word == "FULL":
+            limited = e.timeline.in_force(["store-limited"], request.sent - 1, request.received)
+            fair = bool(limited) and (request in writing or name == "CHECKPOINT")
         v.expect(fair, request)
 
 
@@ -163,7 +168,13 @@ def past_reads_go_on(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def paused_writes_refused(e: Evidence, v: Verdict) -> None:
-    pauses = [p for p in e.timeline.events("pause") if p.end - p.start > PAUSE_LIMIT]
+    """A frozen node may pass writes on before it finds out, so `thawed-tokens` judges those."""
+    pauses = [
+        p
+        for p in e.timeline.events("pause")
+        if p.end - p.start > PAUSE_LIMIT
+        and not e.timeline.faults(["freeze"], p.node, p.start, p.end)
+    ]
     for write in e.writes:
         for copy in write.copies:
             if any(

@@ -34,6 +34,11 @@ def _copies(e: Evidence) -> list[Request]:
     return [copy for write in e.writes for copy in write.copies]
 
 
+def _age(e: Evidence, copy: Request) -> float:
+    """At its reply. A node that has just thawed dates a write from before the freeze."""
+    return copy.received - e.timeline.as_of(copy, "clock")
+
+
 def _pipelines(e: Evidence) -> Iterator[tuple[list[Request], bool]]:
     """The requests of each send, and whether the connection had nothing unanswered before it."""
     for _, *requests in e.connections:
@@ -74,7 +79,7 @@ def slowed_before_shed(e: Evidence, v: Verdict) -> None:
     flooded = set(_during(e, "overload", list(copies)))
     for pipeline, waits in _pipelines(e):
         for copy in filter(copies.__contains__, pipeline):
-            waited = (copy.received - copy.sent) / CLOCK_RATE
+            waited = _age(e, copy) / CLOCK_RATE
             if copy.error != "OVERLOADED":
                 v.expect(True, tested=waits and copy in flooded and waited > SHED_AFTER)
             elif waits and SHED_AFTER <= waited < GIVEN_UP_AFTER:
@@ -136,7 +141,7 @@ def shed_writes_counted(e: Evidence, v: Verdict) -> None:
         if "shed_writes" in info:
             life = e.timeline.life(request)
             own = [c for c in refused if c.received < request.sent and e.timeline.life(c) == life]
-            early = sum(c.received - c.sent < GIVEN_UP_AFTER * CLOCK_RATE for c in own)
+            early = sum(_age(e, c) < GIVEN_UP_AFTER * CLOCK_RATE for c in own)
             counted = info["shed_writes"]
             v.expect(counted >= early, f"counted {counted} of {early}", request, tested=own)
 

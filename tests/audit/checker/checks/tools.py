@@ -27,6 +27,11 @@ def verify(e: Evidence, v: Verdict) -> None:
 
 
 @promise()
+def backup_owners(e: Evidence, v: Verdict) -> None:
+    expect_examples(e, v, "owners")
+
+
+@promise()
 def exports(e: Evidence, v: Verdict) -> None:
     for export in e.timeline.events("export"):
         expected = e.ledger.rows(e.ledger.between(("PREFIX", export.prefix)), export.ts)

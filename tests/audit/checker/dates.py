@@ -1,0 +1,49 @@
+"""True dates, and the times at which the docs let the cluster be unsure of them."""
+
+import math
+from itertools import combinations
+
+from audit.checker.causes import AFTERMATH
+from audit.checker.timeline import Timeline
+
+# A date is exact to within this many seconds.
+TOLERANCE = 1
+
+
+class Dates:
+    def __init__(self, timeline: Timeline) -> None:
+        (wall,) = timeline.events("wall")
+        self._offset = float(wall.time - wall.at)
+        self._timeline = timeline
+        exits = timeline.events("exit")
+        # From the start to the end of each process whose clock was wrong.
+        self._wrong = [
+            (s.at, min((x.at for x in exits if x.node == s.node and x.at > s.at), default=math.inf))
+            for s in timeline.events("start")
+            if s.clock_error
+        ]
+        # When two were first wrong at once, which may have been most of those that were heard.
+        overlaps = (
+            later[0] for first, later in combinations(self._wrong, 2) if later[0] < first[1]
+        )
+        self.outvoted: float = min(overlaps, default=math.inf)
+
+    def time(self, ts: int) -> float:
+        """The time in the record at which that date was true."""
+        return ts / 1e6 - self._offset
+
+    def in_doubt(self, time: float) -> bool:
+        """Whether a node with a wrong clock had started alone, and was not yet outvoted."""
+        return bool(self._timeline.in_force(["clock-unsure"], time - TOLERANCE, time + TOLERANCE))
+
+    def disputed(self, time: float) -> bool:
+        """Whether a wrong clock ran at about that time, while some right ones went unheard."""
+        since, until = time - AFTERMATH, time + TOLERANCE
+        wrong = any(start <= until and since <= end for start, end in self._wrong)
+        unheard = ("stopped", "pause", "cut", "outage")
+        return wrong and bool(self._timeline.in_force(unheard, since, until))
+
+    def sure(self, ts: int, asked_at: float) -> bool:
+        """Whether the cluster had no cause to refuse that date."""
+        time = self.time(ts)
+        return asked_at < self.outvoted and not self.in_doubt(time) and not self.disputed(time)
