@@ -84,6 +84,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "behind with large values", kWriter, upload,
        plan.Range(TimeToBeginUpload).min},
       {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
+      // A node dates its tickets by its View, so one that is replaying can issue closed ones.
+      {Code::kUnavailable, "took too long", kWriter, {kDown, kCatchingUp}},
       // V6: the node must have waited for a newer checkpoint, or lost the time to try it.
       {Code::kUnavailable, "is missing", kReader, read + fetch + List{kOutdated}, kRequestTimeout},
       {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},

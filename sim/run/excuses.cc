@@ -163,6 +163,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       return add(kIngestFull);
     case Harm::kOutdated:
       return add(kOutdated);
+    case Harm::kLeftBehind:
+      return add(kCatchingUp);
     case Harm::kAsking:
       return add(kAskingPeers);
     case Harm::kHungUp:
@@ -291,7 +293,8 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   const bool short_backlog = std::ranges::any_of(plan.nodes, [](const NodeOptions& options) {
     return options.tuning.backlog_bytes < Tuning{}.backlog_bytes;
   });
-  const Spans behind = short_backlog ? setbacks + At(node, kLogFaulty) : setbacks;
+  const Spans behind =
+      setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
   // It may jump to a checkpoint, which it warms first.
   const Spans warming =

@@ -1,6 +1,15 @@
 #include "sim/run/stage.h"
 
 namespace varve::sim {
+namespace {
+
+// By default, collection waits longer than a node takes to warm a checkpoint.
+bool HasImpatientLeader(const Plan& plan) {
+  return plan.Range([](const Tuning& tuning) { return tuning.retire_patience; }).min <
+         Tuning{}.retire_patience;
+}
+
+}  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
   history.first_settings = plan.settings;
@@ -13,6 +22,9 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
+    if (branch == "tailer.slot_collected" && HasImpatientLeader(plan)) {
+      Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
+    }
     // A tiny ingest can fill and be pruned between two looks.
     if (branch == "follower.ingest_full")
       Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);

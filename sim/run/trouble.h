@@ -23,6 +23,7 @@ enum class Harm : uint8_t {
   kLinksNarrow,  // Its links carry less than clients offer.
   kIngestFull,   // Writes have outrun its checkpoints.
   kOutdated,     // No fault: some node has a newer checkpoint.
+  kLeftBehind,   // No fault: an impatient leader has collected records that it had yet to read.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
   kHungUp,       // A client closed its connections.
