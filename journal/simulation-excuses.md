@@ -66,3 +66,43 @@ Narrow links are the loosest excuse: in a seed with an overload, they excuse eve
 - That a read that takes seconds on a sound store was stuck behind paced copies. Its blocks spanned
   dozens of tiny units, which are asked of peers one by one, so that traffic is noted too.
 - That one vacancy is one failover. Back-to-back elections each need their own.
+
+## Sweeps of fresh seeds
+
+About one fresh seed in 10,000 still failed, each for a reason of its own. Some were faults of the product:
+
+| Seed | Fault | Cure |
+| --- | --- | --- |
+| 1031665 | A stale `LATEST`, though the host's clock had shown the freeze. Views hid the old lull only until the next reply. | That reply ends the lull. |
+| 1036068 | A read by age counted from the clock in a reply that had waited, so after a pause of a minute `-2s` was a minute old. | A reply that took over 5 s tells no time, nor does one from before a step. |
+| 1027654 | A freeze counted twice when the leader's clock showed it before the host's. | The host is asked first. |
+| 1107201 | `STEPDOWN` gave `NOLEADER` after a good handover. It waited for the successor's first cut, and with checkpoints stuck there is none. | It waits for any batch. |
+| 1050759 | `CHECKPOINT` on a starting node gave up as its verdict came. | Its patience runs from the verdict. |
+
+A node that starts while the log stands still cannot tell that from a freeze: both show as a stamp far past the
+log's end. Wall clocks could tell them apart, but one that is fast would hide a real freeze. So the node still
+refuses the writes that it holds, and only no longer logs or counts a freeze.
+
+In the rest, the checker lacked a mechanism:
+
+| Seed | What it did not know |
+| --- | --- |
+| 1007009, 1069111 | A frozen node drops no abandoned write, and a stopped clock lengthens held tasks and back-offs. |
+| 1020566 | A write can be passed over well before it is refused. |
+| 1023055, 1035467 | A wait for a newer checkpoint uses up the time to fetch, and a backlog's patience. |
+| 1026666 | A tiny ingest can fill and be pruned between two looks. |
+| 1117450 | A reader that joins a paced fill waits with it. |
+| 1130448 | If collection is less patient than a warming is long, a node can jump from one checkpoint to the next for a while. |
+| 487 | A node that is replaying issues tickets that may be closed already. |
+| 1063762 | A leader that has run short of room never repacks a blob that does not fit its reserve. That is now a documented limit. |
+| None | A garbled root is read again at once, but the log only after the back-off. This was found by reading the code. |
+
+## Allowances, checked again
+
+| Allowance | Result |
+| --- | --- |
+| The reserve is no garbage | It must now shrink, to twice its least size and four times the rest of the store. |
+| A fill excuses any trouble with the log | Removing it failed one seed in 40,000, where the odd fence still fitted and no leader lasted. It now holds from the first trouble with the log during the fill. |
+| `FULL` for 30 s after a fill | Kept. The docs give no time, and a rebuild waits for a job and a sweep, which faults can hold up. |
+| Reads had unlimited memory | Half of the nodes now have 1 MiB, and a read waits for room in about 1% of seeds. |
+| Ages were not checked | They are, against leaseholders' clocks. |
