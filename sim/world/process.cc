@@ -72,7 +72,10 @@ class Process::Thread : public Executor {
 
   void Fire(size_t timer, Instant when) {
     if (!process_.alive_) return;
-    if (process_.stopped_at_) return stopped_timers_.push_back({timer, when});
+    if (process_.stopped_at_) {
+      stopped_timers_.emplace_back(timer, when);
+      return;
+    }
     if (Now() < when) return Schedule(timer, when);
     ready_.push_back(std::move(timers_[timer]));
     free_timers_.push_back(timer);
