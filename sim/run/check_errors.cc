@@ -32,7 +32,7 @@ class ErrorChecker {
 
   void Check(const Operation& operation) {
     const WorldTime began = Began(operation);
-    if (!operation.error || IsVerdict(operation)) return;
+    if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
     if (operation.As<StepDownCall>() != nullptr && operation.Is(ErrorCode::kInvalid)) {
       return CheckHandover(operation);
     }
@@ -75,6 +75,16 @@ class ErrorChecker {
     WorldTime began;
     WorldTime ended = WorldTime::min();
   };
+
+  // A read whose reply could never fit in its node's buffers is refused.
+  bool IsTooLarge(const Operation& operation) const {
+    for (size_t i = 0; i < plan_.nodes.size() && operation.Is(ErrorCode::kOverloaded); ++i) {
+      if (NodeName(i) != operation.node) continue;
+      return operation.charged / ReadBudget::kCopies >
+             MemoryBudget(plan_.nodes[i].buffer_bytes).room();
+    }
+    return false;
+  }
 
   // When the request's troubles may have begun. Call it for every request, in order.
   WorldTime Began(const Operation& operation) {

@@ -23,23 +23,24 @@ auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(c
 
 // One try of a request. If it finds no memory, its turn is the start of the next.
 template <typename Call>
-auto Try(Session& session, const Call& call, const World& world, WorldTime& turn)
+auto Try(Session& session, const Call& call, const World& world, Operation& operation)
     -> decltype(Ask(session, call)) {
-  if (turn == kForever) turn = world.now();
+  if (operation.restarted == kForever) operation.restarted = world.now();
   auto answer = co_await Ask(session, call);
-  if (session.reservation().MustWait(answer)) turn = kForever;
+  if (session.reservation().MustWait(answer)) operation.restarted = kForever;
+  operation.charged = session.reservation().used();
   co_return answer;
 }
 
 template <typename Call>
-auto Transmit(Connection& to, const Call& call, const World& world, WorldTime& turn) {
+auto Transmit(Connection& to, const Call& call, const World& world, Operation& operation) {
   if constexpr (std::is_same_v<Call, CommitCall>) {
     return to.Submit(call.write->commit);
   } else if constexpr (std::is_same_v<Call, AdminCall>) {
     return to.Submit(call.command);
   } else {
     return to.Call([&](Session& session) {
-      return session.reservation().Run([&] { return Try(session, call, world, turn); });
+      return session.reservation().Run([&] { return Try(session, call, world, operation); });
     });
   }
 }
@@ -82,7 +83,7 @@ Future<const Operation*> Client::Send(Call call) {
 
 template <typename T>
 Task<> Client::Record(Operation& operation, T& call, Promise<const Operation*> done) {
-  auto answer = co_await Transmit(*connections_.back(), call, stage_.world(), operation.restarted);
+  auto answer = co_await Transmit(*connections_.back(), call, stage_.world(), operation);
   operation.answered = stage_.world().now();
   if (answer.ok()) {
     call.answer = *std::move(answer);

@@ -114,6 +114,8 @@ struct Operation {
   WorldTime connected;
   // When a read last started again, having waited for memory. kForever while it waits.
   WorldTime restarted{};
+  // The memory that its last try was charged for.
+  size_t charged = 0;
 };
 
 struct HorizonSighting {

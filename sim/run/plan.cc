@@ -41,7 +41,7 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
       Shake(random, node.cache_bytes, 1, 1 * kMiB);
       if (random.Chance(0.6)) node.disk_bytes = random.OneOf({4 * kKiB, 32 * kKiB, 256 * kKiB});
       Shake(random, node.disk_unit_bytes, 256, 16 * kKiB);
-      // With the least, large reads take turns, and none is yet too large to be served.
+      // With so little, large reads take turns, and the rare huge one is refused.
       if (random.Chance(0.5)) node.buffer_bytes = 1 * kMiB;
     }
     node.may_lead = &node == &nodes.front() || random.Chance(0.9);
