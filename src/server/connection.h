@@ -16,6 +16,8 @@ class Worker;
 class Connection final : private Stream::Handler {
  public:
   Connection(Worker& worker, Descriptor socket);
+  // The share goes before the interpreter, whose end may let in a read that needs its room.
+  ~Connection() override { share_.Set(0); }
 
   // Until the socket has been drained once, what arrives may not change the cluster (W6).
   void DistrustInput();
