@@ -45,6 +45,12 @@ def without_store(timeline: Timeline, request: Request, writes: bool) -> list[Ev
         # To a node that has just thawed, the upload began before the freeze.
         since = timeline.as_of(request, "clock")
         faults += timeline.faults(["freeze"], request.node, since, request.received)
+        faults += [
+            fault
+            for fault in without_leader(timeline, request)
+            if request.sent <= fault.at
+            and (fault.kind == "cut" or (fault.kind, fault.node) == ("pause", request.node))
+        ]
     if request.received - request.sent > STORE_PATIENCE * CLOCK_RATE:
         faults += _dead_connections(timeline, request, users)
         # A pause can use up the time that the store had, for a request that the node had taken.
