@@ -93,6 +93,7 @@ In the rest, the checker lacked a mechanism:
 | 1026666 | A tiny ingest can fill and be pruned between two looks. |
 | 1117450 | A reader that joins a paced fill waits with it. |
 | 1130448 | If collection is less patient than a warming is long, a node can jump from one checkpoint to the next for a while. |
+| 1187946 | In a full store, records and fences wait for a delete from the reserve. |
 | 487 | A node that is replaying issues tickets that may be closed already. |
 | 1063762 | A leader that has run short of room never repacks a blob that does not fit its reserve. That is now a documented limit. |
 | None | A garbled root is read again at once, but the log only after the back-off. This was found by reading the code. |

@@ -37,9 +37,11 @@ class StoreWitness::Tap : public Store {
     return witness_.Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));
   }
 
-  // No request waits for a delete, so its faults excuse nothing.
+  // Requests wait only for the deletes that give the log room, so others' faults excuse nothing.
   Future<Status> Delete(std::vector<std::string> names) override {
-    return store_->Delete(std::move(names));
+    if (names.empty() || !names.front().starts_with("reserve/"))
+      return store_->Delete(std::move(names));
+    return witness_.Follow({node_, names.front(), witness_.now()}, store_->Delete(names));
   }
 
   std::optional<Timestamp> date() const override { return store_->date(); }
