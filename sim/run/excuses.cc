@@ -262,16 +262,21 @@ void Excuses::AddLinks(const History& history) {
 // A node that has asked a peer for some bytes waits while that peer gets them.
 void Excuses::AddPeers(const Plan& plan) {
   Spans homes_busy;
+  Spans homes_frozen;
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (plan.nodes[i].disk_bytes == 0) continue;
     homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
+    homes_frozen += At(NodeName(i), kFrozen);
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     // A node that waits for a peer keeps pinging it, so its questions are never far apart.
     const CopyTuning& tuning = plan.nodes[i].copies;
     const Duration ping_gap = 2 * std::max(tuning.ping_after, tuning.ping_spacing);
     Spans& asking = At(NodeName(i), kAskingPeers);
-    asking += homes_busy & Extended(asking, ping_gap);
+    // But it sends a frozen peer only one ping, and waits that out.
+    const Duration last_ping = std::max(tuning.ping_patience, tuning.long_ping_patience);
+    asking += (homes_busy & Extended(asking, ping_gap)) +
+              (homes_frozen & Extended(asking, ping_gap + last_ping));
   }
 }
 
