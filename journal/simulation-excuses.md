@@ -107,3 +107,10 @@ In the rest, the checker lacked a mechanism:
 | `FULL` for 30 s after a fill | Kept. The docs give no time, and a rebuild waits for a job and a sweep, which faults can hold up. |
 | Reads had unlimited memory | Half of the nodes now have 1 MiB, and a read waits for room in about 1% of seeds. |
 | Ages were not checked | They are, against leaseholders' clocks. |
+
+## The first sweep of 100,000
+
+Seeds 80000195 and 80079395 failed in one way. After a power cut, the new leader's lookup asked a peer's cache that was
+frozen or cut off, and a node that is still filling its disk does not race the store. It waited for its one ping, up to 2 s
+on a new link. The checker had assumed that pings keep coming. In the second seed the lookup ended 0.5 ms after the cut did,
+which confirms the cause. The docs allow this wait, so the checker now models it.

@@ -118,7 +118,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
   }
   AddElections(history, plan);
   AddLinks(history);
-  AddPeers(plan);
+  AddPeers(history, plan);
   AddLeaders();
   for (const auto& [node, spans] : spans_) AddRecoveries(node, history, plan);
   AddQueues(history, plan);
@@ -260,23 +260,26 @@ void Excuses::AddLinks(const History& history) {
 }
 
 // A node that has asked a peer for some bytes waits while that peer gets them.
-void Excuses::AddPeers(const Plan& plan) {
+void Excuses::AddPeers(const History& history, const Plan& plan) {
   Spans homes_busy;
-  Spans homes_frozen;
+  Spans homes_silent;
+  for (const Trouble& trouble : history.troubles) {
+    if (trouble.harm == Harm::kLinkCut) homes_silent += Between(trouble.from, trouble.to);
+  }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (plan.nodes[i].disk_bytes == 0) continue;
     homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
-    homes_frozen += At(NodeName(i), kFrozen);
+    homes_silent += At(NodeName(i), kFrozen);
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     // A node that waits for a peer keeps pinging it, so its questions are never far apart.
     const CopyTuning& tuning = plan.nodes[i].copies;
     const Duration ping_gap = 2 * std::max(tuning.ping_after, tuning.ping_spacing);
     Spans& asking = At(NodeName(i), kAskingPeers);
-    // But it sends a frozen peer only one ping, and waits that out.
+    // But it sends a frozen or unreachable peer only one ping, and waits that out.
     const Duration last_ping = std::max(tuning.ping_patience, tuning.long_ping_patience);
     asking += (homes_busy & Extended(asking, ping_gap)) +
-              (homes_frozen & Extended(asking, ping_gap + last_ping));
+              (homes_silent & Extended(asking, ping_gap + last_ping));
   }
 }
 

@@ -41,7 +41,7 @@ class Excuses {
   void AddFills();
   void AddElections(const History& history, const Plan& plan);
   void AddLinks(const History& history);
-  void AddPeers(const Plan& plan);
+  void AddPeers(const History& history, const Plan& plan);
   void AddLeaders();
   void AddRecoveries(const std::string& node, const History& history, const Plan& plan);
   void AddQueues(const History& history, const Plan& plan);
