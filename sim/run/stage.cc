@@ -61,7 +61,11 @@ Task<> Stage::Watch() {
   while (history.violations.empty()) {
     int leases = 0;
     for (Machine& machine : machines) {
-      if (!machine.serving()) continue;
+      if (!machine.serving()) {
+        // A start takes longer with many roots to search. Recovery checks that it ends.
+        Note(Harm::kDown, machine.name(), 0s);
+        continue;
+      }
       Inspect(machine);
       // Only the reads that it answers can show whether it has noticed a freeze.
       const auto thawing = [&](const StoppedClock& freeze) {

@@ -1,11 +1,13 @@
 """Which clusters a backup store takes."""
 
 import itertools
+import time
 
 import pytest
 from backups import back_up, expect_refused, timestamps
 from harness import varve, wait_until
 from release_data import Release
+from rig.clocks import Clock
 
 
 @pytest.fixture
@@ -140,9 +142,17 @@ def test_unnamed_backups_refuse_a_cluster_with_nothing_to_show(release, serve):
     expect_refused(node, release / "backups", "names no cluster")
 
 
-@pytest.mark.parametrize("store", [None, "stranger", "restored-older"])
+@pytest.mark.parametrize("store", [None, "stranger"])
 def test_unnamed_backups_refuse_other_clusters(release, serve, store):
     expect_refused(serve(store and release / store), release / "backups", "names no cluster")
+
+
+def test_unnamed_backups_refuse_a_recent_restore_of_an_older_one(release, start_cluster, tmp_path):
+    """Only its history shows what it lacks, so it runs at the date when the data was made."""
+    clock = Clock(tmp_path / "clock")
+    clock.set_wall_error(release.expected["backups"][-1] / 1e6 + 60 - time.time())
+    cluster = start_cluster(nodes=0, store=release / "restored-older")
+    expect_refused(cluster.add_node(prefix=clock.prefix), release / "backups", "names no cluster")
 
 
 def test_backups_that_a_stranger_has_already_joined_are_not_pushed_out(release, serve):
