@@ -114,3 +114,8 @@ Seeds 80000195 and 80079395 failed in one way. After a power cut, the new leader
 frozen or cut off, and a node that is still filling its disk does not race the store. It waited for its one ping, up to 2 s
 on a new link. The checker had assumed that pings keep coming. In the second seed the lookup ended 0.5 ms after the cut did,
 which confirms the cause. The docs allow this wait, so the checker now models it.
+
+The second 100,000 had two more, both in the record of faults. In 81049842 a node counted as started while it still
+searched 180 roots on a slow store. 81086769 looked far worse, a stale `LATEST` on a follower. Its leader had been frozen
+with no host clock, which the guarantees except, but an earlier freeze of the same node had ended the second one early, and
+the record did not show that thaw.

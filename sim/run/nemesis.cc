@@ -77,9 +77,15 @@ Task<> Nemesis::Freeze(Machine& victim, Duration length) {
   stage_.Note(Harm::kFrozen, victim.name(), length);
   process.Pause();
   co_await Sleep(length);
+  Thaw(process);
+}
+
+// It also ends any other freeze of that process.
+void Nemesis::Thaw(Process& process) {
   process.Resume();
   for (StoppedClock& freeze : stage_.history.stopped_clocks) {
-    if (freeze.node == victim.name()) freeze.thawed = std::min(freeze.thawed, stage_.world().now());
+    if (freeze.node == process.name())
+      freeze.thawed = std::min(freeze.thawed, stage_.world().now());
   }
 }
 
@@ -103,7 +109,7 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   }
   process.PauseWithClock();
   co_await Sleep(length);
-  process.Resume();
+  Thaw(process);
 }
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,
