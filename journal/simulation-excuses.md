@@ -119,3 +119,8 @@ The second 100,000 had two more, both in the record of faults. In 81049842 a nod
 searched 180 roots on a slow store. 81086769 looked far worse, a stale `LATEST` on a follower. Its leader had been frozen
 with no host clock, which the guarantees except, but an earlier freeze of the same node had ended the second one early, and
 the record did not show that thaw.
+
+In the third, 82055547 had a write refused as late after only 1.5 s. Its node had been paused for 1.4 s, and then read a reply
+that had waited as long, so it set the deadline by a clock that was 1.4 s behind. The refusal is safe, and the checker now
+lets a pause count twice. The node could keep its older, better estimate instead, but one that runs ahead would lengthen
+deadlines, so that needs an allowance for drift first.

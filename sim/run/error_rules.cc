@@ -70,8 +70,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, passed},
       // The deadline rests on the node's last news of the leader's clock, which may have been slow.
-      {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout, kJudgeTimeout},
-      {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout, kJudgeTimeout},
+      // So one pause can count twice: it uses up the write's time, and it delays that news.
+      {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout / 2, kJudgeTimeout},
+      {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout / 2, kJudgeTimeout},
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       // A wait for a newer checkpoint can leave no time to read from it.
