@@ -59,3 +59,9 @@ commands' own handlers.
 
 `fuzz` is a preset of its own, because coverage counters in the `asan` objects would be paid for by
 every test that uses them.
+
+## An announcement of many units
+
+`cache_requests` ran out of memory on a peer's announcement of a table of 134 MB. The queue of copies was bounded in bytes,
+which at the target's units of 32 bytes allowed millions of entries. Real units are 1 MiB, so no node was at risk. The
+queue now also takes at most 1,024 units from one announcement.

@@ -186,6 +186,9 @@ void UnitTier::PrefetchNew(ObjectId table, uint64_t size) {
   // A node that is far behind leaves the table until its pickup asks for it. That also bounds how
   // much a peer's announcements can queue here.
   if (size > tuning_.announced_bytes || copier_.backlog_bytes() > tuning_.announced_bytes) return;
+  // Each unit takes memory in the queue, however small units are.
+  constexpr uint64_t kMostUnits = 1024;
+  if (size / table_unit_bytes_ > kMostUnits) return;
   copier_.Add(UnitsToKeep({{ObjectKind::kTable, table, size, 0, size}}), Copier::Need::kAnnounced);
 }
 
