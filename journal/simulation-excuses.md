@@ -124,3 +124,8 @@ In the third, 82055547 had a write refused as late after only 1.5 s. Its node ha
 that had waited as long, so it set the deadline by a clock that was 1.4 s behind. The refusal is safe, and the checker now
 lets a pause count twice. The node could keep its older, better estimate instead, but one that runs ahead would lengthen
 deadlines, so that needs an allowance for drift first.
+
+Also in the third, 82082098 took a frozen leader's clock for the cluster's, and so missed its successor's step. The fourth
+found a fault in the product, in 83001162 and 83046917: a follower never became current, and one never recovered. A full queue
+of probes forgets its newest entry, and where the tuning allowed only one, that was also the oldest, so no late reply ever
+counted. The defaults of 16 and 256 never reach it. The oldest entry now always stays.

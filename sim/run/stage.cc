@@ -74,8 +74,9 @@ Task<> Stage::Watch() {
       };
       const Instant now = machine.process().Now();
       if (machine.view()->freshness.lease_until <= now) continue;
+      if (std::ranges::any_of(history.stopped_clocks, thawing)) continue;
       history.clocks.push_back({world().now(), machine.view()->EstimateTime(now).ts});
-      if (std::ranges::none_of(history.stopped_clocks, thawing)) ++leases;
+      ++leases;
     }
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());

@@ -11,6 +11,13 @@ namespace {
 
 Counter probes_sent("probes_sent", "Probes that this node has sent to a leader");
 
+// Makes room in a full queue by forgetting its newest entry. The oldest always stays, or a node
+// whose replies come late would never live to use one.
+template <typename T>
+void MakeRoom(std::deque<T>& queue, size_t most) {
+  if (queue.size() >= std::max<size_t>(most, 2)) queue.pop_back();
+}
+
 }  // namespace
 
 Instant Prober::Due(bool awaits_relay) const {
@@ -21,7 +28,7 @@ Instant Prober::Due(bool awaits_relay) const {
     due = std::min(due, std::max(probed_at_ + tuning_.verdict_interval, lull_overdue));
   }
   const Instant arrived = node_.shared.probe_demand.newest();
-  if (arrived == kLongAgo || unanswered_.size() == tuning_.most_unanswered) return due;
+  if (arrived == kLongAgo || unanswered_.size() >= tuning_.most_unanswered) return due;
 
   const Duration spacing =
       unanswered_.empty() ? spacing_ : std::max(spacing_, tuning_.overlap_spacing);
@@ -37,7 +44,7 @@ Probe Prober::Next() {
   const bool for_read = demand.newest() != kLongAgo;
   probed_at_ = Now();
   demand.OnProbeSent(probed_at_);
-  if (unanswered_.size() == tuning_.most_unanswered) unanswered_.pop_back();
+  MakeRoom(unanswered_, tuning_.most_unanswered);
   forwarded_ = node_.forwarder.gate().link_window().sent();
   unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
@@ -75,9 +82,9 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (sent_at > freezes.noticed_at()) {
     leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   }
-  if (uncredited_.size() == tuning_.most_uncredited) uncredited_.pop_back();
+  MakeRoom(uncredited_, tuning_.most_uncredited);
   uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
-  if (marks_.size() == tuning_.most_uncredited) marks_.pop_back();
+  MakeRoom(marks_, tuning_.most_uncredited);
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
   Freshness& freshness = node_.replica.freshness();
