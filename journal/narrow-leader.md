@@ -73,3 +73,9 @@ Counting full time once would give about 1,130 rows, and ten times about 960.
 - **That pacing could not hurt a link that is narrow inwards.** After a stall the queue now grows gradually, the lesser of two
   trips' times lagged behind it, and late writes took the link: 94 commits in a second, of 280. After a miss, the time to
   allow is now twice the last trip's.
+
+## On the main job
+
+With 5 million rows and 65 s, run in turn with the first release three times each, the whole benchmark took 2,089 to 2,133 CPU
+seconds against 2,124 to 2,196. That is all of this release's changes together. A follower's lag had peaks of 29 to 44 ms in single
+seconds, which the first release's runs did not show. The cause was not traced.

@@ -129,3 +129,10 @@ Also in the third, 82082098 took a frozen leader's clock for the cluster's, and 
 found a fault in the product, in 83001162 and 83046917: a follower never became current, and one never recovered. A full queue
 of probes forgets its newest entry, and where the tuning allowed only one, that was also the oldest, so no late reply ever
 counted. The defaults of 16 and 256 never reach it. The oldest entry now always stays.
+
+The fifth had two gaps in the checker. In 84076545 it inferred the horizon from a `DIGEST LATEST` on a leader that had just
+thawed, as if that read had been fresh; the real horizon was 1.8 s lower. In 84040315, with one record of 88 bytes in flight,
+the parts of a batch were further apart than a create takes. Allowing a lull for each part excuses it, but we did not trace that.
+
+So each of five sweeps of 100,000 had two failures. Eight were gaps in the checker, two were one fault in the product, and none
+was a wrong answer. A checker that explains every error has a long tail, and a clean sweep does not show that it has ended.

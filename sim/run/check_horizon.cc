@@ -52,7 +52,8 @@ void CheckPinList(History& history, const Operation& listing,
 }
 
 // The timestamp that a TOOOLD answer says is below the horizon.
-std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Truth& truth) {
+std::optional<Timestamp> RefusedTimestamp(const History& history, const Operation& operation,
+                                          const Truth& truth) {
   if (const auto* call = operation.As<CommitCall>()) {
     std::optional<Timestamp> oldest = call->write->commit.read_at;
     for (const Op& op : call->write->commit.ops) {
@@ -66,7 +67,8 @@ std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Trut
   if (when.kind == When::Kind::kAt) return when.ts;
   // A digest is a scan, so it can outlast the retention.
   if (operation.As<HashCall>() == nullptr) return std::nullopt;
-  return truth.Floor(operation.sent - (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
+  return truth.Floor(history.FreshAsOf(operation) -
+                     (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
 }
 
 // The shortest retention that may have been in force at any moment of the span.
@@ -102,7 +104,7 @@ void CheckHorizon(History& history, const Truth& truth) {
       changes.push_back(&operation);
     }
     if (!operation.Is(ErrorCode::kTooOld)) continue;
-    const std::optional<Timestamp> refused = RefusedTimestamp(operation, truth);
+    const std::optional<Timestamp> refused = RefusedTimestamp(history, operation, truth);
     history.Expect(refused.has_value(), operation, "only a request for the past can be too old");
     if (refused) history.horizons.push_back({operation.answered, *refused + 1us});
   }

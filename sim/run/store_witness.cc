@@ -114,8 +114,10 @@ void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
         sent_[{position->epoch.nonce, position->slot}];
   }
   if (const auto* part = std::get_if<BatchPart>(&record->body); part != nullptr && !part->last) {
+    // The next part may wait for this one's confirmation, and so for the end of a lull.
+    const Duration lull = plan_.Range([](const Tuning& tuning) { return tuning.lull; }).max;
     history_.troubles.push_back(
-        {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency});
+        {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency + lull});
   }
 }
 
