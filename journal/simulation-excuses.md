@@ -136,3 +136,15 @@ the parts of a batch were further apart than a create takes. Allowing a lull for
 
 So each of five sweeps of 100,000 had two failures. Eight were gaps in the checker, two were one fault in the product, and none
 was a wrong answer. A checker that explains every error has a long tail, and a clean sweep does not show that it has ended.
+
+## Still open
+
+The sixth sweep, from seed 85,000,000, had four failures that are not yet diagnosed. They are not in `failed-seeds.txt`, which
+holds only seeds that pass.
+
+| Seed | Failure |
+| --- | --- |
+| 85044910 | A read by age was about 5.3 s older than asked, where the check allows 5. It may be a wrong answer. |
+| 85036835 | `CORRUPT` for a table's block, with no garbled read in force |
+| 85062536 | `LAGGING` after 3.5 s, with trouble for only part of that time |
+| 85069313 | Writes refused for a long pause, behind a batch in many records |
