@@ -116,7 +116,8 @@ void Search::Take(const RowView& row) {
 // A copy touches no count that other threads use, and keeps no other rows in memory.
 void Search::CopyRow() {
   if (const std::optional<RowView> row = std::exchange(row_, std::nullopt)) {
-    outcome_.emplace(Version{row->ts, row->kind, Bytes::Copy(row->payload)});
+    Bytes payload = buffer_ != nullptr ? buffer_->Copy(row->payload) : Bytes::Copy(row->payload);
+    outcome_.emplace(Version{row->ts, row->kind, std::move(payload)});
   }
 }
 

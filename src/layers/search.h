@@ -6,6 +6,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "cache/memory/memory_cache.h"
+#include "layers/row_buffer.h"
 #include "layers/view.h"
 #include "table/lookup.h"
 
@@ -20,8 +21,10 @@ class Search {
   using Group = boost::container::static_vector<Search*, kGroupSize>;
   using Outcome = Result<std::optional<Version>>;
 
-  Search(const View& view, Space space, std::string_view key, Timestamp at)
-      : view_(view), space_(space), lookup_(key, at) {}
+  // The row that it finds is copied through `buffer`, if there is one.
+  Search(const View& view, Space space, std::string_view key, Timestamp at,
+         RowBuffer* buffer = nullptr)
+      : view_(view), space_(space), lookup_(key, at), buffer_(buffer) {}
 
   // Takes one node's searches as far as memory allows. They go in step, and each prefetches what
   // it needs next while the others work.
@@ -48,6 +51,7 @@ class Search {
   const View& view_;
   Space space_;
   Lookup lookup_;
+  RowBuffer* buffer_;
   bool begun_ = false;
   bool stopped_ = false;  // The wanted block is not in memory.
   size_t next_run_ = 0;
