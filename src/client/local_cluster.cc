@@ -117,6 +117,7 @@ Status LocalCluster::Init() const {
                        Quoted((options_.directory / name(node)).native()), error.message());
     }
   }
+  if (options_.floor) return kOk;
   std::vector<std::string> arguments = {"init", "--if-needed", "--store=" + store_url()};
   std::ranges::copy(options_.init_arguments, std::back_inserter(arguments));
   const std::filesystem::path log = options_.directory / "init.log";
@@ -128,10 +129,12 @@ Status LocalCluster::Init() const {
 Status LocalCluster::Launch(size_t node) {
   // Otherwise another cluster on this port could answer for a node that is about to fail.
   RETURN_IF_ERROR(Listener::Open(addresses_[node]));
-  std::vector<std::string> arguments = {
-      "serve", "--store=" + store_url(), "--name=" + name(node),
-      "--listen=" + addresses_[node].ToString(),
-      "--cache-dir=" + (options_.directory / name(node) / "cache").native()};
+  std::vector<std::string> arguments = {options_.floor ? "floor" : "serve", "--name=" + name(node),
+                                        "--listen=" + addresses_[node].ToString()};
+  if (!options_.floor) {
+    arguments.push_back("--store=" + store_url());
+    arguments.push_back("--cache-dir=" + (options_.directory / name(node) / "cache").native());
+  }
   std::ranges::copy(options_.serve_arguments, std::back_inserter(arguments));
   ASSIGN_OR_RETURN(processes_[node],
                    ChildProcess::Start(options_.program, arguments, log_file(node)));

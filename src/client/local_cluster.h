@@ -29,6 +29,8 @@ struct LocalClusterOptions {
   // How to reach nodes that `serve_arguments` gave a password or a certificate.
   std::string password;
   TlsContextPtr tls;
+  // Runs `varve floor` in place of `varve serve`, with no store.
+  bool floor = false;
   std::filesystem::path program = "/proc/self/exe";
 };
 
