@@ -44,9 +44,8 @@ void Append(std::string& out, const Format& format, const Args&... args) {
   out.append(text.data(), fmt::format_to(text.data(), format, args...));
 }
 
-void AppendShipment(std::string& out, SplitMix& random) {
+void AppendShipment(std::string& out, size_t size, SplitMix& random) {
   constexpr size_t kRoomForEvent = 110;
-  const auto size = static_cast<size_t>(200 + (1001 * std::pow(random.Fraction(), 1.5)));
   out.reserve(size + kRoomForEvent);
   Append(out, FMT_COMPILE(R"("status":"{}","from":"{}","to":"{}","customer":{},"weight_kg":{},)"),
          Pick(kStatuses, random), Pick(kPorts, random), Pick(kPorts, random),
@@ -64,13 +63,7 @@ void AppendShipment(std::string& out, SplitMix& random) {
   out += "\"}";
 }
 
-// Sizes follow a power law, whose exponent makes their mean 75 KB.
-void AppendDocument(std::string& out, SplitMix& random) {
-  constexpr double kSmallest = 4'000;
-  constexpr double kLargest = 1'000'000;
-  constexpr double kExponent = 0.425;
-  const double tail = 1 - (random.Fraction() * (1 - std::pow(kSmallest / kLargest, kExponent)));
-  const auto size = static_cast<size_t>(kSmallest * std::pow(tail, -1 / kExponent));
+void AppendDocument(std::string& out, size_t size, SplitMix& random) {
   size_t filled = out.size();
   out.resize(size + sizeof(uint64_t));
   for (; filled < size; filled += sizeof(uint64_t)) {
@@ -101,14 +94,25 @@ uint64_t Dataset::Seal(uint64_t key, std::string_view value) const {
          SplitMix(seed_ ^ SplitMix((2 * key) + (documents() ? 1 : 0)).Next()).Next();
 }
 
+size_t Dataset::ValueBytes(double fraction) const {
+  if (!documents()) return static_cast<size_t>(200 + (1001 * std::pow(fraction, 1.5)));
+  // A power law, whose exponent makes the mean 75 KB.
+  constexpr double kSmallest = 4'000;
+  constexpr double kLargest = 1'000'000;
+  constexpr double kExponent = 0.425;
+  const double tail = 1 - (fraction * (1 - std::pow(kSmallest / kLargest, kExponent)));
+  return static_cast<size_t>(kSmallest * std::pow(tail, -1 / kExponent));
+}
+
 std::string Dataset::Value(uint64_t key, WriteId write) const {
   std::string value;
   Append(value, FMT_COMPILE("{}{:016x}{}{},"), kBeforeSeal, 0, kBeforeWrite, write);
   SplitMix random(Seal(key, value));
+  const size_t size = ValueBytes(random.Fraction());
   if (documents()) {
-    AppendDocument(value, random);
+    AppendDocument(value, size, random);
   } else {
-    AppendShipment(value, random);
+    AppendShipment(value, size, random);
   }
   fmt::format_to(&value[kBeforeSeal.size()], FMT_COMPILE("{:016x}"), Seal(key, value));
   return value;

@@ -33,6 +33,8 @@ class Dataset {
   // Nothing if `key` is not one of this dataset's.
   std::optional<uint64_t> Number(std::string_view key) const;
 
+  // The size that this `fraction` of all values is under.
+  size_t ValueBytes(double fraction) const;
   std::string Value(uint64_t key, WriteId write) const;
   // The write whose value for `key` this is, or nothing if any byte of it is wrong.
   std::optional<WriteId> Identify(uint64_t key, std::string_view value) const;

@@ -12,6 +12,11 @@ namespace varve::bench {
 // What the answers so far have shown, over all keys. Any thread may use it.
 class Evidence {
  public:
+  // The floor's answers mean nothing, so none of them is wrong.
+  explicit Evidence(bool floor = false) : floor_(floor) {}
+
+  bool floor() const { return floor_; }
+
   // The newest commit known to have happened. A LATEST read that is sent now must see it.
   Timestamp acknowledged() const { return acknowledged_; }
   // The newest timestamp committed or read at. A write that is sent now must commit above it.
@@ -28,6 +33,7 @@ class Evidence {
   void NoteDoubt() { doubt_ = true; }
 
   void NoteWrong(std::string how) {
+    if (floor_) return;
     const std::scoped_lock lock(mutex_);
     if (++wrong_answers_ <= kExamples) examples_.push_back(std::move(how));
   }
@@ -47,6 +53,7 @@ class Evidence {
     }
   }
 
+  const bool floor_;
   std::atomic<Timestamp> acknowledged_;
   std::atomic<Timestamp> closed_;
   std::atomic<bool> doubt_ = false;

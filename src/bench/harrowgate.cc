@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ctime>
 #include <numeric>
 
 #include "base/quantities.h"
 #include "bench/fault.h"
+#include "bench/floor.h"
 #include "bench/late_writes.h"
 #include "bench/sweeps.h"
 #include "bench/traffic.h"
@@ -38,12 +38,17 @@ Task<Result<Duration>> FetchSetting(client::Client& client, std::string name) {
 }
 
 // Learns the cluster's id, so that no other cluster's answers are judged, and which node to spare.
-Task<Status> Survey(Target& target, bool avoid_leader) {
+Task<Status> Survey(Target& target, const Scenario& scenario) {
   client::Client client = ClientOf(target, 0);
   CO_RETURN_IF_ERROR(co_await client.Call({"NOW"}));  // Waits for a leader.
   CO_ASSIGN_OR_RETURN(const client::Info first, co_await FetchInfo(client.connection()));
   target.credentials.cluster_id = first.Text("varve_cluster_id");
-  for (size_t node = 0; avoid_leader && node < target.addresses.size(); ++node) {
+  if (scenario.floor && target.credentials.cluster_id != kFloorId) {
+    co_return MakeError(ErrorCode::kInvalid, "{} is a real node, and --floor needs `varve floor`",
+                        client.connection().address());
+  }
+  if (scenario.floor && scenario.avoid_leader) target.spared = 0;
+  for (size_t node = 0; scenario.avoid_leader && node < target.addresses.size(); ++node) {
     client::Connection connection(target.addresses[node], target.credentials);
     CO_ASSIGN_OR_RETURN(const client::Info info, co_await FetchInfo(connection));
     if (info.Text("varve_name") == first.Text("varve_leader")) target.spared = node;
@@ -79,6 +84,7 @@ class Run {
       : results_{.scenario = scenario},
         target_(std::move(target)),
         narrator_(narrator),
+        evidence_(scenario.floor),
         rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share, evidence_),
         documents_({Dataset::Kind::kDocuments, scenario.documents, scenario.seed}, scenario.share,
                    evidence_),
@@ -96,6 +102,7 @@ class Run {
 
  private:
   const Scenario& scenario() const { return results_.scenario; }
+  Task<Status> PrepareFloor();
   void AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
                   std::vector<Crew::Job>& jobs);
   Task<Status> Drive(Ledger& ledger, Traffic::Options options);
@@ -104,6 +111,7 @@ class Run {
   Task<> ShowEachSecond(const Monitor& monitor);
   // Adds what the threads have measured to the results, and gives all of it together.
   Tally Collect();
+  Task<> CheckFinalState();
   void NoteBreakdown(std::string_view step, const Error& error);
 
   Results results_;
@@ -113,6 +121,7 @@ class Run {
   Ledger rows_;
   Ledger documents_;
   Timestamp loaded_;
+  std::optional<client::Connection> meeting_;  // Tells a floor server that this driver is there.
   Schedule schedule_;
   TallyBox box_;
   std::deque<std::vector<ScanRecord>> scans_;  // By dispatcher.
@@ -122,7 +131,8 @@ class Run {
 };
 
 Task<Status> Run::Prepare() {
-  CO_RETURN_IF_ERROR(co_await Survey(target_, scenario().avoid_leader));
+  CO_RETURN_IF_ERROR(co_await Survey(target_, scenario()));
+  if (scenario().floor) co_return co_await PrepareFloor();
   client::Client client = ClientOf(target_, 0);
   CO_ASSIGN_OR_RETURN(results_.retention, co_await FetchSetting(client, "retention"));
   CO_ASSIGN_OR_RETURN(results_.checkpoint_interval,
@@ -148,6 +158,18 @@ Task<Status> Run::Prepare() {
   co_return kOk;
 }
 
+Task<Status> Run::PrepareFloor() {
+  loaded_ = Executor::Current().WallTime();
+  for (Ledger* ledger : {&rows_, &documents_}) {
+    for (uint64_t batch = 0; batch * ledger->batch_keys() < ledger->own_keys(); ++batch) {
+      ledger->NoteLoaded(batch, loaded_);
+    }
+  }
+  if (scenario().share.count > 1) narrator_.Say("Waiting for the other drivers.");
+  meeting_.emplace(target_.addresses.front(), target_.credentials);
+  co_return co_await MeetAtFloor(*meeting_, scenario().share.count);
+}
+
 Task<> Run::Offer(std::function<Task<>()> alongside) {
   schedule_.start = Now() + kTimeToConnect;
   schedule_.measured_from = schedule_.start + scenario().warm_up;
@@ -168,13 +190,12 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
   TaskScope scope;
   scope.Spawn(ShowEachSecond(monitor));
   if (alongside) scope.Spawn(alongside());
-  const std::clock_t cpu_before = std::clock();
+  const Future<HostUsage> host = Start(scope, WatchHost(schedule_));
   const Future<Status> offered = Start(scope, crew_.Run(std::move(jobs)));
   if (scenario().fault != Fault::kNone) co_await StrikeLater(monitor);
   std::ignore = co_await offered;
   co_await SleepUntil(schedule_.end + 100ms);  // For the last line.
-  results_.generator_cores = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC /
-                             ((Now() - schedule_.start) / 1.0s);
+  results_.host = co_await host;
   results_.nodes = monitor.nodes();
   Collect();
 }
@@ -265,7 +286,7 @@ void Run::NoteBreakdown(std::string_view step, const Error& error) {
   results_.breakdowns.push_back(fmt::format("{} failed: {}", step, error));
 }
 
-Task<Results> Run::Finish() {
+Task<> Run::CheckFinalState() {
   client::Client client = ClientOf(target_, scenario().share.index);
   // If this fails, the next run only waits longer.
   std::ignore = co_await MarkStopped(client, scenario(), evidence_.doubt());
@@ -274,6 +295,10 @@ Task<Results> Run::Finish() {
     if (!audited.ok()) NoteBreakdown("the final check", audited.error());
     results_.answers_checked += ledger->claims_judged();
   }
+}
+
+Task<Results> Run::Finish() {
+  if (!scenario().floor) co_await CheckFinalState();
   for (size_t node = 0; target_.own != nullptr && node < target_.addresses.size(); ++node) {
     const Status alive = target_.own->CheckAlive(node);
     if (!alive.ok()) results_.breakdowns.push_back(alive.error().message);
@@ -299,6 +324,9 @@ Status Validate(const Scenario& scenario, bool own_cluster) {
        "--scan-rows must be from 1 to --rows"},
       {scenario.length < 1s, "--length must be at least 1s"},
       {scenario.fault_at >= scenario.length, "--fault-at must be within --length"},
+      {scenario.floor &&
+           (scenario.fault == Fault::kKillLeader || scenario.fault == Fault::kStepDown),
+       "--floor has no leader for that --fault"},
       {scenario.fault != Fault::kNone && scenario.fault != Fault::kStepDown && !own_cluster,
        "only a cluster that the benchmark starts can be killed or paused: leave out --node"},
   };

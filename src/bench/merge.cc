@@ -139,12 +139,13 @@ Result<Results> Merge(std::vector<Results> drivers) {
                        all.scenario.share.count);
     }
     Results& driver = drivers[index];
-    if (driver.scenario.RunName() != all.scenario.RunName()) {
+    if (driver.scenario.RunName() != all.scenario.RunName() ||
+        driver.scenario.floor != all.scenario.floor) {
       return MakeError(ErrorCode::kInvalid, "drivers 0 and {} report different runs", index);
     }
     AddWaits(all, driver);
     all.load_took = std::max(all.load_took, driver.load_took);
-    all.generator_cores += driver.generator_cores;
+    all.host.Merge(driver.host);
     all.answers_checked += driver.answers_checked;
     all.wrong_answers += driver.wrong_answers;
     std::ranges::copy(driver.scans, std::back_inserter(all.scans));

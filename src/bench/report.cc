@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/quantities.h"
 
@@ -17,6 +18,11 @@ constexpr double kLeastCommitShare = 0.9;
 constexpr Duration kSendDelayLimit = kWorstSecondLimit;
 
 double Ms(Duration duration) { return duration / 1.0ms; }
+
+// Zero if there is nothing to divide by.
+double Ratio(auto part, uint64_t whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
 
 double PerSecond(const Results& results, uint64_t count) {
   return std::round(static_cast<double>(count) / (results.scenario.length / 1.0s));
@@ -70,6 +76,46 @@ void AddSeconds(const Results& results, Json& summary) {
   summary["worst_second"] = worst;
   summary["worst_second_on_a_node"] = worst_on_node;
   summary["read_p99_ms_by_second"] = series;
+}
+
+void AddSecondsWithinLimit(const Results& results, Json& summary) {
+  const double limit_ms = Ms(kWorstSecondLimit + results.scenario.network_round_trip);
+  const std::vector<double> p99s = summary["read_p99_ms_by_second"];
+  const auto within = std::ranges::count_if(p99s, [&](double p99) { return p99 <= limit_ms; });
+  summary["seconds_within_limit"] = {{"limit_ms", limit_ms},
+                                     {"count", within},
+                                     {"of", p99s.size()},
+                                     {"share", Ratio(within, p99s.size())}};
+}
+
+void AddStolenTime(const Results& results, Json& summary) {
+  const std::vector<double>& cores = results.host.stolen_cores;
+  summary["stolen_cores"] = {{"mean", Ratio(std::reduce(cores.begin(), cores.end()), cores.size())},
+                             {"most", cores.empty() ? 0 : std::ranges::max(cores)},
+                             {"by_second", cores}};
+}
+
+// A scan's pages are not counted as requests, but their CPU time is counted.
+void AddCosts(const Results& results, Json& summary) {
+  const double seconds = results.scenario.length / 1.0s;
+  double node_cores = 0;
+  double follower_cores = 0;
+  uint64_t follower_requests = 0;
+  for (size_t node = 0; node < results.nodes.size(); ++node) {
+    const Json& described = summary["nodes"][node];
+    const uint64_t requests = results.total.Waits(node, kAllKinds).count();
+    node_cores += described["cores"].get<double>();
+    if (described["role"] != "follower" || requests == 0) continue;
+    follower_cores += described["cores"].get<double>();
+    follower_requests += requests;
+  }
+  summary["node_cores"] = node_cores;
+  summary["follower_us_per_request"] = Ratio(1e6 * follower_cores * seconds, follower_requests);
+  const double cores = results.host.generator_cores;
+  summary["generator"] = {
+      {"cores", cores},
+      {"us_per_request", Ratio(1e6 * cores * seconds, results.total.Waits(kAllKinds).count())},
+      {"send_delay_p99_ms", results.total.send_delay.PercentileMs(0.99)}};
 }
 
 // A flush and each step of compaction end in a pickup.
@@ -205,8 +251,10 @@ void AddCounts(const Results& results, Json& summary) {
 
 std::vector<std::string> WhyVoid(const Json& summary) {
   std::vector<std::string> reasons;
-  if (summary["pickups"] == 0) reasons.emplace_back("a node picked up no checkpoint");
-  if (summary["pruned_bytes"] == 0) reasons.emplace_back("nothing was pruned");
+  if (summary["floor"] == false) {
+    if (summary["pickups"] == 0) reasons.emplace_back("a node picked up no checkpoint");
+    if (summary["pruned_bytes"] == 0) reasons.emplace_back("nothing was pruned");
+  }
   const double delay = summary["generator"]["send_delay_p99_ms"];
   if (delay > Ms(kSendDelayLimit)) {
     reasons.push_back(fmt::format("the generator fell behind: 1% of requests left over {} ms late",
@@ -280,6 +328,7 @@ void Results::Add(const Tallies& tallies) {
 Json Summarize(const Results& results) {
   Json summary = {{"verdict", nullptr},
                   {"reasons", nullptr},
+                  {"floor", results.scenario.floor},
                   {"wrong_answers", results.wrong_answers},
                   {"wrong_examples", results.wrong_examples},
                   {"answers_checked", results.answers_checked},
@@ -296,10 +345,11 @@ Json Summarize(const Results& results) {
   AddCounts(results, summary);
   AddNodes(results, summary);
   AddSeconds(results, summary);
+  AddSecondsWithinLimit(results, summary);
+  AddStolenTime(results, summary);
   AddPickupSeconds(results, summary);
   AddStalls(results, summary);
-  summary["generator"] = {{"cores", results.generator_cores},
-                          {"send_delay_p99_ms", results.total.send_delay.PercentileMs(0.99)}};
+  AddCosts(results, summary);
   AddVerdict(results, summary);
   return summary;
 }

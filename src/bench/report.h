@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/dispatcher.h"
+#include "bench/host_usage.h"
 #include "bench/monitor.h"
 
 namespace varve::bench {
@@ -49,7 +50,7 @@ struct Results {
   std::vector<NodeRecord> nodes;
   std::vector<ScanRecord> scans;
   std::optional<size_t> struck_node;
-  double generator_cores = 0;
+  HostUsage host;
 
   uint64_t answers_checked = 0;
   uint64_t wrong_answers = 0;

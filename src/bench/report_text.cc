@@ -16,6 +16,9 @@ std::string Size(const Json& bytes) { return FormatSize(bytes.get<uint64_t>()); 
 std::string Wait(const Json& ms) { return FormatWait(ms.get<double>()); }
 std::string Text(const Json& text) { return text.get<std::string>(); }
 
+double Real(const Json& number) { return number.get<double>(); }
+bool IsFloor(const Json& summary) { return summary["floor"].get<bool>(); }
+
 std::string WithUnit(const Json& ms) {
   return std::isinf(ms.get<double>()) ? "a failure" : Wait(ms) + " ms";
 }
@@ -56,15 +59,33 @@ std::string WorstSeconds(const Json& summary) {
   const Json& all = summary["worst_second"];
   const Json& one = summary["worst_second_on_a_node"];
   if (all["second"] == 0) return "";
+  std::string median = WithUnit(summary["other_seconds"]["median_p99_ms"]);
+  if (!IsFloor(summary)) {
+    median = fmt::format("{} with a pickup and {} without",
+                         WithUnit(summary["pickup_seconds"]["median_p99_ms"]), median);
+  }
   return Line("Worst second", fmt::format("the reads' p99 was {} in second {} (the generator's own "
                                           "delay: {})",
                                           WithUnit(all["p99_ms"]), Count(all["second"]),
                                           WithUnit(all["send_delay_p99_ms"]))) +
          Line("", fmt::format("on one node, {} in second {} on {}", WithUnit(one["p99_ms"]),
                               Count(one["second"]), Text(one["node"]))) +
-         Line("", fmt::format("in the median second, {} with a pickup and {} without",
-                              WithUnit(summary["pickup_seconds"]["median_p99_ms"]),
-                              WithUnit(summary["other_seconds"]["median_p99_ms"])));
+         Line("", "in the median second, " + median);
+}
+
+std::string Seconds(const Json& summary) {
+  const Json& within = summary["seconds_within_limit"];
+  const Json& stolen = summary["stolen_cores"];
+  const size_t worst = summary["worst_second"]["second"];
+  std::string text = fmt::format("the host took {:.2f} cores, and at most {:.2f} in a second",
+                                 Real(stolen["mean"]), Real(stolen["most"]));
+  if (worst > 0 && worst <= stolen["by_second"].size()) {
+    text += fmt::format("; {:.2f} in the worst second", Real(stolen["by_second"][worst - 1]));
+  }
+  return Line("Seconds", fmt::format("in {} of {} ({:.1f}%), the reads' p99 was within {} ms",
+                                     Count(within["count"]), Count(within["of"]),
+                                     100 * Real(within["share"]), Real(within["limit_ms"]))) +
+         Line("Stolen time", text);
 }
 
 std::string Scans(const Json& summary) {
@@ -96,8 +117,11 @@ std::string Work(const Json& summary) {
          Line("Documents", fmt::format("{} read and {} written a second",
                                        Size(summary["document_bytes_read_per_s"]),
                                        Size(summary["document_bytes_written_per_s"]))) +
-         Scans(summary) +
-         Line("Pickups",
+         Scans(summary);
+}
+
+std::string Upkeep(const Json& summary) {
+  return Line("Pickups",
               fmt::format("at least {} on each node; {} pruned; the horizon moved {:.0f} s",
                           Count(summary["pickups"]), Size(summary["pruned_bytes"]),
                           summary["horizon_moved_s"].get<double>())) +
@@ -110,11 +134,16 @@ std::string Work(const Json& summary) {
 std::string Setting(const Json& summary) {
   const Json& generator = summary["generator"];
   const Json& scenario = summary["scenario"];
+  std::string nodes = fmt::format("{:.1f} cores", Real(summary["node_cores"]));
+  if (const Json& us = summary["follower_us_per_request"]; !us.is_null()) {
+    nodes += fmt::format(", {:.1f} µs a request on a follower", Real(us));
+  }
   std::string text =
-      Line("Store work", StoreRequests(summary["store_requests"])) +
-      Line("Generator", fmt::format("{:.1f} cores; its own delay had a p99 of {}",
-                                    generator["cores"].get<double>(),
-                                    WithUnit(generator["send_delay_p99_ms"]))) +
+      Line("Nodes", nodes) +
+      Line("Generator",
+           fmt::format("{:.1f} cores, {:.1f} µs a request; its own delay had a p99 of {}",
+                       Real(generator["cores"]), Real(generator["us_per_request"]),
+                       WithUnit(generator["send_delay_p99_ms"]))) +
       Line("Data",
            fmt::format("{} rows of 200 to 1,200 bytes, {} documents of 4 KB to 1 MB; seed {}",
                        Count(scenario["rows"]), Count(scenario["documents"]),
@@ -128,11 +157,32 @@ std::string Setting(const Json& summary) {
 
 std::string Checks(const Json& summary) {
   std::string text =
-      Line("Answers", fmt::format("{} checked, {} wrong", Count(summary["answers_checked"]),
-                                  Count(summary["wrong_answers"])));
+      Line("Answers", IsFloor(summary)
+                          ? "none was checked: this is the floor, whose nodes only reply"
+                          : fmt::format("{} checked, {} wrong", Count(summary["answers_checked"]),
+                                        Count(summary["wrong_answers"])));
   for (const Json& example : summary["wrong_examples"]) text += Line("  WRONG", Text(example));
   for (const Json& breakdown : summary["breakdowns"]) text += Line("  BROKEN", Text(breakdown));
   return text;
+}
+
+// One line of name=value, for scripts and for the end of a log.
+std::string Headline(const Json& summary) {
+  const Json& reads = summary["waits"]["reads"];
+  const Json& follower_us = summary["follower_us_per_request"];
+  return Line(
+      "Headline",
+      fmt::format(
+          "system={} verdict={} p50_ms={} p99_ms={} p99_9_ms={} worst_second_ms={} "
+          "seconds_within={:.3f} stolen_cores={:.2f} follower_us={} node_cores={:.2f} "
+          "generator_cores={:.2f} generator_late_ms={}",
+          IsFloor(summary) ? "floor" : "varve",
+          absl::StrReplaceAll(Text(summary["verdict"]), {{" ", "_"}}), Wait(reads["p50_ms"]),
+          Wait(reads["p99_ms"]), Wait(reads["p99_9_ms"]), Wait(summary["worst_second"]["p99_ms"]),
+          Real(summary["seconds_within_limit"]["share"]), Real(summary["stolen_cores"]["mean"]),
+          follower_us.is_null() ? "unknown" : fmt::format("{:.1f}", Real(follower_us)),
+          Real(summary["node_cores"]), Real(summary["generator"]["cores"]),
+          Wait(summary["generator"]["send_delay_p99_ms"])));
 }
 
 }  // namespace
@@ -148,7 +198,7 @@ std::string DescribeBriefly(const Json& summary) {
                        WithUnit(of_kind["p50_ms"]));
   };
   return Line("Reads", waits("reads")) + Line("Writes", waits("writes")) + Work(summary) +
-         Checks(summary);
+         Upkeep(summary) + Checks(summary);
 }
 
 std::string Describe(const Json& summary) {
@@ -156,12 +206,17 @@ std::string Describe(const Json& summary) {
   if (summary.contains("struck_node")) {
     text += WaitsTable("Without " + Text(summary["struck_node"]), summary["waits_on_other_nodes"]);
   }
-  text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Work(summary) + Setting(summary);
+  text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Seconds(summary) + Work(summary);
+  if (!IsFloor(summary)) {
+    text += Upkeep(summary) + Line("Store work", StoreRequests(summary["store_requests"]));
+  }
+  text += Setting(summary);
   for (const auto& [word, failures] : summary["failures"].items()) {
     text += Line("Failures", fmt::format("{} {}, such as: {}", Count(failures["count"]), word,
                                          Text(failures["example"])));
   }
-  text += Checks(summary) + "\n" + absl::AsciiStrToUpper(Text(summary["verdict"])) + "\n";
+  text += Checks(summary) + Headline(summary) + (IsFloor(summary) ? "\nTHE FLOOR: " : "\n") +
+          absl::AsciiStrToUpper(Text(summary["verdict"])) + "\n";
   for (const Json& reason : summary["reasons"]) text += "  - " + Text(reason) + "\n";
   return text;
 }

@@ -13,7 +13,10 @@ constexpr std::array<const char*, 5> kVerbs{"PUT", "INSERT", "UPDATE", "DELETE",
 void CheckEntry(Ledger& ledger, uint64_t key, Timestamp ts, std::optional<std::string_view> value,
                 Timestamp version, ScanCheck::Use use = ScanCheck::Use::kJudge) {
   const std::optional<WriteId> write = value ? ledger.dataset().Identify(key, *value) : 0;
-  if (!write) {
+  if (ledger.evidence().floor()) {
+    // The value has been hashed, and this touches the memory that judging it would.
+    if (ledger.share().Has(key)) ledger.Newest(key);
+  } else if (!write) {
     ledger.NoteWrong(key, fmt::format("a read at {} gave {} bytes that were never its value: {}",
                                       ts, value->size(), Quoted(*value)));
   } else if (version > ts || value.has_value() != (version > Timestamp{})) {
@@ -56,7 +59,7 @@ Result<Timestamp> OutcomeOf(Ledger& ledger, const Write& write,
 }  // namespace
 
 void CheckLatest(Ledger& ledger, uint64_t key, Timestamp ts, Timestamp acknowledged) {
-  if (ts >= acknowledged) return;
+  if (ts >= acknowledged || ledger.evidence().floor()) return;
   ledger.NoteWrong(
       key, fmt::format("LATEST was {}, but a commit at {} was already known", ts, acknowledged));
 }

@@ -53,17 +53,19 @@ Task<Result<Target>> Rig::Start() {
     // The generator and the nodes' other threads need the other half.
     options_.node_threads = std::clamp<size_t>(UsableCores() / 2 / options_.nodes, 1, 4);
   }
-  const LocalClusterOptions options{
+  LocalClusterOptions options{
       .directory = directory_,
       .nodes = options_.nodes,
       .store_url = options_.store_url,
       .init_arguments = {"--retention=" + FormatDuration(options_.retention),
                          "--checkpoint-interval=" + FormatDuration(options_.checkpoint_interval),
                          "--lease=" + FormatDuration(options_.lease)},
-      .serve_arguments = {fmt::format("--threads={}", options_.node_threads),
-                          fmt::format("--cache-memory={}", options_.cache_memory_bytes),
+      .serve_arguments = {fmt::format("--cache-memory={}", options_.cache_memory_bytes),
                           fmt::format("--cache-disk={}", options_.cache_disk_bytes),
-                          "--store-delay=" + FormatDuration(options_.store_delay)}};
+                          "--store-delay=" + FormatDuration(options_.store_delay)},
+      .floor = options_.floor};
+  if (options_.floor) options.serve_arguments.clear();
+  options.serve_arguments.push_back(fmt::format("--threads={}", options_.node_threads));
   CO_ASSIGN_OR_RETURN(cluster_, co_await LocalCluster::Start(options));
   Target target{.own = cluster_.get()};
   for (const Address& node : cluster_->addresses()) target.addresses.push_back(node.ToString());
@@ -76,6 +78,10 @@ uint64_t Rig::FreeDiskBytes() const {
 }
 
 Json Rig::Describe(const Scenario& scenario) const {
+  Json setting = {{"machine", DescribeMachine()},
+                  {"cluster", fmt::format("{} nodes beside the generator, with --threads {}",
+                                          options_.nodes, options_.node_threads)}};
+  if (options_.floor) return setting;
   const uint64_t data = (scenario.rows * Dataset::kMeanShipmentBytes) +
                         (scenario.documents * Dataset::kMeanDocumentBytes);
   const auto verb = [&](uint64_t room) { return data <= room ? "fits" : "does not fit"; };
@@ -92,11 +98,9 @@ Json Rig::Describe(const Scenario& scenario) const {
                   verb(memory - std::min(memory, options_.nodes * options_.cache_memory_bytes)));
   std::string store = options_.store_url.empty() ? "a directory" : options_.store_url;
   if (options_.store_delay > 0s) store += ", delayed by " + FormatDuration(options_.store_delay);
-  return {{"machine", DescribeMachine()},
-          {"cluster", fmt::format("{} nodes beside the generator, with --threads {}",
-                                  options_.nodes, options_.node_threads)},
-          {"store", store},
-          {"caches", caches}};
+  setting["store"] = store;
+  setting["caches"] = caches;
+  return setting;
 }
 
 }  // namespace varve::bench

@@ -16,6 +16,7 @@ std::string DescribeMachine();
 
 struct RigOptions {
   size_t nodes = 16;
+  bool floor = false;  // The nodes only reply, so of the options below only their threads count.
   // The rig makes a directory of its own in here. Empty for the system's temporary directory.
   std::filesystem::path parent;
   bool keep = false;

@@ -19,6 +19,9 @@ struct Scenario {
   // The same for all drivers of a run.
   std::string RunName() const { return fmt::format("{}/{}/{}", seed, rerun, share.count); }
 
+  // The nodes only reply. Nothing is loaded, and no answer is judged.
+  bool floor = false;
+
   uint64_t seed = 0;
   uint64_t rows = 40'000'000;
   uint64_t documents = 0;

@@ -52,14 +52,17 @@ uint64_t DocumentsThatFit(const Scenario& scenario, uint64_t free_bytes) {
   return std::max(std::min(wanted, room / 4 / Dataset::kMeanDocumentBytes), scenario.share.count);
 }
 
-Task<Result<bench::Target>> FindCluster(ClientOptions options, bool only_given_nodes) {
+Task<Result<bench::Target>> FindCluster(const BenchOptions& options) {
+  const std::vector<std::string>& given = options.client.nodes;
+  // Floor servers know nothing of each other, and have no password or TLS.
+  if (options.scenario.floor) co_return bench::Target{.addresses = given};
   bench::Target target;
-  CO_ASSIGN_OR_RETURN(target.credentials, options.LoadCredentials());
-  client::Client client(options.nodes, target.credentials);
+  CO_ASSIGN_OR_RETURN(target.credentials, options.client.LoadCredentials());
+  client::Client client(given, target.credentials);
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await client.Discover());
   for (const client::NodeEntry& node : nodes) target.addresses.push_back(node.address);
   if (nodes.empty()) co_return Error{ErrorCode::kUnavailable, "the cluster lists no live nodes"};
-  if (only_given_nodes) target.addresses = options.nodes;
+  if (options.only_given_nodes) target.addresses = given;
   co_return target;
 }
 
@@ -102,10 +105,8 @@ Task<Status> Bench(BenchOptions options) {
   CO_RETURN_IF_ERROR(Validate(scenario, options.own_cluster));
   const bench::Narrator narrator(options.json ? stderr : stdout);
   bench::Rig rig(options.rig);
-  CO_ASSIGN_OR_RETURN(
-      const bench::Target target,
-      co_await (options.own_cluster ? rig.Start()
-                                    : FindCluster(options.client, options.only_given_nodes)));
+  CO_ASSIGN_OR_RETURN(const bench::Target target,
+                      co_await (options.own_cluster ? rig.Start() : FindCluster(options)));
   if (options.own_cluster) {
     narrator.Say(fmt::format("Started {} nodes in {}, from {}.", target.addresses.size(),
                              rig.directory().native(), target.addresses.front()));
@@ -116,6 +117,8 @@ Task<Status> Bench(BenchOptions options) {
   bench::Json summary = Summarize(results);
   summary["setting"] = options.own_cluster ? rig.Describe(scenario)
                                            : bench::Json{{"driver", bench::DescribeMachine()}};
+  // The other drivers' requests cost the nodes too.
+  if (scenario.share.count > 1) summary["follower_us_per_request"] = nullptr;
   if (options.json && scenario.share.count > 1) summary["measurements"] = Pack(results);
   Print(summary, options.json);
   co_return Judge(results);
@@ -212,6 +215,7 @@ Status Complete(const CLI::App& command, BenchOptions& options) {
   const auto given = [&](const char* flag) { return command.count(flag) > 0; };
   Scenario& scenario = options.scenario;
   options.own_cluster = !given("--node");
+  options.rig.floor = scenario.floor;
   options.fit_documents = !given("--documents") && scenario.document_share > 0;
   if (!given("--document-share") && given("--documents") && scenario.documents == 0) {
     scenario.document_share = 0;
@@ -255,6 +259,8 @@ Action DefineBench(CLI::App& command) {
       .add_option_function<std::string>("--profile", choose,
                                         "Rows with documents, or only 75 KB values")
       ->check(CLI::IsMember({"peak", "whole-records"}));
+  command.add_flag("--floor", options->scenario.floor,
+                   "Offer the load to servers that only reply, and check nothing");
   command.add_flag("--json", options->json, "Print the result as JSON, and the rest on stderr");
   command
       .add_option("--merge", options->reports,

@@ -1,6 +1,7 @@
 #include "bench/report.h"
 
 #include <cmath>
+#include <sstream>
 
 #include <gmock/gmock.h>
 
@@ -28,6 +29,15 @@ TEST(Histogram, CountsAFailureAsAnInfiniteWait) {
   waits.AddFailure();
   EXPECT_EQ(waits.PercentileMs(0.99), 1);
   EXPECT_TRUE(std::isinf(waits.PercentileMs(0.999)));
+}
+
+TEST(HostUsage, ReadsStolenTimeAndCountsASharedMachineOnce) {
+  std::istringstream proc_stat("cpu  10 20 30 40 50 60 70 250 90 100\ncpu0 1 2 3 4 5 6 7 8 9 10\n");
+  EXPECT_EQ(StolenTime(proc_stat), 2500ms);
+  HostUsage usage{.generator_cores = 1, .stolen_cores = {1, 0}};
+  usage.Merge({.generator_cores = 2, .stolen_cores = {1, 3}});
+  EXPECT_EQ(usage.generator_cores, 3);
+  EXPECT_THAT(usage.stolen_cores, testing::ElementsAre(1, 3));
 }
 
 // A run of 300 seconds on two nodes, which is held until a test spoils it.
@@ -72,6 +82,37 @@ TEST_F(Verdict, ComparesTheSecondsOfPickupsWithTheOthers) {
             Json({{"count", 3}, {"median_p99_ms", 2}, {"worst_p99_ms", 4}}));
   EXPECT_EQ(summary["other_seconds"],
             Json({{"count", 297}, {"median_p99_ms", 1}, {"worst_p99_ms", 1}}));
+}
+
+TEST_F(Verdict, CountsTheSecondsWithinTheLimit) {
+  for (const int second : {7, 8, 9}) Add(second, Kind::kPastRead, 100, second * 1ms);
+  EXPECT_EQ(Summarize(results_)["seconds_within_limit"]["share"], 0.99);
+  results_.scenario.network_round_trip = 3ms;
+  EXPECT_EQ(Summarize(results_)["seconds_within_limit"]["count"], 299);
+}
+
+TEST_F(Verdict, CostOfARequestLeavesOutTheLeaderAndStolenTimeChangesNothing) {
+  results_.nodes[0].info.fields["varve_role"] = "follower";
+  results_.nodes[1].info.fields["varve_role"] = "leader";
+  for (NodeRecord& node : results_.nodes) {
+    node.watched = 300s;
+    node.rises["used_cpu_sys"] = 6.06;
+  }
+  Add(0, Kind::kLatestRead, 100'000, 1ms, 1);
+  results_.host.stolen_cores = {0, 9, 3};
+  EXPECT_THAT(Describe(Summarize(results_)),
+              HasSubstr("system=varve verdict=held p50_ms=1.00 p99_ms=1.00 p99_9_ms=1.00 "
+                        "worst_second_ms=1.00 seconds_within=1.000 stolen_cores=4.00 "
+                        "follower_us=20.0 node_cores=0.04 "));
+}
+
+TEST_F(Verdict, FloorNeedsNoPickupsAndSaysWhatItIs) {
+  results_.scenario.floor = true;
+  for (NodeRecord& node : results_.nodes) node.rises.clear();
+  EXPECT_EQ(Ending(), "THE FLOOR: HELD\n");
+  EXPECT_THAT(Describe(Summarize(results_)), HasSubstr("none was checked"));
+  Add(41, Kind::kPastRead, 250, 6ms);
+  EXPECT_THAT(Ending(), HasSubstr("THE FLOOR: NOT HELD"));
 }
 
 TEST_F(Verdict, StallInTheWarmUpDoesNotCount) {
@@ -164,6 +205,9 @@ TEST_F(TwoDrivers, MustBothReportTheSameRun) {
   EXPECT_FALSE(Merge({results_, results_}).ok());
   EXPECT_FALSE(Merge({results_, other_, other_}).ok());
   EXPECT_FALSE(Unpack(Pack(other_).substr(0, 40)).ok());
+  other_.scenario.floor = true;
+  EXPECT_FALSE(Merge({results_, other_}).ok());
+  other_.scenario.floor = false;
   other_.scenario.rerun = 1;
   EXPECT_FALSE(Merge({results_, other_}).ok());
 }
