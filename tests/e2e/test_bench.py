@@ -41,6 +41,13 @@ def bench(**options):
     return summary
 
 
+def write_reports(directory, summaries):
+    reports = [directory / f"report-{driver}.json" for driver in range(len(summaries))]
+    for report, summary in zip(reports, summaries, strict=True):
+        report.write_text(json.dumps(summary))
+    return reports
+
+
 def processes_in(directory):
     def mentions(process):
         try:
@@ -66,6 +73,59 @@ def test_bench_checks_its_own_cluster_and_leaves_nothing_behind(tmp_path, new_st
     assert all(node["cores"] > 0 and node["peak_memory_bytes"] > 0 for node in summary["nodes"])
     assert not list(tmp_path.iterdir())
     assert not processes_in(tmp_path)
+
+
+def test_the_floor_takes_the_same_load_and_says_that_it_checked_nothing(tmp_path):
+    summary = bench(floor=True, dir=tmp_path, nodes=3, scan_length="1s", length="3s")
+    assert summary["floor"]
+    assert summary["answers_checked"] == summary["failed"] == 0
+    assert not any("pruned" in reason or "checkpoint" in reason for reason in summary["reasons"])
+    assert summary["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
+    assert summary["commits_per_s"] == pytest.approx(200, abs=2)
+    assert summary["document_bytes_read_per_s"] > 9 * 4000
+    assert {scan["rows"] for scan in summary["scans"] if scan["finished"]} == {LOAD["rows"] // 4}
+    assert summary["seconds_within_limit"]["of"] == len(summary["stolen_cores"]["by_second"]) == 3
+    assert summary["follower_us_per_request"] > 0
+    assert not list(tmp_path.iterdir())
+    assert not processes_in(tmp_path)
+
+
+@pytest.fixture
+def floor_servers(tmp_path):
+    """The addresses of two."""
+    logs = [tmp_path / f"floor-{number}.log" for number in range(2)]
+    servers = [spawn([BINARY, "floor", "--listen=127.0.0.1:0"], log) for log in logs]
+    wait_until(lambda: all(log.read_text().endswith("\n") for log in logs), "the floor to listen")
+    yield [log.read_text().split()[-1] for log in logs]
+    for server in servers:
+        server.terminate()
+        assert server.wait(PATIENCE) == 0
+
+
+def test_two_drivers_meet_at_running_floor_servers_and_merge(floor_servers, tmp_path):
+    shared = {"floor": True, "node": ",".join(floor_servers), "seed": 7, "length": "2s"}
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        first = pool.submit(bench, drivers=2, driver=0, **shared)
+        time.sleep(2)
+        late_from_ts = time.time() * 1e6
+        summaries = [bench(drivers=2, driver=1, **shared), first.result()]
+    assert all(summary["timed_from_ts"] > late_from_ts + 1e6 for summary in summaries)
+    assert all(summary["follower_us_per_request"] is None for summary in summaries)
+    reports = write_reports(tmp_path, summaries)
+    merged = json.loads(varve("bench", "harrowgate", "--json", "--merge", *reports).stdout)
+    assert merged["floor"]
+    assert merged["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
+    assert len(merged["nodes"]) == 2
+    assert merged["follower_us_per_request"] > 0
+
+
+def test_the_floor_and_a_real_cluster_are_not_taken_for_each_other(floor_servers, cluster):
+    node = cluster.nodes[0]
+    assert "a real node" in varve(*arguments(floor=True, node=node.address), check=False).stderr
+    assert node.call("RANGE", "LATEST")[2] == []
+    refused = varve(*arguments(node=floor_servers[0]), check=False)
+    assert refused.returncode == 2
+    assert "the benchmark's floor" in refused.stderr
 
 
 @pytest.mark.parametrize("fault", ["kill-leader", "kill-follower", "pause-follower", "stepdown"])
@@ -104,9 +164,7 @@ def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(
         assert summary["waits"]["reads"]["per_s"] == pytest.approx(495, abs=5)
         assert len(summary["nodes"]) == 3
 
-    reports = [tmp_path / f"report-{driver}.json" for driver in range(2)]
-    for report, summary in zip(reports, summaries, strict=True):
-        report.write_text(json.dumps(summary))
+    reports = write_reports(tmp_path, summaries)
     merged = json.loads(varve("bench", "harrowgate", "--json", "--merge", *reports).stdout)
     assert merged["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
     assert merged["answers_checked"] == sum(summary["answers_checked"] for summary in summaries)
@@ -198,6 +256,7 @@ def test_a_write_behind_the_benchmarks_back_fails_the_run(cluster):
         ({"length": "0s"}, "--length"),
         ({"fault": "kill-leader", "fault_at": "1m"}, "--fault-at"),
         ({"fault": "kill-leader", "nodes": 1}, "two nodes"),
+        ({"fault": "stepdown", "floor": True}, "--floor has no leader"),
         ({"drivers": 2}, "--seed"),
         ({"drivers": 2, "seed": 1}, "--node"),
         ({"retention": "1ms"}, "retention"),
