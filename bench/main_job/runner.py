@@ -36,13 +36,38 @@ def describe(report: Report) -> str:
         f"cores {sum(node['cores'] for node in report['nodes']):.1f}"
         f"+{report['generator']['cores']:.1f}",
         f"{report['failed']} failed",
-        f"{report['wrong_answers']} wrong of {report['answers_checked']}",
+        "no answer checked"
+        if report.get("floor")
+        else f"{report['wrong_answers']} wrong of {report['answers_checked']}",
         *report["breakdowns"],
     ]
+    if "stolen_cores" in report:  # An older build's report has none of these.
+        parts.append(f"{report['seconds_within_limit']['share']:.1%} of seconds within the limit")
+        parts.append(f"{report['stolen_cores']['mean']:.2f} cores stolen")
+    if follower_us := report.get("follower_us_per_request"):
+        parts.append(f"{follower_us:.1f} µs a request on a follower")
     for kind, others in report.get("waits_on_other_nodes", {}).items():
         if kind in ("latest_reads", "past_reads", "writes", "documents"):
             parts.append(f"others' {kind} {wait(others['longest_ms'])} ({others['failed']} failed)")
     return ", ".join(parts)
+
+
+def ratios(report: Report, floor: Report) -> str:
+    def figures(run: Report) -> dict[str, float | None]:
+        reads = run["waits"]["reads"]
+        return {
+            "read p50": reads["p50_ms"],
+            "p99": reads["p99_ms"],
+            "p99.9": reads["p99_9_ms"],
+            "worst second": run["worst_second"]["p99_ms"],
+            "follower's CPU": run["follower_us_per_request"],
+        }
+
+    least = figures(floor)
+    return ", ".join(
+        f"{name} {figure / base:.2f}" if figure and (base := least[name]) else f"{name} unknown"
+        for name, figure in figures(report).items()
+    )
 
 
 @dataclass
@@ -75,11 +100,13 @@ class Runner:
     def own_cluster(self) -> list[str]:
         return flags(nodes=self.arguments.nodes, dir=self.directory)
 
+    def sizes(self) -> list[str]:
+        return flags(rows=self.arguments.rows, documents=self.arguments.documents)
+
     def shared_data(self) -> list[str]:
         """The options for the next run on the shared store."""
         self.runs_on_store += 1
-        sizes = flags(rows=self.arguments.rows, documents=self.arguments.documents)
-        return sizes + flags(seed=1, rerun=self.runs_on_store - 1)
+        return self.sizes() + flags(seed=1, rerun=self.runs_on_store - 1)
 
     def run(self, name: str, options: list[str], binary: Path | None = None) -> Report:
         command = [str(binary or self.arguments.binary), "bench", "harrowgate", "--json", *options]
@@ -92,6 +119,9 @@ class Runner:
         report: Report = json.loads(done.stdout)
         print(f"{name}: {describe(report)}", flush=True)
         return report
+
+    def run_floor(self, name: str, options: list[str]) -> Report:
+        return self.run(name, ["--floor", *self.own_cluster(), *self.sizes(), *options])
 
     def run_on_store(self, name: str, options: list[str]) -> Report:
         cluster = self.own_cluster() + flags(store=self.store)

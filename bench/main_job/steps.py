@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from .plot import draw
-from .runner import Runner, flags, wait
+from .runner import Runner, flags, ratios, wait
 
 # Longer than the checkpoint interval, so that every run has a pickup.
 SHORT_RUN_S = 32
@@ -18,6 +18,15 @@ def job(runner: Runner) -> None:
         seconds = report[kind]
         median, worst = wait(seconds["median_p99_ms"]), wait(seconds["worst_p99_ms"])
         print(f"  {seconds['count']} {kind}: the reads' p99 has median {median}, worst {worst}")
+
+
+def floor(runner: Runner) -> None:
+    """The floor and the peak in turn, for five minutes each, with Varve's ratios to the floor."""
+    load = runner.load(length_s=300)
+    for turn in range(runner.arguments.turns):
+        least = runner.run_floor(f"floor-{turn}", load)
+        report = runner.run_on_store(f"job-{turn}", load)
+        print(f"  times the floor: {ratios(report, least)}", flush=True)
 
 
 def faults(runner: Runner) -> None:
@@ -64,9 +73,9 @@ def curve(runner: Runner) -> None:
 
 
 def gain(runner: Runner) -> None:
-    """The baseline and this build in turn, three times, on a twentieth of the rows."""
+    """The baseline and this build in turn, on a twentieth of the rows."""
     options = runner.own_cluster() + runner.load(length_s=15, warm_up_s=5)
     options += flags(rows=runner.arguments.rows // 20, checkpoint_interval="10s")
-    for turn in range(3):
+    for turn in range(runner.arguments.turns):
         runner.run(f"baseline-{turn}", options, runner.arguments.baseline)
         runner.run(f"now-{turn}", options)
