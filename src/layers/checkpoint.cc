@@ -15,13 +15,19 @@ bool IsSound(const TableInfo& table) {
          table.oldest_ts <= table.newest_ts && table.rows > 0 && table.deletes <= table.rows;
 }
 
+bool MayFollow(const TableInfo& previous, const TableInfo& table) {
+  return previous.last_key < table.first_key ||
+         (previous.first_key == table.last_key && previous.last_key == table.first_key &&
+          previous.oldest_ts > table.newest_ts);
+}
+
 // Checks what readers take for granted.
 Status CheckTree(const Tree& tree, std::string_view name) {
   for (const Space space : {Space::kRows, Space::kTokens}) {
     for (const Run& run : tree.runs(space)) {
       const TableInfo* previous = nullptr;
       for (const TableInfo& table : run.tables) {
-        if (!IsSound(table) || (previous != nullptr && previous->last_key >= table.first_key)) {
+        if (!IsSound(table) || (previous != nullptr && !MayFollow(*previous, table))) {
           return MakeError(ErrorCode::kCorrupt, "{} has an impossible entry for {}", name,
                            ObjectName(ObjectKind::kTable, table.id));
         }

@@ -9,7 +9,8 @@
 
 namespace varve {
 
-// Tables in key order whose keys do not overlap. All of a key's rows in a run are in one table.
+// Tables in the order of their rows. A key's rows are all in one table, or else in several that
+// hold no other key.
 struct Run {
   std::vector<TableInfo> tables;
   // Compaction is part way through merging it into the next run.

@@ -13,7 +13,7 @@ Lookup::Lookup(std::string_view key, Timestamp at) : key_(key), key_hash_(KeyHas
 void Lookup::Start(std::span<const TableInfo> tables) {
   wanted_.reset();
   const auto table = std::ranges::partition_point(
-      tables, [this](const TableInfo& candidate) { return candidate.last_key < key_; });
+      tables, [this](const TableInfo& candidate) { return EndsBefore(candidate, key_, at_); });
   if (table == tables.end() || table->oldest_ts > at_ || key_ < table->first_key) return;
   table_ = &*table;
   level_ = Level::kRoot;

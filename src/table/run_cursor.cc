@@ -25,7 +25,7 @@ class RunCursor final : public RowCursor {
   enum Level : uint8_t { kRoot, kIndex, kData, kLevels };
   enum class Descent : uint8_t { kFound, kPastTable, kStopped };
 
-  const TableInfo& table() const { return reverse_ ? tables_.back() : tables_.front(); }
+  const TableInfo& table() const { return *table_; }
   const Block& block(size_t level) const { return readers_[level].block(); }
 
   void LeaveTable();
@@ -43,6 +43,7 @@ class RunCursor final : public RowCursor {
   uint64_t ReadAheadLimit() const;
 
   std::span<const TableInfo> tables_;  // Those that are not yet behind the cursor.
+  const TableInfo* table_ = nullptr;
   bool reverse_;
   TableReadOptions options_;
   std::array<BlockReader, kLevels> readers_;
@@ -166,7 +167,17 @@ void RunCursor::LeaveTable() {
 bool RunCursor::ChooseTable() {
   const std::optional<std::string>& stop = options_.stop_key;
   for (; !tables_.empty(); LeaveTable()) {
+    table_ = reverse_ ? &tables_.back() : &tables_.front();
     if (stop && (reverse_ ? table().last_key < *stop : table().first_key > *stop)) break;
+    if (!reverse_ && EndsBefore(table(), key_, ts_)) continue;
+    // Of the tables that share a key, the first is wanted first in either direction.
+    if (reverse_ && tables_.size() > 1 && table_[-1].last_key == table().last_key) {
+      const std::string& key = table().last_key;
+      const Timestamp ts = std::min(key == key_ ? ts_ : Timestamp::Max(), options_.at);
+      if (table().oldest_ts > ts) continue;
+      table_ = &*std::ranges::partition_point(
+          tables_, [&](const TableInfo& other) { return EndsBefore(other, key, ts); });
+    }
     if (table().oldest_ts <= options_.at) return true;
     REACHED("table.too_new_to_scan");
   }

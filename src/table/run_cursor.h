@@ -28,7 +28,7 @@ struct TableReadOptions {
   ReadBudget::Reservation* reservation = nullptr;
 };
 
-// A cursor over one table, or several in key order that do not overlap. They must outlive it.
+// A cursor over one table, or several as they are in a run. They must outlive it.
 std::unique_ptr<RowCursor> NewRunCursor(const Storage& storage, std::span<const TableInfo> tables,
                                         const CursorStart& start = {},
                                         TableReadOptions options = {});

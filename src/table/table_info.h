@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.h"
@@ -41,5 +42,12 @@ struct TableInfo {
   // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
   bool due = false;
 };
+
+// Whether all of the table's rows come before the row of `key` that a read at `ts` wants. It is
+// exact for the tables that share a key, since those hold no other.
+inline bool EndsBefore(const TableInfo& table, std::string_view key, Timestamp ts) {
+  const int order = table.last_key.compare(key);
+  return order < 0 || (order == 0 && table.oldest_ts > ts);
+}
 
 }  // namespace varve
