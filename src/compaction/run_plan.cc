@@ -6,6 +6,7 @@
 #include "base/hooks.h"
 #include "compaction/blob_plan.h"
 #include "compaction/row_sampler.h"
+#include "compaction/stack.h"
 
 namespace varve {
 namespace {
@@ -42,20 +43,22 @@ std::optional<Merge> BestMerge(const std::vector<Run>& runs, size_t count, doubl
   return best;
 }
 
-// Where the table would go in the run, unless it overlaps one there.
-std::optional<ptrdiff_t> PlaceIn(const Run& run, const TableInfo& table) {
-  const auto next = std::ranges::lower_bound(run.tables, table.first_key, {}, &TableInfo::last_key);
-  if (next != run.tables.end() && next->first_key <= table.last_key) return std::nullopt;
+// Where the stack would go in the run, unless it overlaps one there.
+std::optional<ptrdiff_t> PlaceIn(const Run& run, const Stack& stack) {
+  const auto next =
+      std::ranges::lower_bound(run.tables, stack.first_key(), {}, &TableInfo::last_key);
+  if (next != run.tables.end() && next->first_key <= stack.last_key()) return std::nullopt;
   return next - run.tables.begin();
 }
 
-// False if the table overlaps the first of the runs.
-bool Sink(const TableInfo& table, std::span<Run> beneath) {
+// False if the stack overlaps the first of the runs.
+bool Sink(const Stack& stack, std::span<Run> beneath) {
   const auto blocked =
-      std::ranges::find_if(beneath, [&](const Run& run) { return !PlaceIn(run, table); });
+      std::ranges::find_if(beneath, [&](const Run& run) { return !PlaceIn(run, stack); });
   if (blocked == beneath.begin()) return false;
   Run& run = blocked[-1];
-  run.tables.insert(run.tables.begin() + PlaceIn(run, table).value(), table);
+  run.tables.insert(run.tables.begin() + PlaceIn(run, stack).value(), stack.tables.begin(),
+                    stack.tables.end());
   return true;
 }
 
@@ -112,7 +115,11 @@ void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
     // Tiny runs are better merged, or their tables would pile up.
     if (sunk[i].bytes() < tuning.table_bytes / 4) continue;
     const std::span<Run> beneath = std::span(sunk).subspan(i + 1);
-    std::erase_if(sunk[i].tables, [&](const TableInfo& table) { return Sink(table, beneath); });
+    std::vector<TableInfo> left;
+    for (const Stack& stack : StacksOf(sunk[i])) {
+      if (!Sink(stack, beneath)) left.insert(left.end(), stack.tables.begin(), stack.tables.end());
+    }
+    sunk[i].tables = std::move(left);
     if (sunk[i].tables.empty()) sunk.erase(sunk.begin() + static_cast<ptrdiff_t>(i));
   }
   if (sunk.size() == runs.size()) return;

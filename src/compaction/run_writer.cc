@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/async.h"
+#include "base/hooks.h"
 #include "compaction/blob_plan.h"
 #include "table/blob_format.h"
 
 namespace varve {
 namespace {
+
+// A key is long once its rows, before compression, would take this share of a table.
+constexpr size_t kLongKeysInTable = 4;
 
 Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
   for (DraftBlock& draft : drafts) draft.Compress();
@@ -21,18 +25,44 @@ RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> com
   if (compressors_.empty()) compressors_.push_back(&Executor::Current());
 }
 
-void RunWriter::Add(const RowView& row) {
-  const Storage& storage = uploader_.storage();
-  const TableBuilder* open = building_.empty() ? nullptr : &building_.back().builder;
-  const bool shadowed = open != nullptr && row.key == open->last_key();
-  if (open == nullptr || (!shadowed && open->estimated_size() >= storage.tuning.table_bytes)) {
-    building_.push_back({TableBuilder(storage, uploader_.NewId())});
+void RunWriter::Add(const RowView& row, bool due) {
+  if (row.key != key_) {
+    Release(/*long_key=*/released_ts_ != Timestamp{});
+    key_ = row.key;
+    released_ts_ = {};
   }
-  building_.back().builder.Add(row);
-  if (space_ == Space::kRows) Note(row, shadowed);
+  held_.push_back({row.ts, row.kind, row.payload.size(), due});
+  held_payloads_.append(row.payload);
+  const size_t bytes = held_payloads_.size() + (held_.size() * (key_.size() + sizeof(row.ts)));
+  if (held_.size() > 1 && bytes >= uploader_.storage().tuning.table_bytes / kLongKeysInTable) {
+    Release(/*long_key=*/true);
+  }
 }
 
-void RunWriter::Note(const RowView& row, bool shadowed) {
+void RunWriter::Release(bool long_key) {
+  const Storage& storage = uploader_.storage();
+  std::string_view payloads = held_payloads_;
+  for (const HeldRow& held : held_) {
+    const bool first = released_ts_ == Timestamp{};
+    if (building_.empty() || (first && (long_key || long_key_)) ||
+        ((first || long_key) &&
+         building_.back().builder.estimated_size() >= storage.tuning.table_bytes)) {
+      if (!first) REACHED("compaction.key_spans_tables");
+      building_.push_back({TableBuilder(storage, uploader_.NewId())});
+      long_key_ = long_key;
+    }
+    const RowView row{key_, held.ts, held.kind, payloads.substr(0, held.size)};
+    payloads.remove_prefix(held.size);
+    building_.back().builder.Add(row);
+    building_.back().notes.due |= held.due;
+    if (space_ == Space::kRows) Note(row, released_ts_);
+    released_ts_ = row.ts;
+  }
+  held_.clear();
+  held_payloads_.clear();
+}
+
+void RunWriter::Note(const RowView& row, Timestamp shadowed_ts) {
   Table& table = building_.back();
   uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
   if (row.kind == RowKind::kPointer) {
@@ -43,9 +73,7 @@ void RunWriter::Note(const RowView& row, bool shadowed) {
       table.notes.newest_small_blob = std::max(table.notes.newest_small_blob, pointer.blob.ticket);
     }
   }
-  const Timestamp shadowed_ts = shadowed ? last_ts_ : Timestamp{};
   table.sampler.Add(row, weight, row.kind == RowKind::kDelete ? row.ts : shadowed_ts);
-  last_ts_ = row.ts;
 }
 
 Task<Status> RunWriter::Advance(size_t open_tables) {
@@ -79,6 +107,7 @@ Task<Status> RunWriter::Upload(Table& table) {
 }
 
 Task<Result<std::vector<TableInfo>>> RunWriter::Finish() {
+  Release(/*long_key=*/released_ts_ != Timestamp{});
   CO_RETURN_IF_ERROR(co_await Advance(/*open_tables=*/0));
   co_return std::move(tables_);
 }

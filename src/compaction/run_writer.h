@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "compaction/row_sampler.h"
@@ -17,10 +18,9 @@ class RunWriter {
   // `compressors` take turns at its blocks. With none, the caller's executor does the work.
   RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors);
 
-  // Rows come by key, then newest first. A pointer must be well formed.
-  void Add(const RowView& row);
-  // Marks the table that holds the last row added.
-  void MarkDue() { building_.back().notes.due = true; }
+  // Rows come by key, then newest first. A pointer must be well formed. `due` marks the row's
+  // table.
+  void Add(const RowView& row, bool due = false);
 
   // Call this often: rows are compressed, and full tables uploaded, only then.
   Task<Status> Advance() { return Advance(/*open_tables=*/1); }
@@ -35,7 +35,17 @@ class RunWriter {
     std::deque<Future<std::vector<DraftBlock>>> compressing;
   };
 
-  void Note(const RowView& row, bool shadowed);
+  struct HeldRow {
+    Timestamp ts;
+    RowKind kind = RowKind::kDelete;
+    size_t size = 0;
+    bool due = false;
+  };
+
+  // Puts the rows that are held in tables. A long key has tables to itself, so that it can have
+  // many.
+  void Release(bool long_key);
+  void Note(const RowView& row, Timestamp shadowed_ts);
   Task<Status> Advance(size_t open_tables);
   Task<> Compress(Table& table, size_t most_unplaced);
   Task<Status> Upload(Table& table);
@@ -45,7 +55,12 @@ class RunWriter {
   std::vector<Executor*> compressors_;
   size_t turn_ = 0;
   std::deque<Table> building_;  // All but the last are full.
-  Timestamp last_ts_;
+  // The newest key's rows are held until it ends, or proves long.
+  std::string key_;
+  std::vector<HeldRow> held_;
+  std::string held_payloads_;
+  Timestamp released_ts_;  // Of the last row of `key_` that is in a table, or zero.
+  bool long_key_ = false;  // Whether the open table is a long key's.
   std::vector<TableInfo> tables_;
 };
 

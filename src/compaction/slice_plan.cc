@@ -6,26 +6,23 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/hooks.h"
+#include "compaction/stack.h"
 
 namespace varve {
 namespace {
 
-struct Placed {
-  const TableInfo* table = nullptr;
+struct Placed : Stack {
   bool upper = false;
   bool small = false;
   bool overlaps = false;
-
-  const std::string& first_key() const { return table->first_key; }
-  const std::string& last_key() const { return table->last_key; }
 };
 
 // Every table of the merge, by first key.
 std::vector<Placed> Place(std::span<Run> merge, const StorageTuning& tuning) {
   std::vector<Placed> tables;
   for (const Run& run : merge) {
-    for (const TableInfo& table : run.tables) {
-      tables.push_back({&table, &run != &merge.back(), table.size < tuning.table_bytes / 4});
+    for (const Stack& stack : StacksOf(run)) {
+      tables.push_back({stack, &run != &merge.back(), stack.size < tuning.table_bytes / 4});
     }
   }
   std::ranges::sort(tables, {}, &Placed::first_key);
@@ -46,8 +43,10 @@ void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning) {
   std::vector<TableInfo> target;
   for (const Placed& placed : Place(merge, tuning)) {
     const bool moves = placed.upper && !placed.small && !placed.overlaps;
-    if (moves) lone.insert(placed.table->id);
-    if (moves || !placed.upper) target.push_back(*placed.table);
+    for (const TableInfo& table : placed.tables) {
+      if (moves) lone.insert(table.id);
+      if (moves || !placed.upper) target.push_back(table);
+    }
   }
   if (!lone.empty()) REACHED("compaction.table_moved_whole");
   for (Run& run : merge) {
@@ -58,9 +57,7 @@ void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning) {
 
 std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning) {
   const bool alone = merge.size() == 1;
-  const auto wanted = [&](const Placed& placed) {
-    return alone ? placed.table->due : placed.upper;
-  };
+  const auto wanted = [&](const Placed& placed) { return alone ? placed.due() : placed.upper; };
   std::vector<Placed> tables = Place(merge, tuning);
   const auto first_wanted = std::ranges::find_if(tables, wanted);
   if (first_wanted == tables.end()) return std::nullopt;
@@ -80,7 +77,7 @@ std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning
   std::ranges::sort(counted, end, {}, &Placed::last_key);
   uint64_t bytes = 0;
   for (auto placed = counted; placed != end && bytes < tuning.step_bytes; ++placed) {
-    bytes += placed->table->size + (alone ? placed->table->blob_bytes : 0);
+    bytes += placed->size + (alone ? placed->blob_bytes : 0);
     slice.last_key = placed->last_key();
   }
   return slice;

@@ -50,8 +50,7 @@ Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
 Status ValueMover::Add(const RowView& row, RunWriter& writer) {
   ASSIGN_OR_RETURN(const Move move, Choose(row));
   if (moving_bytes_ == 0) {
-    writer.Add(row);
-    if (move == Move::kInLaterStep) writer.MarkDue();
+    writer.Add(row, /*due=*/move == Move::kInLaterStep);
   } else {
     held_.push_back({std::string(row.key), row.ts, row.kind, std::string(row.payload), move});
     held_bytes_ += sizeof(HeldRow) + row.key.size() + row.payload.size();
@@ -68,8 +67,7 @@ Task<Status> ValueMover::Release(RunWriter& writer) {
   CO_RETURN_IF_ERROR(co_await Repack());
   size_t written = 0;
   for (const HeldRow& row : std::exchange(held_, {})) {
-    writer.Add({row.key, row.ts, row.kind, row.payload});
-    if (row.move == Move::kInLaterStep) writer.MarkDue();
+    writer.Add({row.key, row.ts, row.kind, row.payload}, /*due=*/row.move == Move::kInLaterStep);
     if (++written % kTurnRows == 0) co_await Yield();
   }
   held_bytes_ = moving_bytes_ = 0;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr ClusterId kCluster{7};
 constexpr int kMostSteps = 100'000;
+constexpr size_t kCheckedKeys = 50;
+constexpr size_t kCheckedVersions = 40;
 
 // The newest ticket with none open at or before it.
 Timestamp Closed(const std::multiset<Timestamp>& open, Timestamp now) {
@@ -151,6 +153,29 @@ void TestTree::ExpectReadsMatch() {
 }
 
 void TestTree::ExpectReadsMatchAt(Timestamp ts) {
+  for (const bool reverse : {false, true}) ExpectScanMatches(ts, reverse);
+  size_t count = 0;
+  for (const auto& [key, versions] : history_) {
+    if (count++ % (1 + (history_.size() / kCheckedKeys)) == 0) ExpectKeyMatches(key, ts);
+  }
+}
+
+void TestTree::ExpectKeyMatches(const std::string& key, Timestamp ts) {
+  const auto& versions = history_.at(key);
+  std::vector<Timestamp> expected;
+  for (auto row = std::reverse_iterator(versions.upper_bound(ts)); row != versions.rend(); ++row) {
+    if (row->second || row->first > state_.horizon) expected.push_back(row->first);
+    if (row->first <= state_.horizon || expected.size() == kCheckedVersions) break;
+  }
+  const Snapshot snapshot = At(ts);
+  const auto history = box_.Run(snapshot.History(key, kCheckedVersions));
+  ASSERT_TRUE(history.ok()) << history.error().message;
+  EXPECT_TRUE(std::ranges::equal(*history, expected, {}, &HistoryEntry::version)) << key;
+  const bool present = !expected.empty() && versions.at(expected.front());
+  EXPECT_EQ(box_.Run(snapshot.Get(key))->version, present ? expected.front() : Timestamp{}) << key;
+}
+
+void TestTree::ExpectScanMatches(Timestamp ts, bool reverse) {
   using Rows = std::vector<std::tuple<std::string, int64_t, std::string>>;
   Rows expected;
   for (const auto& [key, versions] : history_) {
@@ -159,17 +184,18 @@ void TestTree::ExpectReadsMatchAt(Timestamp ts) {
     const auto& [version, value] = *std::prev(later);
     if (value) expected.emplace_back(key, version.value, *value);
   }
+  if (reverse) std::ranges::reverse(expected);
 
   const Snapshot snapshot = At(ts);
   Rows found;
-  for (RangeQuery query;;) {
+  for (RangeQuery query{.reverse = reverse};;) {
     const Result<Page> page = box_.Run(snapshot.Range(query));
     ASSERT_TRUE(page.ok()) << page.error().message;
     for (const PageRow& row : page->rows) {
       found.emplace_back(row.key, row.version.value, row.value.view());
     }
     if (!page->next) break;
-    query.range.lower = {*page->next, false};
+    (reverse ? query.range.upper : query.range.lower) = {*page->next, false};
   }
   ASSERT_TRUE(found == expected) << found.size() << " rows, for " << expected.size() << " at "
                                  << ts.value;

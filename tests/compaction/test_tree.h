@@ -52,6 +52,8 @@ class TestTree {
 
   // Reads at the horizon, now and in between agree with the map.
   void ExpectReadsMatch();
+  // Scans both ways, and the values and histories of some keys.
+  void ExpectReadsMatchAt(Timestamp ts);
   // The tree lists exactly the blobs that its rows point to, with their live bytes.
   void ExpectBlobsCounted();
   // The store holds only what the checkpoint uses.
@@ -75,7 +77,8 @@ class TestTree {
   Timestamp Write(Space space, const std::string& key, RowKind kind, std::string_view payload);
   Job NewJob();
   Snapshot At(Timestamp ts) const;
-  void ExpectReadsMatchAt(Timestamp ts);
+  void ExpectScanMatches(Timestamp ts, bool reverse);
+  void ExpectKeyMatches(const std::string& key, Timestamp ts);
 
   sim::Sandbox box_;
   std::unique_ptr<Cache> cache_;
