@@ -30,6 +30,7 @@ varve_library(base Boost::headers fmt::fmt spdlog::spdlog absl::any_invocable ab
               absl::flat_hash_set absl::btree absl::strings absl::time absl::cleanup
               PkgConfig::xxhash Threads::Threads)
 varve_library(flow varve_base)
+varve_library(heap varve_base)
 varve_library(net varve_flow OpenSSL::SSL)
 varve_library(store varve_flow CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
 varve_library(cache/pieces varve_store)
@@ -56,7 +57,7 @@ varve_library(server varve_session varve_net nlohmann_json::nlohmann_json)
 varve_library(client varve_net)
 varve_library(bench varve_client nlohmann_json::nlohmann_json PkgConfig::zstd)
 varve_library(admin varve_compaction varve_client csv)
-varve_library(cli varve_admin varve_server varve_bench CLI11::CLI11)
+varve_library(cli varve_heap varve_admin varve_server varve_bench CLI11::CLI11)
 
 add_executable(varve src/cli/main.cc)
 target_link_libraries(varve PRIVATE varve_cli)

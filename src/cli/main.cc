@@ -9,13 +9,13 @@
 #include "base/logging.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
+#include "heap/heap.h"
 
-// jemalloc's settings. Huge pages spare reads most misses of the TLB, and few arenas keep down what
-// they waste. Pruned ingest stays long enough to hold the next generation, and a thread of
-// jemalloc's own returns the rest to the system. Tables and blobs reuse memory as smaller things
-// do.
+// jemalloc's settings. It retains no address space and soon gives up what is freed, so that all
+// arenas share the unused memory in one PagePool. Few arenas keep down what they waste. Tables and
+// blobs reuse memory as smaller things do.
 extern "C" const char* const malloc_conf =  // NOLINT(readability-identifier-naming)
-    "thp:always,narenas:4,dirty_decay_ms:30000,background_thread:true,oversize_threshold:0";
+    "retain:false,narenas:4,dirty_decay_ms:1000,background_thread:true,oversize_threshold:0";
 
 namespace varve {
 namespace {
@@ -67,6 +67,7 @@ int Main(int argc, char** argv) try {
     return kBadUsage;
   }
 
+  PoolHeapPages();
   const CLI::App* command = app.get_subcommands().front();
   // Nodes must outlast whatever reads their output. The other commands wait for it, and lose none.
   if (command->get_name() == "serve" || command->get_name() == "up") LogInBackground();

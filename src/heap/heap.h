@@ -1,0 +1,10 @@
+// The program's allocator, jemalloc. Tests and sanitizers have others, and then these do nothing.
+#pragma once
+
+namespace varve {
+
+// From now on the allocator takes its memory from one PagePool, and returns it there. Call it once,
+// before any other thread starts.
+void PoolHeapPages();
+
+}  // namespace varve
