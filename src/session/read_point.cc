@@ -65,7 +65,11 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo:
       if (const std::optional<Timestamp> clock = ClockAtArrival(request, view, now)) {
-        ts = request.aged_ts = std::min(request.aged_ts, *clock - request.when.ago);
+        // A clock that has moved on by more than the read has waited shows that the earlier one was
+        // behind, as after a freeze.
+        const Timestamp aged = *clock - request.when.ago;
+        ts = request.aged_ts =
+            std::clamp(request.aged_ts, aged - Elapsed(request.arrived, now), aged);
         break;
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);

@@ -30,8 +30,8 @@ struct ReadRequest {
   Instant arrived;
   // A node that has just started is given time to catch up before its lag counts.
   Instant node_started;
-  // The earliest timestamp that a View has made of `when.ago`. Each later View's clock is further
-  // on, and may stay ahead of its log, so a read that followed them could wait for ever.
+  // The timestamp that an earlier View made of `when.ago`. Each later View's clock is further on,
+  // and may stay ahead of its log, so a read that followed them could wait for ever.
   Timestamp aged_ts = Timestamp::Max();
 };
 

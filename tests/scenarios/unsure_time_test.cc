@@ -78,6 +78,32 @@ TEST_P(ThawedFollower, CountsNoAgeFromAReplyThatWaitedForIt) {
   EXPECT_EQ(frozen.Get("k", When::Ago(2s)), "LAGGING");
 }
 
+TEST(ThawedFollowerWithNoHostClock, CountsTheAgeOfAWaitingReadAgainOnceItKnowsTheTime) {
+  TestCluster cluster({.settings = {.retention = 24h, .checkpoint_interval = 1s}});
+  TestNode& frozen = cluster.follower();
+  cluster.Put("k", "old");
+  cluster.RunFor(10s);
+  frozen.FreezeWithClock();
+  frozen.Isolate();
+  frozen.CutOffFromStore();
+  cluster.RunFor(10s);
+  cluster.Put("k", "new");
+  // The log is collected meanwhile, so the first news that the node gets shows the freeze.
+  cluster.RunFor(1min);
+  frozen.Thaw();
+  cluster.RunFor(100ms);
+  auto read = frozen.GetAsync("k", When::Ago(1ms));
+  cluster.RunFor(10ms);
+
+  Pause woken("read.before_view", frozen.name());
+  cluster.store().SetCutOff(frozen.name(), false);
+  woken.WaitUntilReached();
+  cluster.Heal();
+  cluster.RunFor(1s);
+  woken.Release();
+  EXPECT_EQ(read.get(), "new");
+}
+
 INSTANTIATE_TEST_SUITE_P(All, ThawedFollower, testing::Bool());
 
 }  // namespace
