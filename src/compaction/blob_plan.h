@@ -2,6 +2,7 @@
 // due. Rewriting those tables then moves the values.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "compaction/room.h"
@@ -10,8 +11,12 @@
 
 namespace varve {
 
+// A table notes the newest blob below this size that it points to. Later leaders rely on that, so
+// it is part of the format, and no tuning makes a larger blob small.
+inline constexpr uint64_t kNotedBlobBytes = 8 * kMiB;
+
 inline bool IsSmallBlob(uint64_t size, const StorageTuning& tuning) {
-  return size < tuning.blob_bytes / 4;
+  return size < std::min<uint64_t>(tuning.blob_bytes / 4, kNotedBlobBytes);
 }
 
 // The bytes of the values that no row points to.

@@ -69,7 +69,7 @@ void RunWriter::Note(const RowView& row, Timestamp shadowed_ts) {
     const BlobPointer pointer = *DecodeBlobPointer(row.payload);
     weight += pointer.value_size;
     table.notes.blob_bytes += StoredValueSize(pointer.value_size);
-    if (IsSmallBlob(pointer.blob_size, uploader_.storage().tuning)) {
+    if (pointer.blob_size < kNotedBlobBytes) {
       table.notes.newest_small_blob = std::max(table.notes.newest_small_blob, pointer.blob.ticket);
     }
   }

@@ -45,6 +45,19 @@ TEST(BlobCollection, MostlyDeadBlobIsRewrittenAndNoVersionChanges) {
   tree.ExpectReadsMatch();
 }
 
+TEST(BlobCollection, MostlyDeadBlobIsRewrittenByALeaderWithALargerBlobSize) {
+  TestTree tree({.blob_bytes = kValueBytes});
+  const std::string blob = PutTogether(tree, {0, 1, 2, 3, 4, 5, 6, 7});
+  for (int i = 0; i < 6; ++i) tree.Delete(Key(i));
+  tree.state().horizon = tree.now();
+  ASSERT_TRUE(tree.Commit(tree.RunFlush()).ok());
+
+  tree.Retune({});
+  tree.CycleWithoutHistory();
+  EXPECT_FALSE(tree.objects().Read(blob));
+  tree.ExpectReadsMatch();
+}
+
 TEST(BlobCollection, MostlyDeadBlobDoesNotWaitForTheWholeStoreToBeWasteful) {
   TestTree tree(kSmall);
   const std::string blob = PutTogether(tree, {0, 1, 2, 3, 4, 5, 6, 7});

@@ -40,6 +40,12 @@ class TestTree {
   // For the next cut.
   ClusterState& state() { return state_; }
 
+  // As when a leader with other constants takes over.
+  void Retune(StorageTuning tuning) {
+    storage_.tuning = tuning;
+    checkpoint_ = std::make_shared<const Checkpoint>(storage_, checkpoint_->manifest());
+  }
+
   Done RunFlush();
   Done RunCompaction();
   // A failed job changes nothing.
