@@ -3,6 +3,21 @@
 #include <vector>
 
 namespace varve::sim {
+namespace {
+
+// The real server refuses these writes above its sessions (W6).
+Status CheckFresh(const Machine& machine, Instant sent) {
+  const bool paused = Now() - sent > kLongPause && sent <= machine.process().long_pause_ended_at();
+  if (paused || sent <= machine.node().freezes().long_noticed_at()) {
+    return Error{ErrorCode::kLagging, "the write waited through a long pause"};
+  }
+  if (Now() - sent > kTransferTimeout) {
+    return Error{ErrorCode::kLagging, "the write waited too long behind other requests"};
+  }
+  return kOk;
+}
+
+}  // namespace
 
 struct Connection::Socket {
   std::vector<Request> requests;
@@ -35,13 +50,9 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
   Future<Result<Receipt>> future = reply->promise.future();
   Send([command = std::move(command), reply = std::move(reply), &machine = machine_,
         sent = machine_.process().Now()](Session& session, TaskScope& writes) mutable {
-    // The real server refuses these above its sessions (W6).
-    const bool stale =
-        Now() - sent > kLongPause || sent <= machine.node().freezes().long_noticed_at();
-    Future<Result<Receipt>> receipt =
-        stale ? Future<Result<Receipt>>::Ready(
-                    Error{ErrorCode::kLagging, "the write waited through a long pause"})
-              : session.Submit(std::move(command));
+    const Status fresh = CheckFresh(machine, sent);
+    Future<Result<Receipt>> receipt = fresh.ok() ? session.Submit(std::move(command))
+                                                 : Future<Result<Receipt>>::Ready(fresh.error());
     return Overlap(writes, Forward(std::move(receipt), std::move(reply)));
   });
   return future;

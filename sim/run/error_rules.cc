@@ -36,6 +36,15 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
   return kRequestTimeout - tuning.pipeline.upload_and_commit_time;
 }
 
+// A write's deadline rests on its node's last news of the leader's clock, which may have been slow.
+// So a pause can count twice: it uses up the write's time, and it delays that news.
+ErrorRule PastDeadline(std::string_view text, List excuses) {
+  ErrorRule rule{Code::kOverloaded,  text,          kWriter,
+                 std::move(excuses), kJudgeTimeout, kJudgeTimeout};
+  rule.doubled = {kFrozen};
+  return rule;
+}
+
 }  // namespace
 
 std::vector<ErrorRule> ErrorRules(const Plan& plan) {
@@ -56,7 +65,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kNoLeader, "could not reach a leader", kWriter, write, kJudgeTimeout, 0s, {}, passed},
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
       {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
-      {Code::kLagging, "long pause", kWriter, write + fetch, kLongPause},
+      // The pause may have begun before the write came.
+      {Code::kLagging, "long pause", kWriter, {kFrozen}, kLongPause, kLongPause},
+      {Code::kLagging, "behind other requests", kWriter, write + fetch, kTransferTimeout},
       {Code::kLagging, "not been current", kReader, read, kMaxLag - kLongestHeartbeat, kMaxLag},
       // Also for a read that caught up, but too late to fetch what it needed.
       {Code::kLagging, "could not catch up", kReader, read + fetch, kRequestTimeout},
@@ -69,10 +80,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, passed},
-      // The deadline rests on the node's last news of the leader's clock, which may have been slow.
-      // So one pause can count twice: it uses up the write's time, and it delays that news.
-      {Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout / 2, kJudgeTimeout},
-      {Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout / 2, kJudgeTimeout},
+      PastDeadline("could not take", write),
+      PastDeadline("too late", write),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       // A wait for a newer checkpoint can leave no time to read from it.

@@ -105,6 +105,8 @@ struct ErrorRule {
   std::vector<Excuse> at_end;
   // The node may have given up this long before the wait ended.
   Duration foresight{};
+  // The time for which these held counts twice.
+  std::vector<Excuse> doubled;
 };
 
 // An error is a violation unless some rule both matches it and excuses it.

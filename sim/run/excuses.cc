@@ -228,6 +228,10 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     reigns_[winner->node] += Between(began, ended);
     const Spans unfit = During(winner->node, {kDown, kFrozen, kLogFaulty}, began, ended);
     AddToAll(kLeaderUnfit, inevitable(unfit));
+    // Each record starts the others' wait again, as between two freezes.
+    Spans awaited;
+    for (const WorldTime sent : winner->records) awaited += Between(sent, sent + failover);
+    AddToAll(kLeaderUnfit, unfit & awaited);
     // One that cannot confirm its records holds off the others until it has no place for another.
     const Spans unconfirmed = During(winner->node, {kLogFaulty}, began, ended);
     AddToAll(kLeaderUnfit, Beginnings(unconfirmed, failover + places * heartbeat));
@@ -235,7 +239,7 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     if (next == winners.end()) continue;
     const Candidacy& successor = *next->second;
     // Nobody may take over while its records still come, even if it cannot confirm them.
-    AddToAll(kLeaderUnfit, unfit & Between(began, std::max(began, successor.last_record)));
+    AddToAll(kLeaderUnfit, unconfirmed & Between(began, std::max(began, successor.last_record)));
     // A leader that stops writing for no reason excuses nothing.
     if (successor.handed_over || intersects(unfit, Between(successor.last_record - lease, ended))) {
       AddToAll(kElection, inevitable(Between(successor.last_record, ended)));
@@ -262,14 +266,11 @@ void Excuses::AddLinks(const History& history) {
 // A node that has asked a peer for some bytes waits while that peer gets them.
 void Excuses::AddPeers(const History& history, const Plan& plan) {
   Spans homes_busy;
-  Spans homes_silent;
-  for (const Trouble& trouble : history.troubles) {
-    if (trouble.harm == Harm::kLinkCut) homes_silent += Between(trouble.from, trouble.to);
-  }
+  Spans homes_frozen;
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (plan.nodes[i].disk_bytes == 0) continue;
     homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
-    homes_silent += At(NodeName(i), kFrozen);
+    homes_frozen += At(NodeName(i), kFrozen);
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     // A node that waits for a peer keeps pinging it, so its questions are never far apart.
@@ -277,6 +278,12 @@ void Excuses::AddPeers(const History& history, const Plan& plan) {
     const Duration ping_gap = 2 * std::max(tuning.ping_after, tuning.ping_spacing);
     Spans& asking = At(NodeName(i), kAskingPeers);
     // But it sends a frozen or unreachable peer only one ping, and waits that out.
+    Spans homes_silent = homes_frozen;
+    for (const auto& [harm, one, other, from, to] : history.troubles) {
+      if (harm == Harm::kLinkCut && (other.empty() || one == NodeName(i) || other == NodeName(i))) {
+        homes_silent += Between(from, to);
+      }
+    }
     const Duration last_ping = std::max(tuning.ping_patience, tuning.long_ping_patience);
     asking += (homes_busy & Extended(asking, ping_gap)) +
               (homes_silent & Extended(asking, ping_gap + last_ping));

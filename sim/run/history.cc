@@ -99,15 +99,50 @@ std::optional<Timestamp> Operation::ts() const {
       call);
 }
 
+void History::EndFreezes(const std::string& node, WorldTime now) {
+  for (Trouble& trouble : troubles) {
+    if (trouble.harm == Harm::kFrozen && trouble.node == node)
+      trouble.to = std::min(trouble.to, now);
+  }
+  for (StoppedClock& freeze : stopped_clocks) {
+    if (freeze.node == node) freeze.to = std::min(freeze.to, now);
+  }
+}
+
+void History::Thaw(const std::string& node, WorldTime now) {
+  WorldTime frozen_since = kForever;
+  for (const Trouble& trouble : troubles) {
+    if (trouble.harm == Harm::kFrozen && trouble.node == node && trouble.to > now) {
+      frozen_since = std::min(frozen_since, trouble.from);
+    }
+  }
+  WorldTime stopped_since = now;
+  for (const StoppedClock& freeze : stopped_clocks) {
+    if (freeze.node == node && freeze.to > now) stopped_since = freeze.from;
+  }
+  for (Trouble& trouble : troubles) {
+    if (trouble.node != node || trouble.to < frozen_since) continue;
+    if (trouble.harm == Harm::kStoreFailed || trouble.harm == Harm::kGarbled) {
+      trouble.to = now + kLongestRetryPause;
+    }
+    // It is timed by the clock that stopped.
+    if (trouble.harm == Harm::kTaskHeld) trouble.to += now - stopped_since;
+  }
+  EndFreezes(node, now);
+}
+
 WorldTime History::FreshAsOf(const Operation& read) const {
+  const When::Kind kind = read.when().value_or(When::Latest()).kind;
   WorldTime moment = read.sent;
   for (const StoppedClock& freeze : stopped_clocks | std::views::reverse) {
-    // Only RECENT may outlast the lease or lull, and nothing is stale before the thaw.
-    const bool recent = read.when() == When::Recent();
-    const WorldTime until =
-        recent ? freeze.trusted_until() : freeze.to + (freeze.led ? 3100ms : 100ms);
-    if (freeze.blind && (freeze.led || freeze.node == read.node) &&
-        read.answered >= freeze.thawed && moment <= until) {
+    const bool own = freeze.node == read.node;
+    // Nothing is stale before the thaw.
+    if (!freeze.blind || !(freeze.led || own) || read.answered < freeze.to) continue;
+    // Only RECENT may outlast the lease or lull, and an age that counts from the clock that
+    // stopped.
+    const WorldTime until = kind == When::Kind::kRecent ? freeze.trusted_until()
+                                                        : freeze.to + (freeze.led ? 3100ms : 100ms);
+    if (moment <= until || (kind == When::Kind::kAgo && own && read.answered <= freeze.caught_up)) {
       moment = std::min(moment, freeze.from);
     }
   }

@@ -151,6 +151,10 @@ struct History {
   void Violate(fmt::format_string<Args...> format, Args&&... args) {
     violations.push_back(fmt::format(format, std::forward<Args>(args)...));
   }
+  // Freezes are noted with no end, since a kill or the end of any one of them ends them all.
+  void EndFreezes(const std::string& node, WorldTime now);
+  // Ends them for a process that runs on, which only now meets the troubles that waited for it.
+  void Thaw(const std::string& node, WorldTime now);
   // The moment as of which a read must be fresh: when it was sent, or the start of a freeze that
   // its node, or that node's leader, cannot be sure to have noticed.
   WorldTime FreshAsOf(const Operation& read) const;

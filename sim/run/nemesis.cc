@@ -74,19 +74,16 @@ Task<> Nemesis::Terminate(Machine& victim, Duration length) {
 Task<> Nemesis::Freeze(Machine& victim, Duration length) {
   Announce("freeze", victim, length);
   Process& process = victim.process();
-  stage_.Note(Harm::kFrozen, victim.name(), length);
+  if (victim.running()) stage_.Note(Harm::kFrozen, victim.name(), kForever);
   process.Pause();
   co_await Sleep(length);
-  Thaw(process);
+  Thaw(victim, process);
 }
 
 // It also ends any other freeze of that process.
-void Nemesis::Thaw(Process& process) {
+void Nemesis::Thaw(Machine& victim, Process& process) {
+  if (&victim.process() == &process) stage_.history.Thaw(victim.name(), stage_.world().now());
   process.Resume();
-  for (StoppedClock& freeze : stage_.history.stopped_clocks) {
-    if (freeze.node == process.name())
-      freeze.thawed = std::min(freeze.thawed, stage_.world().now());
-  }
 }
 
 Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
@@ -98,18 +95,12 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   Announce("freeze with its clock", victim, length);
   Process& process = victim.process();
   const WorldTime now = stage_.world().now();
-  stage_.Note(Harm::kFrozen, victim.name(), length);
+  stage_.Note(Harm::kFrozen, victim.name(), kForever);
   stage_.history.stopped_clocks.push_back(
-      {victim.name(), now, now + length, blind, victim.view()->leading});
-  // A held task, and the pause before a retry, are timed by the clock that stops.
-  for (Trouble& trouble : stage_.history.troubles) {
-    const bool timed = trouble.harm == Harm::kTaskHeld || trouble.harm == Harm::kStoreFailed ||
-                       trouble.harm == Harm::kGarbled;
-    if (timed && trouble.node == victim.name() && trouble.to > now) trouble.to += length;
-  }
+      {victim.name(), now, kForever, blind, victim.view()->leading});
   process.PauseWithClock();
   co_await Sleep(length);
-  Thaw(process);
+  Thaw(victim, process);
 }
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,

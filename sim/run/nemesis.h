@@ -29,7 +29,7 @@ class Nemesis {
   Task<> Terminate(Machine& victim, Duration length);
   Task<> Freeze(Machine& victim, Duration length);
   Task<> FreezeWithClock(Machine& victim, Duration length);
-  void Thaw(Process& process);
+  void Thaw(Machine& victim, Process& process);
   Task<> Isolate(Machine& victim, Duration length);
   Task<> SplitNetwork(Machine& victim, Duration length);
   Task<> BreakLinks(Machine& victim, Duration length);

@@ -135,11 +135,20 @@ Task<Status> AwaitSpace(Stage& stage) {
   for (const PageRow& row : truth.oracle().Scan(Timestamp::Max())) {
     if (row.value.size() > kNeverSeparatedBytes) live += row.value.size() + kValueOverheadBytes;
   }
-  for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
+  bool replaced = false;
+  for (Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
     const uint64_t blobs = stage.store().TotalBytes("blobs/");
     // Dead values are at most half of the store.
-    if (blobs <= 2 * live + stage.store().TotalBytes("tables/") + BytesTooLargeToFree(stage))
-      co_return kOk;
+    const uint64_t most = 2 * live + stage.store().TotalBytes("tables/");
+    if (blobs <= most) co_return kOk;
+    // The cure for those that are left is a new leader.
+    if (!replaced && blobs <= most + BytesTooLargeToFree(stage)) {
+      Machine& leader = stage.Leader();
+      leader.Kill();
+      leader.Start();
+      replaced = true;
+      deadline = Now() + kRecoveryLimit;
+    }
     if (Now() > deadline) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "space is not given back: blobs hold {} bytes for {} live", blobs, live);

@@ -52,7 +52,7 @@ Machine& Stage::Leader() {
   return *leader;
 }
 
-void Stage::Note(Harm harm, std::string node, Duration length, std::string subject) {
+void Stage::Note(Harm harm, std::string node, WorldTime length, std::string subject) {
   history.troubles.push_back(
       {harm, std::move(node), std::move(subject), world().now(), world().now() + length});
 }
@@ -63,7 +63,7 @@ Task<> Stage::Watch() {
     for (Machine& machine : machines) {
       if (!machine.serving()) {
         // A start takes longer with many roots to search. Recovery checks that it ends.
-        Note(Harm::kDown, machine.name(), 0s);
+        if (witness.IsAsking(machine.name())) Note(Harm::kDown, machine.name(), 0s);
         continue;
       }
       Inspect(machine);
@@ -97,6 +97,15 @@ void Stage::Inspect(Machine& machine) {
       alarm != kLongAgo && alarm != std::exchange(alarms_[&machine.process()], alarm)) {
     history.troubles.push_back(
         {Harm::kAlarmed, machine.name(), "", world().now() - kLongestLook, world().now()});
+  }
+  const Timestamp stamp =
+      std::max(view->applied_ts(), view->freshness.clock.value_or(view->applied).ts);
+  for (StoppedClock& freeze : history.stopped_clocks) {
+    if (world().now() <= freeze.to) {
+      freeze.missed = std::max(freeze.missed, view->applied_ts());
+    } else if (freeze.node == machine.name() && stamp > freeze.missed) {
+      freeze.caught_up = std::min(freeze.caught_up, world().now());
+    }
   }
   // A reader that joins such a fill waits with it, for seconds at the slowest pace that is drawn.
   if (paced_fills_[&machine.process()] > 0)

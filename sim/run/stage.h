@@ -25,7 +25,7 @@ class Stage : public Deployment {
 
   // Puts a fault that begins now in the history, where it can excuse errors. An empty `node` means
   // every node. Faults of the store, and kills, are noted without this.
-  void Note(Harm harm, std::string node, Duration length, std::string subject = "");
+  void Note(Harm harm, std::string node, WorldTime length, std::string subject = "");
 
   const Plan plan;
   History history;

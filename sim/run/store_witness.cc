@@ -5,8 +5,6 @@
 namespace varve::sim {
 namespace {
 
-// The longest that a node waits before it tries a failed request for the log again.
-constexpr Duration kLongestRetryPause = 500ms;
 // Covers the time to move the largest object of a run.
 constexpr Duration kTransferSlack = 10ms;
 
@@ -18,7 +16,10 @@ class StoreWitness::Tap : public Store {
       : witness_(witness), node_(std::move(node)), store_(std::move(store)) {
     witness_.Close(node_, "");
   }
-  ~Tap() override { witness_.Open({Harm::kDown, node_, "", witness_.now(), kForever}); }
+  ~Tap() override {
+    witness_.history_.EndFreezes(node_, witness_.now());
+    witness_.Open({Harm::kDown, node_, "", witness_.now(), kForever});
+  }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     witness_.NoteRecord(node_, name, bytes);
@@ -56,8 +57,15 @@ std::unique_ptr<Store> StoreWitness::Watch(const Process& process, std::unique_p
   return std::make_unique<Tap>(*this, process.name(), std::move(store));
 }
 
+bool StoreWitness::IsAsking(const std::string& node) const {
+  const auto asked = asked_at_.find(node);
+  return asked != asked_at_.end() &&
+         now() - asked->second <= plan_.store.most_latency + kTransferSlack;
+}
+
 template <typename T>
 Future<Result<T>> StoreWitness::Follow(Request request, Future<Result<T>> answer) {
+  asked_at_[request.node] = now();
   Close(request.node, request.name);
   // The node may be paused or dead when the answer comes.
   const Executor::Enter enter(deployment_.outside().executor());
@@ -106,6 +114,7 @@ void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
   candidacy.node = node;
   candidacy.epoch = record->next().epoch.number;
   candidacy.lease = std::max(candidacy.lease, record->lease);
+  candidacy.records.push_back(now());
   const LogPosition next = record->next();
   sent_.try_emplace({next.epoch.nonce, next.slot}, now(), record->handover.has_value());
   if (record->fence() != nullptr) {

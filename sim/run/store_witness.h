@@ -19,6 +19,8 @@ class StoreWitness {
 
   // The process counts as running for as long as the result lives.
   std::unique_ptr<Store> Watch(const Process& process, std::unique_ptr<Store> store);
+  // Whether the node has sent the store a request within the time that a sound one takes to answer.
+  bool IsAsking(const std::string& node) const;
 
  private:
   class Tap;
@@ -49,6 +51,7 @@ class StoreWitness {
   std::map<std::pair<std::string, std::string>, Trouble*> open_;
   // When each record was first sent, and whether it hands over. By the position that follows it.
   std::map<std::pair<uint64_t, Slot>, std::pair<WorldTime, bool>> sent_;
+  std::map<std::string, WorldTime> asked_at_;  // By node.
   TaskScope requests_;
 };
 

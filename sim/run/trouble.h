@@ -14,6 +14,9 @@ inline constexpr WorldTime kForever = 24h;
 // The longest time between two looks at the nodes, for the troubles that only they show.
 inline constexpr Duration kLongestLook = 50ms;
 
+// The longest that a node waits before it tries a failed request for the log again.
+inline constexpr Duration kLongestRetryPause = 500ms;
+
 // A fault, named by what it does to a node. excuses.cc says what each can explain.
 enum class Harm : uint8_t {
   kDown,         // No process runs, or it is stopping.
@@ -54,7 +57,10 @@ struct StoppedClock {
   WorldTime to;
   bool blind = false;  // It has no host clock.
   bool led = false;
-  WorldTime thawed = to;  // Earlier, if another freeze of the node ended meanwhile.
+  // The newest stamp that any node had applied by the thaw, and when this node first knew a later
+  // one. Until then its idea of the time may lack the freeze.
+  Timestamp missed;
+  WorldTime caught_up = kForever;
 };
 
 // An epoch that a node tried to begin.
@@ -63,6 +69,8 @@ struct Candidacy {
   std::string node;
   // When it sent its fence.
   std::vector<WorldTime> tries;
+  // When it sent each of its records.
+  std::vector<WorldTime> records;
   bool won = false;
   // When the record before its fence was first sent, and whether that was a handover.
   WorldTime last_record;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
+
 namespace varve::sim {
 namespace {
 
@@ -116,13 +118,18 @@ Executor& Process::executor() const { return *threads_.front(); }
 
 Executor& Process::AddExecutor() { return *threads_.emplace_back(std::make_unique<Thread>(*this)); }
 
+void Process::Pause() {
+  if (!std::exchange(paused_, true)) paused_at_ = Now();
+}
+
 void Process::PauseWithClock() {
-  paused_ = true;
+  Pause();
   stopped_at_ = Now();
 }
 
 void Process::Resume() {
-  paused_ = false;
+  if (std::exchange(paused_, false) && Now() - paused_at_ > kLongPause)
+    long_pause_ended_at_ = Now();
   if (const auto stopped_at = std::exchange(stopped_at_, std::nullopt))
     origin_ -= Now() - *stopped_at;
   for (const auto& thread : threads_) thread->Resume();

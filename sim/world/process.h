@@ -25,11 +25,13 @@ class Process {
   Executor& AddExecutor();
 
   // Like SIGSTOP and SIGCONT. The clocks go on.
-  void Pause() { paused_ = true; }
+  void Pause();
   // Like suspending a virtual machine: the monotonic clock stands still too, until Resume.
   void PauseWithClock();
   void Resume();
   bool paused() const { return paused_; }
+  // When it last ran on after a pause of over kLongPause by its own clock.
+  Instant long_pause_ended_at() const { return long_pause_ended_at_; }
 
   // Stops every executor for good. The process must not call this itself.
   void Crash();
@@ -53,6 +55,8 @@ class Process {
   ClockError error_;
   Instant origin_;
   std::optional<Instant> stopped_at_;  // While the monotonic clock stands still.
+  Instant paused_at_;
+  Instant long_pause_ended_at_ = kLongAgo;
   bool paused_ = false;
   bool alive_ = true;
   std::vector<std::unique_ptr<Thread>> threads_;
