@@ -1,59 +1,46 @@
-// A server that only replies. It answers GET with the row as loaded, which it makes on the spot, at
-// one receive and one send for each batch. Usage: ceiling PORT THREADS ROWS SEED VALUE_BYTES
-#include <sys/socket.h>
-
-#include <deque>
-#include <thread>
-
+// The benchmark's server that only replies, for the peers' generator. It answers GET with the row
+// as loaded, which it makes on the spot. Usage: ceiling PORT THREADS ROWS SEED VALUE_BYTES
+#include "bench/reply_server.h"
 #include "client/resp.h"
 #include "generator/ledger.h"
 #include "generator/socket.h"
+#include "net/ports.h"
 
 namespace varve::peers {
 namespace {
 
-void Serve(Poller& poller, const Ledger& rows, uint32_t value_bytes) {
-  const std::string header = fmt::format("${}\r\n", value_bytes);
-  std::string value;
-  std::string out;
-  const auto answer = [&](Socket& socket) {
-    out.clear();
-    while (true) {
-      const Result<size_t> size = client::ReplyFramer().Measure(socket.unread());
-      if (!size.ok() || *size == 0) return size.ok() && socket.Send(out);
-      client::ReplyReader request(socket.unread());
-      request.ExpectArray(2);
-      request.Text();
-      rows.values().Make(rows.keys().Number(request.Text()).value_or(0), 0, value_bytes, value);
-      out.append(header).append(value).append("\r\n");
-      socket.Consume(*size);
-    }
-  };
-  while (true) {
-    for (const epoll_event& event : poller.Wait(1h)) {
-      auto* socket = static_cast<Socket*>(event.data.ptr);
-      if (!socket->Receive() || !answer(*socket)) delete socket;
-    }
-  }
-}
+class RowResponder final : public bench::Responder {
+ public:
+  RowResponder(const Ledger& rows, uint32_t value_bytes)
+      : rows_(rows), value_bytes_(value_bytes), header_(fmt::format("${}\r\n", value_bytes)) {}
 
-[[noreturn]] void Main(std::span<char*> arguments) {
+  void Answer(std::span<const std::string_view> words, WriteQueue& out) override {
+    thread_local std::string value;
+    rows_.values().Make(rows_.keys().Number(words.back()).value_or(0), 0, value_bytes_, value);
+    out.Append(header_);
+    out.Append(value);
+    out.Append("\r\n");
+  }
+
+ private:
+  const Ledger& rows_;
+  const uint32_t value_bytes_;
+  const std::string header_;
+};
+
+void Main(std::span<char*> arguments) {
   const auto number = [&](size_t i) {
     const auto parsed =
         i < arguments.size() ? client::ToNumber<uint32_t>(arguments[i]) : std::nullopt;
     if (!parsed) Quit("usage: ceiling PORT THREADS ROWS SEED VALUE_BYTES");
     return *parsed;
   };
-  const int listener = Socket::Listen(number(1));
+  auto listener = Listener::Open({kDefaultHost, static_cast<uint16_t>(number(1))});
+  if (!listener.ok()) Quit(listener.error().message);
   const Ledger rows(number(3), number(4));
-  std::deque<Poller> pollers(number(2));
-  for (Poller& poller : pollers) {
-    std::thread(Serve, std::ref(poller), std::cref(rows), number(5)).detach();
-  }
-  for (size_t accepted = 0;; ++accepted) {
-    auto* socket = new Socket(accept(listener, nullptr, nullptr));  // Its thread deletes it.
-    pollers[accepted % pollers.size()].Watch(*socket, socket);
-  }
+  RunTask(bench::ServeReplies(*std::move(listener), number(2), [&rows, value_bytes = number(5)] {
+    return std::make_unique<RowResponder>(rows, value_bytes);
+  }));
 }
 
 }  // namespace

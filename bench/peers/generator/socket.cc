@@ -18,14 +18,6 @@ int Checked(int result, std::string_view call) {
   return result;
 }
 
-int OnLoopback(uint16_t port, decltype(connect) attach) {
-  const int descriptor = Checked(socket(AF_INET, SOCK_STREAM, 0), "socket");
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  Checked(attach(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address),
-          fmt::format("port {}", port));
-  return descriptor;
-}
-
 }  // namespace
 
 void Quit(std::string_view reason) {
@@ -33,15 +25,15 @@ void Quit(std::string_view reason) {
   std::_Exit(1);
 }
 
-int Socket::Dial(uint16_t port) { return OnLoopback(port, connect); }
-
-int Socket::Listen(uint16_t port) {
-  const int descriptor = OnLoopback(port, bind);
-  Checked(listen(descriptor, SOMAXCONN), "listen");
+int Socket::Dial(uint16_t port) {
+  const int descriptor = Checked(socket(AF_INET, SOCK_STREAM, 0), "socket");
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  Checked(connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          fmt::format("port {}", port));
   return descriptor;
 }
 
-Socket::Socket(int descriptor) : descriptor_(Checked(descriptor, "accept")) {
+Socket::Socket(int descriptor) : descriptor_(descriptor) {
   const int on = 1;
   Checked(setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
 }

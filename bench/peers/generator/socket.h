@@ -19,7 +19,6 @@ namespace varve::peers {
 class Socket {
  public:
   static int Dial(uint16_t port);
-  static int Listen(uint16_t port);
 
   explicit Socket(int descriptor);
   Socket(const Socket&) = delete;
