@@ -23,7 +23,7 @@ using Words = std::span<const std::string_view>;
 // More than the headers, numbers and key that any one call of Put writes.
 constexpr size_t kMostFramingBytes = 128;
 // As on a node, a page ends once it is this large.
-constexpr size_t kPageBytes = 1 * kMiB;
+constexpr size_t kPageBytes = 4 * kMiB;
 
 template <typename Format, typename... Args>
 void Put(WriteQueue& out, const Format& format, const Args&... args) {
