@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/async.h"
+#include "base/prefetch.h"
 
 namespace varve::bench {
 namespace {
@@ -107,6 +108,9 @@ void Traffic::SendNext(Lane& lane) {
   ++unanswered_;
   Sent sent{.due = lane.due(), .node = nodes_[++lane.turn % nodes_.size()], .kind = lane.kind};
   client::Connection* connection = &lane.connections[lane.turn % lane.connections.size()];
+  // A connection has left the cache by the time that its turn comes again.
+  lane.connections[(lane.turn + 1) % lane.connections.size()].Prefetch();
+  Prefetch(&lane.connections[(lane.turn + 2) % lane.connections.size()], sizeof(*connection));
   for (size_t tried = 0; tried < serving_.size() && avoided_[sent.node]; ++tried) {
     sent.node = serving_[++lane.spare_turn % serving_.size()];
     connection = &lane.spares[lane.spare_turn % lane.spares.size()];

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/async.h"
+#include "base/prefetch.h"
 #include "base/quantities.h"
 
 namespace varve::client {
@@ -30,6 +31,12 @@ Future<Result<Bytes>> Connection::Call(const Request& request, Duration timeout)
   };
   Send(std::vector<std::string_view>(request.begin(), request.end()), keep, timeout);
   return promise.future();
+}
+
+void Connection::Prefetch() const {
+  varve::Prefetch(this, sizeof(*this));
+  varve::Prefetch(stream_.get(), sizeof(Stream));
+  if (!waiting_.empty()) varve::Prefetch(&waiting_.front(), sizeof(Waiting));
 }
 
 void Connection::Dial() {

@@ -48,6 +48,9 @@ class Connection : private Stream::Handler {
   // Sets the credentials' `cluster_id`, from the next time that it dials.
   void ExpectCluster(std::string id) { credentials_.cluster_id = std::move(id); }
 
+  // Starts to bring what Send and the replies touch into the processor's cache.
+  void Prefetch() const;
+
   const std::string& address() const { return address_; }
   size_t unanswered() const { return waiting_.size(); }
 
@@ -65,6 +68,7 @@ class Connection : private Stream::Handler {
   void Drop(const Error& reason);
 
   void OnOpen() override;
+  void OnReadable() const override { Prefetch(); }
   void OnData(std::string_view bytes) override;
   void OnClose(const Error& reason) override { Drop(reason); }
 
