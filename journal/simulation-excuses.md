@@ -132,19 +132,49 @@ counted. The defaults of 16 and 256 never reach it. The oldest entry now always 
 
 The fifth had two gaps in the checker. In 84076545 it inferred the horizon from a `DIGEST LATEST` on a leader that had just
 thawed, as if that read had been fresh; the real horizon was 1.8 s lower. In 84040315, with one record of 88 bytes in flight,
-the parts of a batch were further apart than a create takes. Allowing a lull for each part excuses it, but we did not trace that.
+the parts of a batch were further apart than a create takes. Each part waited for the end of a lull of 72 ms, so the checker allows a lull for each.
 
 So each of five sweeps of 100,000 had two failures. Eight were gaps in the checker, two were one fault in the product, and none
 was a wrong answer. A checker that explains every error has a long tail, and a clean sweep does not show that it has ended.
 
+## The sixth sweep, and what its failures had in common
+
+| Seed | Cause | Cure |
+| --- | --- | --- |
+| 85044910 | A node with no host clock had been frozen for 5.3 s. It answered a read by age 4 ms before the log showed it the freeze. The guarantees except that, but the checker allowed ages only 100 ms. | An age may lack the freeze until its node knows a stamp from after the thaw. |
+| 85036835 | A garbled block reached a frozen node. A read that came 1.3 s later joined that fetch at the thaw. | A failed or garbled answer counts from when its node runs again. |
+| 85062536 | A freeze of 5.8 s was ended after 0.5 s by the thaw of another, but stayed on record. It merged with the next, so two failovers' waits counted as one. | A freeze lasts until its process runs on or dies. Each of a leader's records starts the wait again. |
+| 85069313 | The simulator's stand-in for the server refused any write that had waited 5 s. The real server does so after a pause, and otherwise after 40 s. | The stand-in does the same, and only a freeze excuses the first refusal. |
+
+The second and third, like 81086769 and 1007009, come from noting a fault as it was meant, or as the store saw it, and not as the
+node met it. The store's faults have been observed from the start, and now freezes are too. That mostly takes excuses away.
+In 85069313 we first blamed the last part of a split batch, which has no excuse. It explained 0.35 s of the missing 0.96 s, so
+we took that change back.
+
+Tracing also found two faults in the product:
+
+- A read by age kept the earliest timestamp that any View had given it. If its thread next ran when the node had noticed a freeze and
+  was current again, it answered from before the freeze. No seed showed this. The timestamp now rises if the clock has moved on by more
+  than the read has waited. Making such a read wait for a probe would also have cured 85044910. We did not, since an age that is
+  already in the View is answered at once, and is just as wrong.
+- In 86012177 three blobs stayed draining for ever. A table notes its newest small blob, and its writer and the next leader had different
+  sizes for small. Released nodes all have the same size, but any change of it would have done this. The note's size is now fixed.
+
+One more gap followed. In 86064483 a read by age missed an object, and waited 2.2 s for a held pickup. Its second try counted the
+age again, and waited for a log that had just stalled. A wait for a newer checkpoint now counts toward that `LAGGING`, if the
+node was also behind at the end.
+
+These excuses were wider than their causes:
+
+| Excuse | Now |
+| --- | --- |
+| Any trouble counted twice against a write's deadline | Only a pause does. |
+| Any cut link excused the wait for a ping | Only one of the asker's does. |
+| A start was excused for as long as it took | Only while it asks the store, or the store has trouble |
+| An unfit leader was excused up to its last record, however long it had been frozen | Only one that cannot confirm its records |
+| After any fill, blobs too large for the reserve could stay | The leader is then restarted, and the next must free them. |
+
 ## Still open
 
-The sixth sweep, from seed 85,000,000, had four failures that are not yet diagnosed. They are not in `failed-seeds.txt`, which
-holds only seeds that pass.
-
-| Seed | Failure |
-| --- | --- |
-| 85044910 | A read by age was about 5.3 s older than asked, where the check allows 5. It may be a wrong answer. |
-| 85036835 | `CORRUPT` for a table's block, with no garbled read in force |
-| 85062536 | `LAGGING` after 3.5 s, with trouble for only part of that time |
-| 85069313 | Writes refused for a long pause, behind a batch in many records |
+No seed is known to fail. Cut links, slow networks and a full store are still noted as they were meant, so they are the likeliest
+source of the next gap. A garbled get excuses `CORRUPT` for any table or blob of that node, not only its own.

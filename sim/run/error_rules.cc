@@ -71,6 +71,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kLagging, "not been current", kReader, read, kMaxLag - kLongestHeartbeat, kMaxLag},
       // Also for a read that caught up, but too late to fetch what it needed.
       {Code::kLagging, "could not catch up", kReader, read + fetch, kRequestTimeout},
+      // V6: a read that has waited for a newer checkpoint must be fresh again, in the time left.
+      {Code::kLagging, "could not catch up", kReader, read + fetch + List{kOutdated},
+       kRequestTimeout, 0s, lag},
       {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
       {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}},
