@@ -18,6 +18,7 @@ StorageTuning DrawStorageTuning(Random& random) {
   Shake(random, tuning.step_bytes, 1, 64 * kKiB);
   Shake(random, tuning.page_bytes, 1, 64 * kKiB);
   Shake(random, tuning.page_steps, 1, 1000);
+  Shake(random, tuning.skip_rows, 1, 4);
   return tuning;
 }
 

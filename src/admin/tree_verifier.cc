@@ -6,6 +6,7 @@
 #include "compaction/fetch_values.h"
 #include "table/blob_format.h"
 #include "table/run_cursor.h"
+#include "table/summary.h"
 
 namespace varve {
 namespace {
@@ -51,15 +52,22 @@ Task<Status> TreeVerifier::CheckTree(const Tree& tree, std::string manifest) {
 }
 
 Task<Status> TreeVerifier::CheckTable(const TableInfo& table) {
+  CO_ASSIGN_OR_RETURN(std::vector<Section> sections, co_await ReadSections(storage_, table));
+  SummaryCheck summary(std::move(sections));
   uint64_t rows = 0;
   for (const auto cursor = NewRunCursor(storage_, {&table, 1});; cursor->Next(), ++rows) {
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
     if (cursor->done()) break;
+    summary.Add(cursor->row());
     if (cursor->row().kind != RowKind::kPointer) continue;
     CO_RETURN_IF_ERROR(QueueValue(cursor->row().payload));
     CO_RETURN_IF_ERROR(co_await CheckQueuedValues(false));
   }
   report_.rows += rows;
+  if (!summary.Passed()) {
+    co_return MakeError(ErrorCode::kCorrupt, "the summary of {} does not match its rows",
+                        ObjectName(ObjectKind::kTable, table.id));
+  }
   if (rows == table.rows) co_return kOk;
   co_return MakeError(ErrorCode::kCorrupt, "{} has {} rows, not {}",
                       ObjectName(ObjectKind::kTable, table.id), rows, table.rows);

@@ -45,7 +45,8 @@ static_assert(sizeof(BlockHeader) == 61);
 //
 //   In a data block, it is a row, and its extent is the payload's place in the tail.
 //   In an index block, it is a data block's last row and place in the table. The tail is a filter.
-//   In the root, it is an index block's last row and place in the table.
+//   In the root, it is an index block's last row and place in the table. The tail locates the
+//   table's summary.
 class Block {
  public:
   // Safe on any bytes. The tail is as stored until Inflate. Fails with kCorrupt.

@@ -30,19 +30,28 @@ class MergingCursor final : public RowCursor {
   }
 
   void SkipTo(Timestamp ts) override {
+    MoveThoseAfter(ts, [ts](RowCursor& cursor) { cursor.SkipTo(ts); });
+  }
+
+  void SkipOutside(const Period& period) override {
+    MoveThoseAfter(StepOutside(period), [&](RowCursor& cursor) { cursor.SkipOutside(period); });
+  }
+
+ private:
+  // Moves each cursor that is on a row of the current key later than `ts`.
+  void MoveThoseAfter(Timestamp ts, auto move) {
     size_t passed = 1;
     while (passed < sorted_.size() && sorted_[passed]->row().ts > ts &&
            sorted_[passed]->row().key == row_.key) {
       ++passed;
     }
     while (passed-- > 0) {
-      sorted_[passed]->SkipTo(ts);
+      move(*sorted_[passed]);
       Place(passed);
     }
     Settle();
   }
 
- private:
   bool Precedes(const RowView& a, const RowView& b) const {
     const int order = a.key.compare(b.key);
     return order == 0 ? a.ts > b.ts : (order < 0) != reverse_;

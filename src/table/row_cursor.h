@@ -19,6 +19,26 @@ struct CursorStart {
   bool reverse = false;
 };
 
+// Whether a cursor that goes this way meets `key` only after `edge`, which lies just below the key
+// with those bytes.
+inline bool IsPastEdge(std::string_view key, std::string_view edge, bool reverse) {
+  return (key < edge) == reverse;
+}
+
+// The times whose rows a scan needs: later than `after`, and no later than `at`.
+struct Period {
+  // Whether it shares any time with this one, whose ends are included.
+  bool Meets(Timestamp oldest, Timestamp newest) const {
+    return after < at && oldest <= at && after < newest;
+  }
+
+  // Unless this is zero, no key is present then, from the cursor's own up to the edge.
+  Timestamp after;
+  Timestamp at;
+  // Past this, the scan needs other rows too.
+  std::optional<std::string_view> edge;
+};
+
 // Walks sorted rows. A move is a plain call. Only one that needs bytes from the disk or the store
 // leaves the cursor waiting:
 //
@@ -48,11 +68,21 @@ class RowCursor {
   // the current row's. It costs at most a seek, however many rows it passes.
   virtual void SkipTo(Timestamp ts) = 0;
 
+  // Moves on from a row that lies outside the period. It may leave out any other such rows before
+  // the edge, and deletes of keys that were absent already. Once it has been called often enough in
+  // a row, it passes a long stretch of them for the cost of a seek.
+  virtual void SkipOutside(const Period& period) { SkipTo(StepOutside(period)); }
+
   void Next() { SkipTo(row_.ts - 1us); }
   void NextKey() { SkipTo(Timestamp{}); }
 
  protected:
   enum class State : uint8_t { kWaiting, kOnRow, kDone };
+
+  // Where SkipTo must go to pass a row that lies outside the period.
+  Timestamp StepOutside(const Period& period) const {
+    return row_.ts > period.at ? period.at : Timestamp{};
+  }
 
   State state_ = State::kWaiting;
   RowView row_;

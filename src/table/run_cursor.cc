@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "table/block_reader.h"
+#include "table/summary.h"
 
 namespace varve {
 namespace {
@@ -20,6 +21,7 @@ class RunCursor final : public RowCursor {
 
   Task<Status> Load() override;
   void SkipTo(Timestamp ts) override;
+  void SkipOutside(const Period& period) override;
 
  private:
   enum Level : uint8_t { kRoot, kIndex, kData, kLevels };
@@ -29,8 +31,12 @@ class RunCursor final : public RowCursor {
   const Block& block(size_t level) const { return readers_[level].block(); }
 
   void LeaveTable();
+  void Step(Timestamp ts);
   bool StepBack();
   void Seek();
+  bool Leap();
+  Descent LeapInTable();
+  void TargetEdge();
   void SeekForward();
   void SeekBackward();
   bool ChooseTable();
@@ -48,13 +54,19 @@ class RunCursor final : public RowCursor {
   TableReadOptions options_;
   std::array<BlockReader, kLevels> readers_;
   std::array<size_t, kLevels> entries_ = {};
+  BlockReader summary_reader_;
+  size_t skip_interval_;
+  size_t rows_outside_ = 0;  // How many calls of SkipOutside there have been in a row.
 
   // The target of a seek. On a row, `key_` is that row's.
   std::string key_;
   Timestamp ts_;
+  // If set, the seek first moves its target past the sections that lie outside this.
+  std::optional<Period> leap_;
+  std::string leap_edge_;
 
   // Why the cursor is waiting.
-  size_t missing_level_ = kRoot;
+  size_t missing_level_ = kRoot;  // kLevels stands for the summary.
   std::optional<Error> error_;
 };
 
@@ -74,6 +86,8 @@ RunCursor::RunCursor(const Storage& storage, std::span<const TableInfo> tables,
                   .reverse = reverse_,
                   .needs_tail = !options_.keys_only,
                   .reservation = options_.reservation}}}},
+      summary_reader_(storage, {.lane = options_.lane, .needs_tail = true}),
+      skip_interval_(storage.tuning.skip_interval()),
       ts_(start.key ? start.ts : Timestamp::Max()) {
   if (start.key) {
     key_ = *start.key;
@@ -91,7 +105,8 @@ RunCursor::RunCursor(const Storage& storage, std::span<const TableInfo> tables,
 Task<Status> RunCursor::Load() {
   while (waiting()) {
     if (error_) co_return *error_;
-    const Status fetched = co_await readers_[missing_level_].Fetch(ReadAheadLimit());
+    BlockReader& reader = missing_level_ == kLevels ? summary_reader_ : readers_[missing_level_];
+    const Status fetched = co_await reader.Fetch(ReadAheadLimit());
     if (fetched.Is(ErrorCode::kNotFound) && PLANTED_BUG("missing_table_is_absent")) {
       LeaveTable();
     } else if (!fetched.ok()) {
@@ -103,6 +118,19 @@ Task<Status> RunCursor::Load() {
 }
 
 void RunCursor::SkipTo(Timestamp ts) {
+  rows_outside_ = 0;
+  Step(ts);
+}
+
+void RunCursor::SkipOutside(const Period& period) {
+  if (++rows_outside_ % skip_interval_ != 0) return Step(StepOutside(period));
+  ts_ = StepOutside(period);
+  leap_ = period;
+  if (period.edge) leap_->edge = leap_edge_.assign(*period.edge);
+  Seek();
+}
+
+void RunCursor::Step(Timestamp ts) {
   const Block& data = block(kData);
   const size_t entry = entries_[kData];
   size_t next = entry + 1;
@@ -127,7 +155,63 @@ bool RunCursor::StepBack() {
 
 void RunCursor::Seek() {
   state_ = State::kWaiting;
+  if (leap_ && !Leap()) return;
+  leap_.reset();
   reverse_ ? SeekBackward() : SeekForward();
+}
+
+// Moves the target to the first section that meets the period, or to the edge if that is nearer.
+// False if it has to wait.
+bool RunCursor::Leap() {
+  const auto is_past_edge = [this](std::string_view key) {
+    return leap_->edge && IsPastEdge(key, *leap_->edge, reverse_);
+  };
+  for (; ChooseTable(); LeaveTable()) {
+    if (is_past_edge(reverse_ ? table().last_key : table().first_key)) break;
+    const Descent descent = LeapInTable();
+    if (descent == Descent::kStopped) return false;
+    if (descent == Descent::kFound) {
+      if (is_past_edge(key_)) TargetEdge();
+      break;
+    }
+    if (is_past_edge(reverse_ ? table().first_key : table().last_key)) {
+      TargetEdge();
+      break;
+    }
+  }
+  return true;
+}
+
+RunCursor::Descent RunCursor::LeapInTable() {
+  // Older rows of its key are still to come, so leaving it would lose those.
+  if (reverse_ && table_ != &tables_.back()) return Descent::kFound;
+  if (!leap_->Meets(table().oldest_ts, table().newest_ts)) return Descent::kPastTable;
+  missing_level_ = kRoot;
+  if (!readers_[kRoot].MoveTo(RootPiece(table()))) return Descent::kStopped;
+  const Result<Piece> piece = SummaryPiece(table(), block(kRoot));
+  if (!piece.ok()) return Fail(piece.error());
+  if (piece->size == 0) return Descent::kFound;
+  missing_level_ = kLevels;
+  if (!summary_reader_.MoveTo(*piece)) return Descent::kStopped;
+  const Result<Summary> summary = Summary::Of(*piece, summary_reader_.block());
+  if (!summary.ok()) return Fail(summary.error());
+
+  const size_t first = summary->SectionOf(key_);
+  for (size_t section = first; section < summary->sections(); reverse_ ? --section : ++section) {
+    if (!leap_->Meets(summary->oldest_ts(section), summary->newest_ts(section))) continue;
+    if (section != first) {
+      REACHED("table.sections_skipped");
+      summary->CopyLastKey(reverse_ ? section : section - 1, key_);
+      ts_ = reverse_ ? Timestamp::Max() : Timestamp{};
+    }
+    return Descent::kFound;
+  }
+  return Descent::kPastTable;
+}
+
+void RunCursor::TargetEdge() {
+  key_ = *leap_->edge;
+  ts_ = reverse_ ? Timestamp{} : Timestamp::Max();
 }
 
 void RunCursor::SeekForward() {
@@ -256,7 +340,7 @@ void RunCursor::LandOn(size_t entry) {
 
 // The furthest byte in the cursor's direction that can hold a wanted block of the missing level.
 uint64_t RunCursor::ReadAheadLimit() const {
-  if (missing_level_ == kRoot) return 0;
+  if (missing_level_ == kRoot || missing_level_ == kLevels) return 0;
   const uint64_t data_end = std::min(block(kRoot).offset(0), table().size);
   if (missing_level_ == kIndex) return reverse_ ? data_end : RootPiece(table()).offset;
 

@@ -29,6 +29,12 @@ struct StorageTuning {
   // A page of a scan ends once it holds this many bytes, or has stepped over this many rows.
   size_t page_bytes = 4 * kMiB;
   size_t page_steps = 200'000;
+  // About the fewest rows that are worth skipping: a section of a table's summary has this many,
+  // and so has a gap that a node remembers.
+  size_t skip_rows = 512;
+
+  // A scan looks for a way to skip each time it has stepped over this many rows for nothing.
+  size_t skip_interval() const { return (skip_rows + 7) / 8; }
 
   // Whether a value of this size belongs in a blob.
   bool IsLarge(uint64_t size) const {

@@ -25,7 +25,8 @@ TableBuilder::TableBuilder(const Storage& storage, ObjectId id)
     : cluster_(storage.cluster),
       block_bytes_(storage.tuning.block_bytes),
       table_bytes_(storage.tuning.table_bytes),
-      info_{.id = id, .oldest_ts = Timestamp::Max()} {}
+      info_{.id = id, .oldest_ts = Timestamp::Max()},
+      summary_(storage.tuning.skip_rows) {}
 
 void TableBuilder::Add(const RowView& row) {
   const int order = empty() ? 1 : row.key.compare(info_.last_key);
@@ -35,6 +36,7 @@ void TableBuilder::Add(const RowView& row) {
   const size_t grown = data_.head_bytes() + payloads_.size() + row.key.size() + row.payload.size();
   if (data_.count() > 0 && grown + kBlockOverheadBytes > block_bytes_) EndDataBlock();
 
+  summary_.Add(row, /*starts_key=*/order != 0, info_.last_key);
   if (empty()) info_.first_key = row.key;
   if (order != 0) info_.last_key = row.key;
   last_ts_ = row.ts;
@@ -53,7 +55,7 @@ uint64_t TableBuilder::estimated_size() const {
                                                         static_cast<double>(placed_raw_bytes_);
   const auto drafts = static_cast<uint64_t>(shrinkage * static_cast<double>(unplaced_raw_bytes_));
   return out_.size() + drafts + data_.head_bytes() + payloads_.size() + index_.head_bytes() +
-         indexes_bytes_;
+         indexes_bytes_ + summary_.bytes();
 }
 
 void TableBuilder::CompressDrafts() {
@@ -70,13 +72,16 @@ BuiltTable TableBuilder::Finish() && {
   INVARIANT_EQ(unplaced_raw_bytes_, 0U, "every draft has been given back");
   if (index_.count() > 0) EndIndexBlock();
 
+  const std::string summary = std::move(summary_).Finish(info_.last_key);
+  if (!summary.empty()) Append(summary);
+
   BlockBuilder root;
   root.Reset(out_.size());
   for (const PendingIndex& index : indexes_) {
     Append(index.block);
     root.Add(index.last_key, index.last_ts, kNoKind, out_.size());
   }
-  const std::string root_block = root.Finish({});
+  const std::string root_block = root.Finish(RootTail(summary.size()));
   Append(root_block);
   info_.root_size = root_block.size();
   info_.size = out_.size();

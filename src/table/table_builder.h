@@ -7,6 +7,7 @@
 #include "table/block_builder.h"
 #include "table/row.h"
 #include "table/storage.h"
+#include "table/summary.h"
 #include "table/table_info.h"
 
 namespace varve {
@@ -79,6 +80,7 @@ class TableBuilder {
   std::vector<uint64_t> key_hashes_;  // Of the keys under `index_`.
   std::vector<PendingIndex> indexes_;
   size_t indexes_bytes_ = 0;
+  SummaryBuilder summary_;
 };
 
 }  // namespace varve

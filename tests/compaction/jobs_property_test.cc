@@ -15,7 +15,8 @@ StorageTuning DrawTuning(uint64_t seed) {
           .blob_bytes = random.Spread(1, 64 * kKiB),
           .small_blobs = random.Spread(1, 100),
           .runs = random.Spread(1, 8),
-          .step_bytes = random.Spread(1, 64 * kKiB)};
+          .step_bytes = random.Spread(1, 64 * kKiB),
+          .skip_rows = random.Spread(1, 16)};
 }
 
 // Writes at random, while a flush and a compaction overlap and commit in any order.

@@ -55,6 +55,25 @@ TEST(MergingCursor, WalksLikeAllTheRowsSorted) {
   }
 }
 
+TEST(RunCursor, SkipsOnlyRowsOutsideThePeriod) {
+  size_t spared = 0;
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    TestStorage test(RandomTuning(random), random.OneOf({size_t{1}, 64 * kMiB}));
+    const auto draw_rows = random.OneOf({RandomRows, RandomRangeRows});
+    const TestRows rows = draw_rows(random, random.Spread(1, 1'500));
+    const std::vector<TableInfo> run = test.WriteRun(rows);
+    for (const bool reverse : {false, true, false, true}) {
+      const auto cursor =
+          NewRunCursor(test.storage(), run, {.reverse = reverse}, RandomOptions(random));
+      spared +=
+          test.ExpectSkips(*cursor, reverse, rows, random, [](const TestRow&) { return true; });
+    }
+  }
+  EXPECT_GT(spared, 30'000);
+}
+
 TEST(RunCursor, BulkReadTakesFewGetsAndLeavesTheMemoryCacheAlone) {
   TestStorage test;
   const TestRows rows = NumberedRows(100'000, Timestamp{5});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <ostream>
 #include <span>
@@ -70,6 +71,29 @@ inline TestRows RandomRows(sim::Random& random, size_t count) {
   return rows;
 }
 
+// The same, but written and deleted a range of keys at a time, as in queues and bulk loads.
+inline TestRows RandomRangeRows(sim::Random& random, size_t count) {
+  const size_t keys = random.Spread(count / 8 + 1, count);
+  TestRows rows;
+  for (size_t first = 0, size = 0; rows.size() < count;) {
+    // The same range again is deleted or refilled exactly.
+    if (size == 0 || random.Chance(0.6)) {
+      first = random.Below(keys);
+      size = random.OneOf({size_t{1}, random.Between(1, keys)});
+    }
+    const bool deletes = random.Chance(0.5);
+    const size_t stride = random.OneOf({1, 1, 1, 7, 97});
+    const bool downward = random.Chance(0.3);
+    for (size_t i = 0; i < size && rows.size() < count; i += stride) {
+      const Timestamp ts{static_cast<int64_t>(rows.size()) + 1};
+      rows.push_back({fmt::format("a{:05}", first + (downward ? size - 1 - i : i)), ts,
+                      deletes ? RowKind::kDelete : RowKind::kInline,
+                      deletes ? "" : std::to_string(ts.value)});
+    }
+  }
+  return rows;
+}
+
 inline TestRows NumberedRows(size_t count, Timestamp ts, RowKind kind = RowKind::kInline) {
   TestRows rows;
   for (size_t i = 0; i < count; ++i) {
@@ -84,7 +108,8 @@ inline StorageTuning RandomTuning(sim::Random& random) {
           .table_bytes = random.Spread(1, 256 * kKiB),
           .large_value_bytes = random.Spread(1, 1 * kKiB),
           .page_bytes = random.Spread(1, 1 * kMiB),
-          .page_steps = random.Spread(1, 10'000)};
+          .page_steps = random.Spread(1, 10'000),
+          .skip_rows = random.Spread(1, 64)};
 }
 
 class TestStorage {
@@ -110,12 +135,21 @@ class TestStorage {
   std::vector<TableInfo> WriteRun(const TestRows& unsorted) {
     const TestRows rows = Sorted(unsorted);
     std::vector<TableInfo> tables;
+    // A key whose history would fill a table has tables of its own.
+    const auto is_long = [&](const std::string& key) {
+      return std::ranges::equal_range(rows, key, {}, &TestRow::key).size() >
+             storage_.tuning.table_bytes / 16;
+    };
     for (auto row = rows.begin(); row != rows.end();) {
       TableBuilder builder(storage_, NewId());
-      while (row != rows.end() && (builder.estimated_size() < storage_.tuning.table_bytes ||
-                                   row->key == builder.last_key())) {
+      const bool alone = is_long(row->key);
+      const auto takes = [&](const std::string& key) {
+        const bool has_room = builder.estimated_size() < storage_.tuning.table_bytes;
+        return key == builder.last_key() ? has_room || !alone : has_room && !alone && !is_long(key);
+      };
+      do {
         builder.Add((row++)->view());
-      }
+      } while (row != rows.end() && takes(row->key));
       BuiltTable table = std::move(builder).Finish();
       objects().Write(Name(table.info), table.bytes);
       tables.push_back(std::move(table.info));
@@ -160,6 +194,34 @@ class TestStorage {
       cursor.SkipTo(ts);
       row = seek(row->key, ts);
     }
+  }
+
+  // Moves a cursor from its first row to its last, skipping outside a random period up to a random
+  // edge. Of the rows in that period it may leave out only those that are not `needed`. Returns how
+  // many rows it was spared.
+  size_t ExpectSkips(RowCursor& cursor, bool reverse, const TestRows& unsorted, sim::Random& random,
+                     const std::function<bool(const TestRow&)>& needed) {
+    Period period{.at = random.Pick(unsorted).ts};
+    if (random.Chance(0.7)) period.after = std::min(period.at, random.Pick(unsorted).ts);
+    if (random.Chance(0.7)) period.edge = random.Pick(unsorted).key;
+    const auto is_past_edge = [&](std::string_view key) {
+      return period.edge && IsPastEdge(key, *period.edge, reverse);
+    };
+    size_t spared = 0;
+    for (const TestRow& row : Sorted(unsorted, reverse)) {
+      if (cursor.waiting()) EXPECT_TRUE(box_.Run(cursor.Load()).ok());
+      const bool inside = period.Meets(row.ts, row.ts);
+      if (cursor.done() || TestRow::Of(cursor.row()) != row) {
+        EXPECT_FALSE(is_past_edge(row.key) || (inside && needed(row))) << row << " was left out";
+        ++spared;
+      } else {
+        inside || is_past_edge(row.key) ? cursor.Next() : cursor.SkipOutside(period);
+      }
+      if (testing::Test::HasFailure()) return spared;
+    }
+    if (cursor.waiting()) EXPECT_TRUE(box_.Run(cursor.Load()).ok());
+    EXPECT_TRUE(cursor.done());
+    return spared;
   }
 
  private:
