@@ -8,8 +8,11 @@
 namespace varve::fuzz {
 namespace {
 
-constexpr StorageTuning kTiny{
-    .block_bytes = 64, .table_bytes = 512, .large_value_bytes = 100, .page_steps = 5};
+constexpr StorageTuning kTiny{.block_bytes = 64,
+                              .table_bytes = 512,
+                              .large_value_bytes = 100,
+                              .page_steps = 5,
+                              .skip_rows = 2};
 constexpr ObjectId kId{Timestamp{1}, 1000};
 
 // Several versions of a few keys, with deletes, a value that compresses and one that is large.
@@ -52,6 +55,9 @@ bool ReadAll(TestLayers& layers, Manifest manifest) {
   for (const Run& run : view->checkpoint->manifest().tree.row_runs) {
     const Result<TestRows> rows = layers.Drain(*NewRunCursor(layers.storage(), run.tables));
     sound &= rows.ok();
+    for (const TableInfo& table : run.tables) {
+      sound &= layers.box().Run(ReadSections(layers.storage(), table)).ok();
+    }
     if (!rows.ok()) continue;
     // As compaction would, which insists on their order.
     TableBuilder rewritten(layers.storage(), kId);
@@ -101,7 +107,7 @@ bool RunTable(const std::string& input) {
 }
 
 std::string TableSeed(size_t block_bytes) {
-  TestLayers layers({.block_bytes = block_bytes});
+  TestLayers layers({.block_bytes = block_bytes, .skip_rows = kTiny.skip_rows});
   TableBuilder builder(layers.storage(), kId);
   for (const TestRow& row : Sorted(SampleRows(0))) builder.Add(row.view());
   const Bytes table = std::move(builder).Finish().bytes;
