@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/hooks.h"
 #include "base/prefetch.h"
 #include "table/blob_format.h"
 #include "table/filter.h"
@@ -29,7 +30,32 @@ class GenerationCursor final : public RowCursor {
     row == nullptr ? MoveToNextKey() : LandOn(row_.key, row);
   }
 
+  void SkipOutside(const Period& period) override {
+    const RowNode* row = row_.ts > period.at ? row_node_->AtOrBefore(period.at) : nullptr;
+    if (row != nullptr) return LandOn(row_.key, row);
+    next_ == stretch_.count&& FarBound() != nullptr ? Leap(period) : MoveToNextKey();
+  }
+
  private:
+  const KeyNode* FarBound() const { return reverse_ ? stretch_.lower : stretch_.upper; }
+
+  // From the end of a stretch, moves to the next that meets the period, or to the edge if that is
+  // nearer.
+  void Leap(const Period& period) {
+    const KeyNode* bound = tree_.BoundBefore(period, FarBound(), reverse_);
+    if (bound != FarBound()) REACHED("ingest.stretches_skipped");
+    std::optional<std::string_view> edge = period.edge;
+    if (bound != nullptr && !(edge && IsPastEdge(bound->key(), *edge, reverse_)))
+      edge = bound->key();
+    state_ = State::kDone;
+    if (!edge) return;
+    EnterPast(*edge);
+    while (next_ < stretch_.count && !IsPastEdge(Upcoming().key(), *edge, reverse_)) ++next_;
+    MoveToNextKey();
+  }
+
+  void EnterPast(std::string_view edge) { Enter(reverse_ ? tree_.Before(edge) : tree_.At(edge)); }
+
   const KeyNode& Upcoming() const {
     return *stretch_.keys[reverse_ ? stretch_.count - 1 - next_ : next_];
   }
@@ -42,10 +68,9 @@ class GenerationCursor final : public RowCursor {
 
   void MoveToNextKey() {
     if (next_ == stretch_.count) {
-      const KeyNode* edge = reverse_ ? stretch_.lower : stretch_.upper;
       state_ = State::kDone;
-      if (edge == nullptr) return;
-      Enter(reverse_ ? tree_.Before(edge->key()) : tree_.At(edge->key()));
+      if (FarBound() == nullptr) return;
+      EnterPast(FarBound()->key());
     }
     LandOn(Upcoming().key(), Upcoming().newest());
     ++next_;
@@ -112,6 +137,9 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
     const RowNode* added = RowNode::Create(row_arena_, row, older);
     if (node != nullptr) {
       node->set_newest(added);
+      if (older->kind() == RowKind::kDelete && row.kind != RowKind::kDelete) {
+        keys.sorted.NoteArrival(row.key, row.ts);
+      }
     } else {
       node = KeyNode::Create(key_arena_, row.key, added);
       keys.index.Insert(node, hashes[i]);

@@ -32,6 +32,7 @@ class RowNode {
   }
 
   Timestamp ts() const { return ts_; }
+  RowKind kind() const { return kind_; }
   RowView Row(std::string_view key) const {
     return {key, ts_, kind_, {reinterpret_cast<const char*>(this + 1), payload_size_}};
   }
@@ -55,13 +56,18 @@ class KeyNode {
 
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size_}; }
 
+  // That of its oldest row.
+  Timestamp first_ts() const { return first_ts_; }
+
   const RowNode* newest() const { return newest_.load(std::memory_order_acquire); }
   void set_newest(const RowNode* row) { newest_.store(row, std::memory_order_release); }
 
  private:
-  KeyNode(size_t key_size, const RowNode* row) : newest_(row), key_size_(key_size) {}
+  KeyNode(size_t key_size, const RowNode* row)
+      : newest_(row), first_ts_(row->ts()), key_size_(key_size) {}
 
   std::atomic<const RowNode*> newest_;
+  Timestamp first_ts_;
   size_t key_size_;
 };
 

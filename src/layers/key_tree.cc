@@ -34,8 +34,21 @@ void Sort(std::span<const KeyNode*> keys) {
 
 }  // namespace
 
+// A reader's View orders its loads of these times after the stores for all the rows that it needs.
 struct KeyTree::Node {
+  Timestamp first_arrival() const { return first.load(std::memory_order_relaxed); }
+  Timestamp last_arrival() const { return last.load(std::memory_order_relaxed); }
+
+  void Cover(Timestamp from, Timestamp to) {
+    if (from < first_arrival()) first.store(from, std::memory_order_relaxed);
+    if (to > last_arrival()) last.store(to, std::memory_order_relaxed);
+  }
+  void Cover(const KeyNode& key) { Cover(key.first_ts(), key.first_ts()); }
+  void Cover(const Node& node) { Cover(node.first_arrival(), node.last_arrival()); }
+
   bool is_leaf;
+  std::atomic<Timestamp> first = Timestamp::Max();
+  std::atomic<Timestamp> last = Timestamp{};
 };
 
 struct KeyTree::Leaf : Node {
@@ -102,7 +115,7 @@ class alignas(void*) KeyTree::Branch : public Node {
   std::array<char, kMaxPrefixBytes> prefix_{};
 };
 
-KeyTree::KeyTree(Arena& arena) : arena_(arena), root_(NewLeaf({}).node) {}
+KeyTree::KeyTree(Arena& arena) : arena_(arena), root_(NewLeaf({}, {}).node) {}
 
 // The keys descend side by side. Every leaf is at the same depth, and its range lasts until it
 // splits.
@@ -112,13 +125,26 @@ void KeyTree::Insert(std::span<const KeyNode* const> keys) {
   while (!keys.empty() && !nodes.front()->is_leaf) {
     for (size_t i = 0; i < keys.size(); ++i) {
       Branch& branch = *static_cast<Branch*>(nodes[i]);
+      branch.Cover(*keys[i]);
       const size_t index = branch.ChildFor(keys[i]->key(), /*before=*/false);
       nodes[i] = branch.slots()[index].link.load(std::memory_order_relaxed);
       Prefetch(nodes[i], sizeof(Leaf));
     }
   }
+  // All before any split, because a branch that splits takes its times from its children.
+  for (size_t i = 0; i < keys.size(); ++i) nodes[i]->Cover(*keys[i]);
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!static_cast<Leaf*>(nodes[i])->Append(keys[i])) InsertOne(keys[i]);
+  }
+}
+
+void KeyTree::NoteArrival(std::string_view key, Timestamp ts) {
+  for (Node* node = root_.load(std::memory_order_relaxed);;) {
+    node->Cover(ts, ts);
+    if (node->is_leaf) return;
+    Branch& branch = *static_cast<Branch*>(node);
+    node =
+        branch.slots()[branch.ChildFor(key, /*before=*/false)].link.load(std::memory_order_relaxed);
   }
 }
 
@@ -130,6 +156,7 @@ void KeyTree::InsertOne(const KeyNode* key) {
 
 std::optional<KeyTree::Halves> KeyTree::InsertUnder(Link& link, const KeyNode* key) {
   Node* node = link.load(std::memory_order_relaxed);
+  node->Cover(*key);
   if (node->is_leaf) {
     Leaf& leaf = *static_cast<Leaf*>(node);
     if (!leaf.Append(key)) return SplitLeaf(leaf, key);
@@ -151,7 +178,7 @@ std::optional<KeyTree::Halves> KeyTree::InsertUnder(Link& link, const KeyNode* k
   if (all.size() > kMaxChildren) {
     return Halves{NewBranch(all.first(all.size() / 2)), NewBranch(all.subspan(all.size() / 2))};
   }
-  link.store(NewBranch(all).node, std::memory_order_release);
+  link.store(NewBranch(all, &branch).node, std::memory_order_release);
   return std::nullopt;
 }
 
@@ -160,18 +187,40 @@ KeyTree::Halves KeyTree::SplitLeaf(const Leaf& leaf, const KeyNode* key) {
   std::ranges::copy(leaf.keys, keys.begin() + 1);
   Sort(keys);
   const size_t half = keys.size() / 2;
-  return {NewLeaf(std::span(keys).first(half)), NewLeaf(std::span(keys).subspan(half))};
+  return {NewLeaf(std::span(keys).first(half), leaf.last_arrival()),
+          NewLeaf(std::span(keys).subspan(half), leaf.last_arrival())};
 }
 
-KeyTree::Child KeyTree::NewLeaf(std::span<const KeyNode* const> keys) {
+KeyTree::Child KeyTree::NewLeaf(std::span<const KeyNode* const> keys, Timestamp last_arrival) {
   auto* leaf = new (arena_.Allocate(sizeof(Leaf))) Leaf{{true}, static_cast<uint32_t>(keys.size())};
   std::ranges::copy(keys, leaf->keys.begin());
+  for (const KeyNode* key : keys) leaf->Cover(key->first_ts(), last_arrival);
   return {leaf->keys.front(), leaf};
 }
 
-KeyTree::Child KeyTree::NewBranch(std::span<const Child> children) {
+KeyTree::Child KeyTree::NewBranch(std::span<const Child> children, const Node* replaced) {
   void* memory = arena_.Allocate(sizeof(Branch) + (children.size() * sizeof(Branch::Slot)));
-  return {children.front().first, new (memory) Branch(children)};
+  auto* branch = new (memory) Branch(children);
+  if (replaced != nullptr) {
+    branch->Cover(*replaced);
+  } else {
+    for (const Child& child : children) branch->Cover(*child.node);
+  }
+  return {children.front().first, branch};
+}
+
+const KeyNode* KeyTree::BoundUnder(Node& node, const Period& period, const KeyNode* bound,
+                                   bool reverse) {
+  if (!period.Meets(node.first_arrival(), node.last_arrival())) return nullptr;
+  if (node.is_leaf) return bound;
+  auto& branch = static_cast<Branch&>(node);
+  const std::span<Branch::Slot> slots = branch.slots();
+  for (size_t index = branch.ChildFor(bound->key(), /*before=*/reverse);;) {
+    Node& child = *slots[index].link.load(std::memory_order_acquire);
+    if (const KeyNode* found = BoundUnder(child, period, bound, reverse)) return found;
+    if (index == (reverse ? 0 : slots.size() - 1)) return nullptr;
+    bound = slots[reverse ? index-- : ++index].first;
+  }
 }
 
 KeyTree::Stretch KeyTree::Read(std::optional<std::string_view> key, bool before) const {

@@ -4,6 +4,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "base/turn_meter.h"
+#include "layers/gap_walk.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
 #include "table/merging_cursor.h"
@@ -33,6 +34,12 @@ class Course {
 
   std::optional<std::string> stop_key() const {
     return to_ ? std::optional(to_->key) : std::nullopt;
+  }
+
+  // Where the range ends, as IsPastEdge takes it.
+  std::optional<std::string> edge() const {
+    if (!to_) return std::nullopt;
+    return to_->inclusive == reverse_ ? to_->key : EdgeAfter(to_->key);
   }
 
   bool EndsBefore(std::string_view key) const {
@@ -122,12 +129,16 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Instant began = Now();
   bool slow = false;
   TurnMeter turn;
+  GapWalk gaps(*view_, ts_, query.reverse);
   for (size_t steps = 0;; ++steps) {
     if (cursor->waiting()) {
       CO_RETURN_IF_ERROR(co_await cursor->Load());
       slow = Now() - began > kLongestPage;
     }
-    if (cursor->done() || course.EndsBefore(cursor->row().key)) break;
+    if (cursor->done() || course.EndsBefore(cursor->row().key)) {
+      gaps.EndAtEdge(course.edge());
+      break;
+    }
     const RowView& row = cursor->row();
 
     const bool full = rows.count() >= query.limit || rows.bytes() >= storage.tuning.page_bytes ||
@@ -136,6 +147,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     if (full && steps > 0 && row.key != last_key) {
       if (rows.count() == 0) REACHED("scan.empty_page");
       page.next = std::move(last_key);
+      gaps.EndBefore(row.key);
       break;
     }
     last_key = row.key;
@@ -144,11 +156,15 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       slow = Now() - began > kLongestPage;
     }
 
-    if (row.ts > ts_) {
-      cursor->SkipTo(ts_);
+    if (const Period period = gaps.PeriodAt(row.key); !period.Meets(row.ts, row.ts)) {
+      gaps.Pass(row);
+      cursor->SkipOutside(period);
       continue;
     }
-    if (row.kind != RowKind::kDelete && !std::exchange(drop_a_row, false)) {
+    if (row.kind == RowKind::kDelete) {
+      gaps.Pass(row);
+    } else if (!std::exchange(drop_a_row, false)) {
+      gaps.EndBefore(row.key);
       CO_RETURN_IF_ERROR(rows.Add(row));
       transfer_bytes_ = earlier_bytes + rows.bytes();
       CO_RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes));

@@ -9,6 +9,7 @@
 #include "base/types.h"
 #include "layers/checkpoint.h"
 #include "layers/cluster_state.h"
+#include "layers/gaps.h"
 #include "layers/generation.h"
 
 namespace varve {
@@ -32,7 +33,7 @@ struct Freshness {
 };
 
 // The layers that one read sees. Nothing that it can reach changes or is freed while it lives,
-// except that the newest generation gains rows above `applied.ts`.
+// except that the newest generation gains rows above `applied.ts`, and gaps come and go.
 struct View {
   CheckpointPtr checkpoint;
   // Oldest first, never empty, and contiguous from the checkpoint's cut.
@@ -54,6 +55,8 @@ struct View {
   uint64_t pickups = 0;  // Since the node started.
   // Why this node cannot follow the log, if the store is damaged.
   std::optional<Error> damage;
+  // Shared by all of a node's Views. It changes what a scan costs, and never what it finds.
+  std::shared_ptr<Gaps> gaps = std::make_shared<Gaps>();
 
   Timestamp horizon() const { return state->horizon; }
   Timestamp applied_ts() const { return applied.ts; }

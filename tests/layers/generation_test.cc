@@ -1,6 +1,8 @@
 #include "layers/generation.h"
 
 #include <atomic>
+#include <map>
+#include <set>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -40,6 +42,35 @@ TEST(Generation, FindsAndWalksLikeSortedRows) {
       test.ExpectWalk(*generation.NewCursor(Space::kRows, start), start, rows, random);
     }
   }
+}
+
+TEST(Generation, SkipsNoKeyThatArrivedInThePeriod) {
+  size_t spared = 0;
+  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    TestStorage test;
+    const TestRows rows = RandomRangeRows(random, random.Spread(100, 8'000));
+    Generation generation({});
+    std::map<std::string, RowKind> newest;
+    std::set<Timestamp> arrivals;
+    std::vector<RowView> batch;
+    for (const TestRow& row : rows) {
+      const auto [older, is_first] = newest.try_emplace(row.key);
+      const bool was_deleted = std::exchange(older->second, row.kind) == RowKind::kDelete;
+      if (is_first || (was_deleted && row.kind != RowKind::kDelete)) arrivals.insert(row.ts);
+      batch.push_back(row.view());
+      if (random.Chance(0.05)) generation.Add(Space::kRows, std::exchange(batch, {}));
+    }
+    generation.Add(Space::kRows, batch);
+
+    for (const bool reverse : {false, true, false, true}) {
+      spared +=
+          test.ExpectSkips(*generation.NewCursor(Space::kRows, {.reverse = reverse}), reverse, rows,
+                           random, [&](const TestRow& row) { return arrivals.contains(row.ts); });
+    }
+  }
+  EXPECT_GT(spared, 100'000);
 }
 
 TEST(Generation, KeepsItsSpacesApart) {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/async.h"
+#include "base/hooks.h"
 #include "tests/layers/test_layers.h"
 
 namespace varve {
@@ -20,7 +22,10 @@ bool Holds(const KeyRange& range, const std::string& key) {
 // One random history, and several Views of it, as different nodes might have at different times.
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : random_(seed) {
+  explicit Trial(uint64_t seed, bool in_ranges = false)
+      : random_(seed),
+        rows_(in_ranges ? RandomRangeRows(random_, random_.Spread(50, 2'000))
+                        : RandomRows(random_, random_.Spread(1, 800))) {
     for (ViewPtr& view : views_) view = RandomView();
   }
 
@@ -109,7 +114,9 @@ class Trial {
       layers.back().push_back(row);
     }
     const auto cut = layers.begin() + static_cast<ptrdiff_t>(random_.Between(0, layers.size()));
-    return test_.MakeView({layers.begin(), cut}, {cut, layers.end()}, horizon_);
+    View view = *test_.MakeView({layers.begin(), cut}, {cut, layers.end()}, horizon_);
+    view.gaps = gaps_;
+    return std::make_shared<View>(std::move(view));
   }
 
   Timestamp RandomTs() {
@@ -131,21 +138,49 @@ class Trial {
 
   sim::Random random_;
   TestLayers test_{RandomTuning(random_), random_.OneOf({size_t{1}, 64 * kKiB, 64 * kMiB})};
-  TestRows rows_ = RandomRows(random_, random_.Spread(1, 800));
+  TestRows rows_;
   Timestamp horizon_ = random_.Pick(rows_).ts - 1us;
+  // What a scan of one View finds out, a scan of any other may use.
+  std::shared_ptr<Gaps> gaps_ = std::make_shared<Gaps>();
   std::array<ViewPtr, 3> views_;
 };
 
-void RunTrials(void (Trial::*check)(), int checks_per_seed) {
+void RunTrials(void (Trial::*check)(), int checks_per_seed, bool in_ranges = false) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial(seed);
+    Trial trial(seed, in_ranges);
     for (int i = 0; i < checks_per_seed && !testing::Test::HasFailure(); ++i) (trial.*check)();
   }
 }
 
 TEST(SnapshotModel, GetGivesTheStateAtItsTimestamp) { RunTrials(&Trial::CheckGet, 40); }
 TEST(SnapshotModel, ScanAcrossViewsSkipsAndRepeatsNothing) { RunTrials(&Trial::CheckScan, 15); }
+
+class BranchCounts final : public Hooks {
+ public:
+  BranchCounts() : replaced_(std::exchange(installed, this)) {}
+  BranchCounts(const BranchCounts&) = delete;
+  BranchCounts& operator=(const BranchCounts&) = delete;
+  ~BranchCounts() override { installed = replaced_; }
+
+  Future<Done> Pause(std::string_view /*point*/) override { return Yield(); }
+  void Reached(std::string_view name) override { ++counts[name]; }
+
+  std::map<std::string_view, int> counts;
+
+ private:
+  Hooks* replaced_;
+};
+
+TEST(SnapshotModel, ScanSkipsGapsAndNoKeyThatIsPresent) {
+  BranchCounts branches;
+  RunTrials(&Trial::CheckScan, 30, /*in_ranges=*/true);
+  for (const char* skip :
+       {"scan.gap_entered", "table.sections_skipped", "ingest.stretches_skipped"}) {
+    EXPECT_GT(branches.counts[skip], 300) << skip;
+  }
+}
+
 TEST(SnapshotModel, HistoryIsTheSameWhateverWasCompacted) { RunTrials(&Trial::CheckHistory, 10); }
 
 }  // namespace
