@@ -50,7 +50,8 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
       tailer_(
           *environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
           [this](const Record& record, Instant read_at) { return Apply(record, read_at); },
-          environment.storage.cache) {
+          environment.storage.cache),
+      gap_finder_(views, *environment.background, environment.storage.tuning) {
   tasks_.Spawn(PickupLoop());
 }
 
@@ -105,9 +106,10 @@ Status Replica::Apply(const Record& record, Instant read_at) {
 }
 
 void Replica::ApplyBatch(Batch& batch) {
-  for (const Space space : {Space::kRows, Space::kTokens}) {
-    open_generation_->Add(space, RowsOf(batch, space));
-  }
+  const std::vector<RowView> rows = RowsOf(batch, Space::kRows);
+  open_generation_->Add(Space::kRows, rows);
+  open_generation_->Add(Space::kTokens, RowsOf(batch, Space::kTokens));
+  gap_finder_.NoteRows(rows);
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
   view_.leader_has_written = true;
@@ -199,6 +201,7 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   view_.pickups += first ? 0 : 1;
   StartGeneration(std::make_shared<const Cut>(cut));
   Prune(checkpoint, view_.generations.size() - 1);
+  gap_finder_.NoteCheckpoint();
   if (first) return;
   REACHED("pickup.jumped");
   jumps.Add();

@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "cluster/replica/environment.h"
 #include "flow/tuning.h"
+#include "layers/gap_finder.h"
 #include "layers/view_cell.h"
 #include "log/batch.h"
 #include "log/tailer.h"
@@ -80,6 +81,7 @@ class Replica {
   Slot applied_slot_;
   BatchAssembler assembler_;
   Tailer tailer_;
+  GapFinder gap_finder_;
 
   CheckpointPtr prepared_;
   std::deque<std::pair<CheckpointId, std::weak_ptr<const Checkpoint>>> adopted_;
