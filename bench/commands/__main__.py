@@ -11,6 +11,7 @@ from scale.plan import Plan
 
 from .admin import admin
 from .cold import cold
+from .gaps import gaps
 from .python_client import python_client
 from .reads import reads
 from .rig import Setup, new_rig
@@ -22,7 +23,7 @@ from .writes import writes
 GROUPS = {
     group.__name__: group
     for group in (
-        *(reads, scans, deletes, chains, cold, writes, admin),
+        *(reads, scans, deletes, gaps, chains, cold, writes, admin),
         *(few_rows, many_rows, large_rows, python_client),
     )
 }

@@ -5,7 +5,9 @@ import subprocess
 import pytest
 from rig.nodes import ROOT
 
-GROUPS = "reads scans deletes chains cold writes admin few_rows many_rows large_rows python_client"
+GROUPS = (
+    "reads scans deletes gaps chains cold writes admin few_rows many_rows large_rows python_client"
+)
 
 
 @pytest.mark.parametrize("group", GROUPS.split())
