@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/pieces/unit_guard.h"
+#include "table/read_ahead_pool.h"
 
 namespace varve::sim {
 
@@ -17,6 +18,7 @@ struct Machine::Run {
   std::unique_ptr<Transport> transport;
   std::shared_ptr<SimDisk> disk;
   std::unique_ptr<Cache> cache;
+  std::unique_ptr<ReadAheadPool> read_ahead;
   std::unique_ptr<Node> node;
   std::unique_ptr<Gateway> gateway;
   TaskScope protocol_tasks;
@@ -62,8 +64,14 @@ void Machine::Start() {
                            .tuning = options_.copies},
                           run.disk ? GuardAgainstHangs(run.disk, options_.copies) : nullptr);
   const auto host_clock = [&outside = deployment_.outside()] { return outside.WallTime(); };
+  run.read_ahead = std::make_unique<ReadAheadPool>(options_.cache_bytes);
+  const Storage storage{.store = run.store.get(),
+                        .cache = run.cache.get(),
+                        .cluster = cluster,
+                        .tuning = options_.storage,
+                        .read_ahead = run.read_ahead.get()};
   run.node = std::make_unique<Node>(
-      NodeEnvironment{.storage = {run.store.get(), run.cache.get(), cluster, options_.storage},
+      NodeEnvironment{.storage = storage,
                       .transport = run.transport.get(),
                       .protocol = &protocol,
                       .background = thread(),

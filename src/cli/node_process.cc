@@ -117,9 +117,14 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
+  read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
+  const Storage storage{.store = store_.get(),
+                        .cache = cache_.get(),
+                        .cluster = identity.id,
+                        .read_ahead = read_ahead_.get()};
   protocol_.Call([&] {
     node_ =
-        std::make_unique<Node>(NodeEnvironment{.storage = {store_.get(), cache_.get(), identity.id},
+        std::make_unique<Node>(NodeEnvironment{.storage = storage,
                                                .transport = transport_.get(),
                                                .protocol = &protocol_,
                                                .background = &background_,

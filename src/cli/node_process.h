@@ -11,6 +11,7 @@
 #include "net/event_loop.h"
 #include "net/tcp_transport.h"
 #include "server/server.h"
+#include "table/read_ahead_pool.h"
 
 namespace varve {
 
@@ -54,6 +55,7 @@ class NodeProcess {
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Cache> cache_;
+  std::unique_ptr<ReadAheadPool> read_ahead_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;

@@ -1,15 +1,8 @@
 #include "layers/row_collector.h"
 
-#include "base/async.h"
-#include "table/blob.h"
 #include "table/blob_format.h"
 
 namespace varve {
-namespace {
-
-constexpr size_t kParallelFetches = 32;
-
-}  // namespace
 
 Status RowCollector::Add(const RowView& row) {
   PageRow& added = rows_.emplace_back(Copy(row.key), Bytes(), row.ts);
@@ -17,7 +10,8 @@ Status RowCollector::Add(const RowView& row) {
   if (keys_only_) return kOk;
   if (row.kind == RowKind::kPointer) {
     ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
-    large_values_.push_back({rows_.size() - 1, pointer});
+    pointers_.push_back(pointer);
+    pointer_rows_.push_back(rows_.size() - 1);
     bytes_ += pointer.value_size;
   } else {
     added.value = Bytes(arena_, Copy(row.payload));
@@ -26,22 +20,16 @@ Status RowCollector::Add(const RowView& row) {
   return kOk;
 }
 
-Task<Result<std::vector<PageRow>>> RowCollector::Finish(Storage storage) {
-  TaskScope scope;
-  std::vector<Future<Status>> fetchers;
-  while (fetchers.size() < kParallelFetches && next_large_value_ < large_values_.size()) {
-    fetchers.push_back(Start(scope, FetchLargeValues(storage)));
-  }
-  for (const Future<Status>& fetcher : fetchers) CO_RETURN_IF_ERROR(co_await fetcher);
-  co_return std::move(rows_);
+Task<Result<std::vector<PageRow>>> RowCollector::Finish(const Storage& storage) {
+  ValueStream values;
+  co_return co_await Finish(storage, values, {});
 }
 
-Task<Status> RowCollector::FetchLargeValues(Storage storage) {
-  while (next_large_value_ < large_values_.size()) {
-    const LargeValue& large = large_values_[next_large_value_++];
-    CO_ASSIGN_OR_RETURN(rows_[large.row].value, co_await ReadBlobValue(storage, large.pointer));
-  }
-  co_return kOk;
+Task<Result<std::vector<PageRow>>> RowCollector::Finish(const Storage& storage, ValueStream& values,
+                                                        std::span<const BlobPointer> upcoming) {
+  CO_ASSIGN_OR_RETURN(std::vector<Bytes> large, co_await values.Read(storage, pointers_, upcoming));
+  for (size_t i = 0; i < large.size(); ++i) rows_[pointer_rows_[i]].value = std::move(large[i]);
+  co_return std::move(rows_);
 }
 
 std::string_view RowCollector::Copy(std::string_view bytes) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/task.h"
 #include "layers/arena.h"
 #include "layers/query.h"
 #include "table/row.h"
-#include "table/storage.h"
+#include "table/value_stream.h"
 
 namespace varve {
 
@@ -26,26 +27,25 @@ class RowCollector {
   // Of keys and values, large ones included.
   uint64_t bytes() const { return bytes_; }
 
+  bool has_large_values() const { return !pointers_.empty(); }
+
   // What the rows' keys lie in.
   std::shared_ptr<const void> memory() const { return arena_; }
   // The rows, with their large values fetched side by side.
-  Task<Result<std::vector<PageRow>>> Finish(Storage storage);
+  Task<Result<std::vector<PageRow>>> Finish(const Storage& storage);
+  // The same for a page of a scan, whose `values` also begin on those that are `upcoming`.
+  Task<Result<std::vector<PageRow>>> Finish(const Storage& storage, ValueStream& values,
+                                            std::span<const BlobPointer> upcoming);
 
  private:
-  struct LargeValue {
-    size_t row;
-    BlobPointer pointer;
-  };
-
   std::string_view Copy(std::string_view bytes);
-  Task<Status> FetchLargeValues(Storage storage);
 
   bool keys_only_;
   std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
   std::vector<PageRow> rows_;
   uint64_t bytes_ = 0;
-  std::vector<LargeValue> large_values_;
-  size_t next_large_value_ = 0;
+  std::vector<BlobPointer> pointers_;
+  std::vector<size_t> pointer_rows_;
 };
 
 }  // namespace varve

@@ -7,7 +7,9 @@
 #include "layers/gap_walk.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
+#include "table/blob_format.h"
 #include "table/merging_cursor.h"
+#include "table/read_ahead.h"
 #include "table/run_cursor.h"
 
 namespace varve {
@@ -99,6 +101,24 @@ std::unique_ptr<RowCursor> NewViewCursor(const View& view, const CursorStart& st
   return NewMergingCursor(std::move(cursors), start.reverse);
 }
 
+// The large values of the rows from the cursor on, up to `most_bytes`. It looks no further than
+// it can in one turn and without a read.
+std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course, Timestamp ts,
+                                        uint64_t most_bytes) {
+  std::vector<BlobPointer> pointers;
+  for (TurnMeter turn; most_bytes > 0 && !cursor.waiting() && !cursor.done();) {
+    const RowView& row = cursor.row();
+    if (course.EndsBefore(row.key) || turn.Spend(row.payload.size())) break;
+    if (row.ts <= ts && row.kind == RowKind::kPointer) {
+      const Result<BlobPointer> pointer = DecodeBlobPointer(row.payload);
+      if (!pointer.ok() || pointer->value_size > most_bytes) break;
+      most_bytes -= pointers.emplace_back(*pointer).value_size;
+    }
+    row.ts > ts ? cursor.SkipTo(ts) : cursor.NextKey();
+  }
+  return pointers;
+}
+
 // For a planted bug: whether the page resumes from a key that has since been deleted.
 Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
   if (!start.key || start.ts != Timestamp{}) co_return false;
@@ -114,11 +134,13 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Course course(query);
   const size_t expected_rows = std::min(query.limit, kMostExpectedRows);
   CO_RETURN_IF_ERROR(Charge(CursorBytes(*view_) + expected_rows * sizeof(PageRow)));
+  std::unique_ptr<ReadAhead> ahead = ReadAhead::After(storage, course.start().key, query.reverse);
   const std::unique_ptr<RowCursor> cursor = NewViewCursor(*view_, course.start(), query.limit,
                                                           {.keys_only = query.keys_only,
                                                            .at = ts_,
                                                            .stop_key = course.stop_key(),
-                                                           .reservation = reservation_});
+                                                           .reservation = reservation_,
+                                                           .scan = ahead.get()});
   bool drop_a_row =
       PLANTED_BUG("cursor_needs_its_key") && co_await ResumesFromLostKey(view_, course.start());
 
@@ -172,7 +194,10 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     cursor->NextKey();
   }
   page.keys = rows.memory();
-  CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage));
+  const std::vector<BlobPointer> upcoming = UpcomingValues(
+      *cursor, course, ts_, rows.has_large_values() ? ahead->values().lead_bytes() : 0);
+  CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage, ahead->values(), upcoming));
+  if (page.next) ReadAhead::HandOn(storage, *page.next, std::move(ahead));
   co_return page;
 }
 

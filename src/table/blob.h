@@ -14,6 +14,10 @@ namespace varve {
 Task<Result<Bytes>> ReadBlobValue(Storage storage, BlobPointer pointer, uint64_t offset = 0,
                                   uint64_t size = UINT64_MAX);
 
+// Checks the chunks of one value that are `stored` at `piece`, and gives their contents. It lets
+// other work run meanwhile. Fails with kCorrupt.
+Task<Result<Bytes>> OpenBlobChunks(ClusterId cluster, Piece piece, Bytes stored);
+
 // Packs the large values that a node receives into blobs. Values that arrive during an upload share
 // the next one.
 class BlobPacker {

@@ -19,7 +19,18 @@ Task<Result<Bytes>> ReadThroughMemory(const Storage& storage, Piece piece) {
   co_return co_await storage.cache->Load(piece, DecodeChunks);
 }
 
-Task<Result<Bytes>> OpenInTurns(ClusterId cluster, Piece piece, Bytes stored) {
+Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
+  CO_ASSIGN_OR_RETURN(Bytes stored, co_await storage.cache->ReadStored(piece, Lane::kClient));
+  Result<Bytes> chunks = co_await OpenBlobChunks(storage.cluster, piece, std::move(stored));
+  if (chunks.ok()) co_return chunks;
+  // The damage may be only in a cached copy, here or at a peer.
+  CO_ASSIGN_OR_RETURN(stored, co_await storage.cache->Refetch(piece));
+  co_return co_await OpenBlobChunks(storage.cluster, piece, std::move(stored));
+}
+
+}  // namespace
+
+Task<Result<Bytes>> OpenBlobChunks(ClusterId cluster, Piece piece, Bytes stored) {
   std::string chunks;
   chunks.reserve(stored.size());
   for (size_t done = 0; done < stored.size(); done += kTurnBytes) {
@@ -29,17 +40,6 @@ Task<Result<Bytes>> OpenInTurns(ClusterId cluster, Piece piece, Bytes stored) {
   }
   co_return Bytes(std::move(chunks));
 }
-
-Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
-  CO_ASSIGN_OR_RETURN(Bytes stored, co_await storage.cache->ReadStored(piece, Lane::kClient));
-  Result<Bytes> chunks = co_await OpenInTurns(storage.cluster, piece, std::move(stored));
-  if (chunks.ok()) co_return chunks;
-  // The damage may be only in a cached copy, here or at a peer.
-  CO_ASSIGN_OR_RETURN(stored, co_await storage.cache->Refetch(piece));
-  co_return co_await OpenInTurns(storage.cluster, piece, std::move(stored));
-}
-
-}  // namespace
 
 Task<Result<Bytes>> ReadBlobValue(Storage storage, BlobPointer pointer, uint64_t offset,
                                   uint64_t size) {

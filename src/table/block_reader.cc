@@ -8,6 +8,9 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kMaxReadAheadBytes = 4 * kMiB;
+// The windows of a long scan. A serving thread reads one by itself if it is in the page cache.
+constexpr uint64_t kLeastScanWindowBlocks = 16;
+constexpr uint64_t kMostScanWindowBlocks = 64;
 constexpr size_t kMostPrefetchedBytes = 4 * kKiB;
 
 uint64_t End(const Piece& piece) { return piece.offset + piece.size; }
@@ -20,10 +23,13 @@ bool Covers(const Piece& outer, const Piece& inner) {
 
 bool BlockReader::MoveTo(const Piece& piece) {
   if (piece.size == piece_.size && Covers(piece_, piece)) return true;
+  if (options_.scan != nullptr && piece.object != piece_.object) {
+    options_.scan->NoteInUse(piece.object);
+  }
   piece_ = piece;
-  if (Covers(window_piece_, piece) && TakeFromWindow().ok()) return true;
+  if (Covers(window_.piece, piece) && TakeFromWindow().ok()) return true;
   if (options_.lane == Lane::kBulk) return false;
-  std::optional<Bytes> decoded = cache_.Find(piece);
+  std::optional<Bytes> decoded = storage_.cache->Find(piece);
   if (!decoded) return false;
   TakeDecoded(*std::move(decoded));
   return true;
@@ -32,7 +38,7 @@ bool BlockReader::MoveTo(const Piece& piece) {
 // Each block comes one hop nearer at each move.
 void BlockReader::Expect(std::span<const Piece> pieces) const {
   if (options_.lane == Lane::kBulk || pieces.empty()) return;
-  const MemoryCache::Reader cache(cache_.memory());
+  const MemoryCache::Reader cache(storage_.cache->memory());
   for (size_t distance = 1; distance < pieces.size(); ++distance) {
     cache.Prefetch(PieceKey(pieces[distance]), MemoryCache::kHops - static_cast<int>(distance));
   }
@@ -41,34 +47,50 @@ void BlockReader::Expect(std::span<const Piece> pieces) const {
 }
 
 Task<Status> BlockReader::Fetch(uint64_t limit) {
-  const Piece ahead = ReadAheadPiece(limit);
+  const WindowStream::Options read = PlanRead(limit);
   // A short range is likely to be read again, like a single key.
-  const bool keep = options_.lane != Lane::kBulk && ahead.size < 3 * piece_.size;
-  fetched_bytes_ += keep ? piece_.size : ahead.size;
-  if (!keep) {
-    CO_RETURN_IF_ERROR(ChargeForWindow(ahead.size));
-    CO_ASSIGN_OR_RETURN(window_, co_await cache_.ReadStored(ahead, options_.lane));
-    window_piece_ = ahead;
+  const bool keep =
+      options_.lane != Lane::kBulk && !in_long_scan() && read.window_bytes < 3 * piece_.size;
+  fetched_bytes_ += piece_.size;
+  if (!keep && !ChooseStream().HasPassed(piece_)) {
+    CO_RETURN_IF_ERROR(ChargeForWindow(read.window_bytes));
+    CO_ASSIGN_OR_RETURN(window_, co_await stream_->Read(storage_, piece_, read));
+    fetched_bytes_ += window_.piece.size - piece_.size;
     if (TakeFromWindow().ok()) co_return kOk;
     // Only Load can tell the cache that its copy is damaged, and so get the store's.
     REACHED("table.damaged_read_ahead");
-    window_piece_ = {};
+    window_ = {};
+    *stream_ = WindowStream(options_.reverse);
   }
-  CO_ASSIGN_OR_RETURN(Bytes decoded, co_await cache_.Load(piece_, Block::Decode));
+  CO_ASSIGN_OR_RETURN(Bytes decoded, co_await storage_.cache->Load(piece_, Block::Decode));
   TakeDecoded(std::move(decoded));
   co_return kOk;
 }
 
-// The first read is the caller's estimate of all that it needs, so later ones start smaller.
-Piece BlockReader::ReadAheadPiece(uint64_t limit) const {
-  if (options_.read_ahead_bytes == 0) return piece_;
+WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
+  WindowStream::Options read{.lane = options_.lane, .limit = limit};
+  const uint64_t estimate = std::min<uint64_t>(options_.read_ahead_bytes, kMaxReadAheadBytes);
+  // The first read is the caller's estimate of all that it needs, so later ones start smaller.
+  uint64_t wish = fetched_bytes_ == 0 || estimate == 0 ? estimate : fetched_bytes_ / 2;
+  if (in_long_scan()) {
+    const uint64_t block_bytes = storage_.tuning.block_bytes;
+    wish = std::clamp(estimate, kLeastScanWindowBlocks * block_bytes,
+                      kMostScanWindowBlocks * block_bytes);
+    read.least_lead_bytes = std::max(estimate, wish);
+  }
   const uint64_t room = options_.reverse ? End(piece_) - std::min(limit, piece_.offset)
                                          : std::max(limit, End(piece_)) - piece_.offset;
-  const uint64_t wish = fetched_bytes_ == 0 ? options_.read_ahead_bytes : fetched_bytes_ / 2;
-  Piece ahead = piece_;
-  ahead.size = std::max(piece_.size, std::min({wish, room, kMaxReadAheadBytes}));
-  if (options_.reverse) ahead.offset = End(piece_) - ahead.size;
-  return ahead;
+  read.window_bytes = std::max(piece_.size, std::min({wish, room, kMaxReadAheadBytes}));
+  return read;
+}
+
+// A stream goes on from one table to the next, and so keeps its lead.
+WindowStream& BlockReader::ChooseStream() {
+  if (stream_ == nullptr) {
+    stream_ = options_.scan == nullptr ? &own_stream_
+                                       : &options_.scan->StreamOf(piece_.object, options_.blocks);
+  }
+  return *stream_;
 }
 
 // A window is held twice over while the cache joins its parts, or the next one arrives.
@@ -79,8 +101,8 @@ Status BlockReader::ChargeForWindow(uint64_t bytes) {
 
 Status BlockReader::TakeFromWindow() {
   const std::string_view stored =
-      window_.view().substr(piece_.offset - window_piece_.offset, piece_.size);
-  ASSIGN_OR_RETURN(block_, Block::Check(cluster_, piece_, stored));
+      window_.bytes.view().substr(piece_.offset - window_.piece.offset, piece_.size);
+  ASSIGN_OR_RETURN(block_, Block::Check(storage_.cluster, piece_, stored));
   return options_.needs_tail ? block_.Inflate(piece_, inflated_) : kOk;
 }
 

@@ -6,6 +6,7 @@
 #include "base/read_budget.h"
 #include "cache/memory/memory_cache.h"
 #include "table/block.h"
+#include "table/read_ahead.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -21,12 +22,15 @@ class BlockReader {
     bool reverse = false;
     bool needs_tail = false;
     ReadBudget::Reservation* reservation = nullptr;  // If set, it is charged for reading ahead.
+    // If set, the reader goes on with the windows that the scan's last page left there.
+    ReadAhead* scan = nullptr;
+    ReadAhead::Blocks blocks = ReadAhead::Blocks::kData;
   };
 
   static constexpr size_t kExpectedBlocks = MemoryCache::kHops + 1;
 
-  BlockReader(const Storage& storage, Options options)
-      : cache_(*storage.cache), cluster_(storage.cluster), options_(options) {}
+  // `storage` must outlive it.
+  BlockReader(const Storage& storage, Options options) : storage_(storage), options_(options) {}
 
   // Moves to the block at `piece`. False if that takes a Fetch.
   bool MoveTo(const Piece& piece);
@@ -42,23 +46,25 @@ class BlockReader {
   const Block& block() const { return block_; }
 
  private:
-  Piece ReadAheadPiece(uint64_t limit) const;
+  bool in_long_scan() const { return options_.scan != nullptr && options_.scan->resumed(); }
+  WindowStream::Options PlanRead(uint64_t limit) const;
+  WindowStream& ChooseStream();
   Status ChargeForWindow(uint64_t bytes);
   Status TakeFromWindow();
   void TakeDecoded(Bytes decoded);
 
-  Cache& cache_;
-  ClusterId cluster_;
+  const Storage& storage_;
   Options options_;
   uint64_t fetched_bytes_ = 0;
   uint64_t largest_window_bytes_ = 0;
+  WindowStream own_stream_{options_.reverse};
+  WindowStream* stream_ = nullptr;  // That one, or one of the scan's.
 
   Piece piece_;
   Block block_;  // Points into the three below.
   Bytes decoded_;
-  Bytes window_;
+  Window window_;
   std::string inflated_;
-  Piece window_piece_;
 };
 
 }  // namespace varve

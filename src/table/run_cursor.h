@@ -12,6 +12,8 @@
 
 namespace varve {
 
+class ReadAhead;
+
 // How a cursor reads tables. The defaults suit compaction.
 struct TableReadOptions {
   // Under kBulk, nothing that the cursor reads enters the memory cache.
@@ -26,9 +28,11 @@ struct TableReadOptions {
   std::optional<std::string> stop_key;
   // If set, it is charged before the cursor reads ahead, and Load fails as the charge does.
   ReadBudget::Reservation* reservation = nullptr;
+  // If set, the cursor is one page of that scan, and shares its windows with the other pages.
+  ReadAhead* scan = nullptr;
 };
 
-// A cursor over one table, or several as they are in a run. They must outlive it.
+// A cursor over one table, or several as they are in a run. They and `storage` must outlive it.
 std::unique_ptr<RowCursor> NewRunCursor(const Storage& storage, std::span<const TableInfo> tables,
                                         const CursorStart& start = {},
                                         TableReadOptions options = {});

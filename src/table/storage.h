@@ -8,6 +8,8 @@
 
 namespace varve {
 
+class ReadAheadPool;
+
 // A value this short is no larger than a pointer to it, and the leader must be able to read
 // numbers.
 inline constexpr size_t kNeverSeparatedBytes = 48;
@@ -50,6 +52,8 @@ struct Storage {
   StorageTuning tuning;
   // Counts the objects that flushes and compactions have stored, as a sign of life. May be null.
   std::atomic<uint64_t>* uploads = nullptr;
+  // If null, each page of a scan reads only for itself.
+  ReadAheadPool* read_ahead = nullptr;
 };
 
 }  // namespace varve

@@ -13,6 +13,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/world/sandbox.h"
+#include "table/read_ahead_pool.h"
 #include "table/run_cursor.h"
 #include "table/table_builder.h"
 
@@ -129,6 +130,8 @@ class TestStorage {
   void ResetCache(size_t bytes = 64 * kMiB) {
     cache_ = *Cache::Open(box_.store(), storage_.cluster, {.memory_bytes = bytes});
     storage_.cache = cache_.get();
+    read_ahead_ = std::make_unique<ReadAheadPool>(bytes);
+    storage_.read_ahead = read_ahead_.get();
   }
 
   // The rows may come in any order.
@@ -227,6 +230,7 @@ class TestStorage {
  private:
   sim::Sandbox box_;
   std::unique_ptr<Cache> cache_;
+  std::unique_ptr<ReadAheadPool> read_ahead_;
   Storage storage_;
   uint64_t objects_made_ = 0;
 };

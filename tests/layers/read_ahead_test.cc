@@ -1,0 +1,218 @@
+// What a node reads ahead for the pages of a scan.
+#include <gmock/gmock.h>
+
+#include "tests/layers/test_layers.h"
+
+namespace varve {
+namespace {
+
+using sim::Fate;
+using sim::SimStore;
+using sim::StoreOp;
+
+constexpr Timestamp kTs{9};
+
+// Counts the bytes that gets ask for.
+class MeteredStore : public Store {
+ public:
+  explicit MeteredStore(Store& store) : store_(store) {}
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    bytes += options.size;
+    return store_.Get(std::move(name), options);
+  }
+  Future<Status> Create(std::string name, Bytes contents, Lane lane) override {
+    return store_.Create(std::move(name), std::move(contents), lane);
+  }
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    return store_.List(std::move(prefix), std::move(after), lane);
+  }
+  Future<Status> Delete(std::vector<std::string> names) override {
+    return store_.Delete(std::move(names));
+  }
+
+  uint64_t bytes = 0;
+
+ private:
+  Store& store_;
+};
+
+// Scans over a store that is 30 ms away, in either direction.
+class ReadAheadTest : public testing::TestWithParam<bool> {
+ protected:
+  struct Scan {
+    RangeQuery query{.reverse = GetParam(), .limit = 100};
+    TestRows rows;
+    bool done = false;
+  };
+
+  ReadAheadTest() {
+    test_.objects().conditions().least_latency = test_.objects().conditions().most_latency = 30ms;
+    test_.storage().store = &store_;
+    test_.storage().cache = cache_.get();
+  }
+  void TearDown() override { test_.box().Stop(); }
+
+  // With values that do not compress.
+  TestRows Rows(size_t count, size_t value_bytes) {
+    TestRows rows = NumberedRows(count, kTs);
+    for (TestRow& row : rows) {
+      row.payload.resize(value_bytes);
+      for (char& byte : row.payload) byte = static_cast<char>(random_.Next());
+    }
+    return rows;
+  }
+
+  void TakePages(const ViewPtr& view, Scan& scan, size_t pages = SIZE_MAX) {
+    for (; pages > 0 && !scan.done; --pages) {
+      const Result<Page> page = test_.Range(view, kTs, scan.query);
+      ASSERT_TRUE(page.ok()) << page.error().message;
+      std::ranges::copy(RowsOf(*page), std::back_inserter(scan.rows));
+      scan.done = !page->next;
+      if (page->next) Resume(scan.query, *page);
+    }
+  }
+
+  // How many more pages come while the store answers nothing, once what was asked for has arrived.
+  size_t PagesWithoutStore(const ViewPtr& view, Scan scan) {
+    test_.box().RunFor(1s);
+    const SimStore::Trap trap(test_.objects(), {.op = StoreOp::kGet}, Fate::kFail);
+    for (size_t pages = 0;; ++pages) {
+      const Result<Page> page = test_.Range(view, kTs, scan.query);
+      if (!page.ok() || !page->next) return pages;
+      Resume(scan.query, *page);
+    }
+  }
+
+  TestLayers test_{{.page_bytes = 256 * kKiB}};
+  sim::Random random_{1};
+  MeteredStore store_{test_.box().store()};
+  std::unique_ptr<Cache> cache_ =
+      *Cache::Open(store_, test_.storage().cluster, {.memory_bytes = 64 * kMiB});
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReadAheadTest, testing::Bool());
+
+TEST_P(ReadAheadTest, ScanOfSeveralRunsFetchesNoByteTwice) {
+  const TestRows rows = Rows(20'000, 300);
+  std::vector<TestRows> runs(3);
+  for (size_t i = 0; i < rows.size(); ++i) runs[(i % 7 == 0) + (i % 77 == 0)].push_back(rows[i]);
+  test_.storage().tuning.table_bytes = 2 * kMiB;
+  const ViewPtr view = test_.MakeView(runs);
+
+  Scan scan;
+  TakePages(view, scan);
+  EXPECT_TRUE(scan.rows == Sorted(rows, GetParam()));
+  // Those of the first page's blocks that went to the memory cache may come again in a window.
+  EXPECT_LE(store_.bytes, test_.objects().TotalBytes() + (32 * kKiB));
+  EXPECT_LT(test_.gets(), 150);
+  EXPECT_EQ(test_.storage().read_ahead->used_bytes(), 0);
+}
+
+TEST_P(ReadAheadTest, LongScanHasItsNextPagesAtHand) {
+  for (const size_t value_bytes : {300, 10'000}) {
+    const ViewPtr view = test_.MakeView({Rows(8'000'000 / value_bytes, value_bytes)});
+    Scan scan;
+    if (value_bytes > 300) scan.query.limit = kDefaultPageRows;
+    TakePages(view, scan, value_bytes == 300 ? 50 : 10);
+    EXPECT_GE(PagesWithoutStore(view, scan), 6) << value_bytes;
+  }
+}
+
+TEST_P(ReadAheadTest, LonePageReadsNothingAhead) {
+  for (const size_t value_bytes : {300, 10'000}) {
+    const ViewPtr view = test_.MakeView({Rows(4'000'000 / value_bytes, value_bytes)});
+    Scan scan;
+    store_.bytes = 0;
+    TakePages(view, scan, 1);
+    test_.box().RunFor(1s);
+    EXPECT_LT(store_.bytes, 2 * scan.rows.size() * value_bytes);
+  }
+}
+
+TEST_P(ReadAheadTest, NeighboursInABlobShareAGet) {
+  const TestRows rows = Rows(1'000, 5'000);
+  const ObjectId id = test_.NewId();
+  BlobBuilder blob(test_.storage().cluster, id,
+                   kBlobHeaderBytes + (rows.size() * StoredValueSize(5'000)));
+  TestRows pointers = rows;
+  for (TestRow& row : pointers) {
+    row.kind = RowKind::kPointer;
+    row.payload = Encode(blob.Add(row.payload)).view();
+  }
+  test_.objects().Write(ObjectName(ObjectKind::kBlob, id), std::move(blob).Finish());
+
+  Scan scan;
+  TakePages(test_.MakeView({pointers}), scan);
+  EXPECT_TRUE(scan.rows == Sorted(rows, GetParam()));
+  EXPECT_LT(test_.gets(), rows.size() / 4);
+  EXPECT_LE(store_.bytes, test_.objects().TotalBytes() + (32 * kKiB));
+}
+
+TEST_P(ReadAheadTest, EarlyReadThatWentWrongFailsNoLaterPage) {
+  for (const size_t value_bytes : {300, 10'000}) {
+    for (const Fate fate : {Fate::kFail, Fate::kGarble}) {
+      const TestRows rows = Rows(4'000'000 / value_bytes, value_bytes);
+      const ViewPtr view = test_.MakeView({rows});
+      Scan scan;
+      TakePages(view, scan, value_bytes == 300 ? 20 : 4);
+      test_.box().RunFor(1s);
+      SimStore::Trap trap(test_.objects(), {.op = StoreOp::kGet, .limit = 1}, fate);
+      while (trap.caught().empty() && !scan.done && !HasFailure()) {
+        TakePages(view, scan, 1);
+        test_.box().RunFor(100ms);
+      }
+      EXPECT_EQ(trap.caught().size(), 1);
+      TakePages(view, scan);
+      EXPECT_TRUE(scan.rows == Sorted(rows, GetParam()));
+    }
+  }
+}
+
+TEST_P(ReadAheadTest, ScanKeepsNoViewAndTakesNothingFromAnotherCheckpoint) {
+  for (const size_t value_bytes : {300, 10'000}) {
+    ViewPtr first = test_.MakeView({Rows(3'000'000 / value_bytes, value_bytes)});
+    Scan scan;
+    TakePages(first, scan, 4);
+    EXPECT_GT(test_.storage().read_ahead->used_bytes(), 0);
+    const std::weak_ptr<const Checkpoint> watch = first->checkpoint;
+    first.reset();
+    EXPECT_TRUE(watch.expired());
+
+    TestRows rest = Sorted(Rows(3'000'000 / value_bytes, value_bytes), GetParam());
+    const ViewPtr second = test_.MakeView({rest});
+    rest.erase(rest.begin(), rest.begin() + std::ssize(std::exchange(scan.rows, {})));
+    TakePages(second, scan);
+    EXPECT_TRUE(scan.rows == rest);
+  }
+}
+
+TEST_P(ReadAheadTest, ScansShareABoundAndAbandonedOnesGiveWay) {
+  ReadAheadPool pool(3 * (8 * kMiB));
+  test_.storage().read_ahead = &pool;
+  const ViewPtr view = test_.MakeView({Rows(600, 10'000)});
+  for (size_t limit = 15; limit < 25; ++limit) {
+    Scan abandoned;
+    abandoned.query.limit = limit;
+    TakePages(view, abandoned, 4);
+    EXPECT_LE(pool.used_bytes(), 3 * kMiB);
+  }
+  EXPECT_GT(pool.used_bytes(), 3 * kMiB / 2);
+
+  test_.box().RunFor(5s);
+  Scan scan;
+  TakePages(view, scan, 8);
+  EXPECT_GE(PagesWithoutStore(view, scan), 6);
+}
+
+TEST_P(ReadAheadTest, LeadStaysShortOnANarrowLink) {
+  test_.objects().conditions().bytes_per_second = 50'000;
+  const ViewPtr view = test_.MakeView({Rows(600, 10'000)});
+  Scan scan;
+  TakePages(view, scan, 10);
+  EXPECT_LE(PagesWithoutStore(view, scan), 2);
+}
+
+}  // namespace
+}  // namespace varve
