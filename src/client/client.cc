@@ -98,12 +98,15 @@ Task<Result<Info>> Client::StayWithCluster() {
   co_return info;
 }
 
-Task<Result<Bytes>> Client::Retry(Request request, Duration timeout, bool& doubtful) {
+Task<Result<Bytes>> Client::Retry(Request request, Duration timeout, bool& doubtful,
+                                  const Promise<Bytes>* head) {
   const Instant give_up = Now() + kPatience;
   Backoff backoff(10ms, 500ms);
   while (true) {
     const size_t tried = current_;
-    Result<Bytes> reply = co_await connection().Call(request, timeout);
+    const Future<Result<Bytes>> sent = connection().Call(request, timeout);
+    if (head != nullptr) connection().Preview(*head);
+    Result<Bytes> reply = co_await sent;
     doubtful |= reply.Is(ErrorCode::kUnknown);
     if (reply.ok() || !WorthRetrying(reply.error().code) || Now() > give_up) co_return reply;
     if (current_ == tried) current_ = (tried + 1) % connections_.size();
@@ -114,6 +117,13 @@ Task<Result<Bytes>> Client::Retry(Request request, Duration timeout, bool& doubt
 Task<Result<Bytes>> Client::Call(Request request, Duration timeout) {
   bool doubtful = false;
   co_return co_await Retry(std::move(request), timeout, doubtful);
+}
+
+Task<Result<Bytes>> Client::CallWithPreview(Request request, Promise<Bytes> head) {
+  bool doubtful = false;
+  Result<Bytes> reply = co_await Retry(std::move(request), kReplyTimeout, doubtful, &head);
+  head.Set(reply.ok() ? *reply : Bytes());
+  co_return reply;
 }
 
 Task<Result<int64_t>> Client::CallForInteger(Request request) {

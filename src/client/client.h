@@ -54,6 +54,9 @@ class Client {
   // Sends a request that is safe to repeat. While the error is one that waiting or another node
   // could cure, backs off and tries the next node.
   Task<Result<Bytes>> Call(Request request, Duration timeout = kReplyTimeout);
+  // The same, and sets `head` as soon as it can: to the start of some attempt's reply, or else to
+  // nothing.
+  Task<Result<Bytes>> CallWithPreview(Request request, Promise<Bytes> head);
   Task<Result<int64_t>> CallForInteger(Request request);
 
   // Applies COMMIT's `ops` at most once, under a fresh token, retrying as Call does. Any error but
@@ -63,7 +66,8 @@ class Client {
  private:
   void Learn(const std::string& address);
   // Sets `doubtful` if some attempt may have taken effect without saying so.
-  Task<Result<Bytes>> Retry(Request request, Duration timeout, bool& doubtful);
+  Task<Result<Bytes>> Retry(Request request, Duration timeout, bool& doubtful,
+                            const Promise<Bytes>* head = nullptr);
 
   Credentials credentials_;
   std::deque<Connection> connections_;

@@ -103,6 +103,10 @@ void Connection::OnData(std::string_view bytes) {
   } else {
     partial_reply_ = bytes.substr(*delivered);
   }
+  if (partial_reply_.size() < kHeadBytes || waiting_.empty()) return;
+  if (const auto head = std::exchange(waiting_.front().head, std::nullopt)) {
+    head->Set(Bytes(partial_reply_.substr(0, kHeadBytes)));
+  }
 }
 
 Result<size_t> Connection::Deliver(std::string_view bytes) {

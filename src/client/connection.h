@@ -37,6 +37,9 @@ class Connection : private Stream::Handler {
   // The reply's bytes are valid only during the call, which must not destroy the connection.
   using ReplyHandler = absl::AnyInvocable<void(const Result<std::string_view>&)>;
 
+  // More than a page of a scan has before its rows.
+  static constexpr size_t kHeadBytes = 8 * kKiB;
+
   Connection(std::string address, Credentials credentials)
       : address_(std::move(address)), credentials_(std::move(credentials)) {}
 
@@ -44,6 +47,9 @@ class Connection : private Stream::Handler {
   void Send(std::span<const std::string_view> words, ReplyHandler handler,
             Duration timeout = kReplyTimeout);
   Future<Result<Bytes>> Call(const Request& request, Duration timeout = kReplyTimeout);
+  // Gives `head` the first kHeadBytes of the reply to the latest request, if they come before the
+  // rest of it.
+  void Preview(Promise<Bytes> head) { waiting_.back().head = std::move(head); }
 
   // Sets the credentials' `cluster_id`, from the next time that it dials.
   void ExpectCluster(std::string id) { credentials_.cluster_id = std::move(id); }
@@ -58,6 +64,7 @@ class Connection : private Stream::Handler {
   struct Waiting {
     ReplyHandler handler;
     Duration timeout;
+    std::optional<Promise<Bytes>> head;
   };
 
   void Dial();

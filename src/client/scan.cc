@@ -1,15 +1,28 @@
 #include "client/scan.h"
 
+#include <algorithm>
+
 #include "base/async.h"
 
 namespace varve::client {
+namespace {
+
+// A node reads and sends this many rows in about one turn.
+constexpr size_t kLeastPageRows = 250;
+
+// Reads a page as far as its rows.
+void ReadHead(ReplyReader& reader, Page& page) {
+  reader.ExpectArray(3);
+  page.ts = {reader.Integer()};
+  page.next = reader.TextOrNil();
+}
+
+}  // namespace
 
 Result<Page> ParsePage(Bytes reply) {
   Page page{.reply = std::move(reply)};
   ReplyReader reader(page.reply.view());
-  reader.ExpectArray(3);
-  page.ts = {reader.Integer()};
-  page.next = reader.TextOrNil();
+  ReadHead(reader, page);
   page.rows.resize(reader.Array());
   for (Row& row : page.rows) {
     reader.ExpectArray(3);
@@ -21,33 +34,48 @@ Result<Page> ParsePage(Bytes reply) {
   return page;
 }
 
-Future<Result<Bytes>> Scan::Ask() {
+Scan::Asked::Asked(Client& client, Request request, std::optional<std::string> from)
+    : past(std::move(from)),
+      reply(Start(scope, client.CallWithPreview(std::move(request), head))) {}
+
+std::unique_ptr<Scan::Asked> Scan::Ask(std::optional<std::string_view> past) {
+  ScanOptions rest = options_;
+  if (past) {
+    (rest.reverse ? rest.to : rest.from).clear();
+    (rest.reverse ? rest.before : rest.after) = *past;
+  }
   Request request{"RANGE", fmt::to_string(ts_.value)};
   const auto add_bound = [&](const char* word, const std::string& key) {
     if (!key.empty()) request.insert(request.end(), {word, key});
   };
-  add_bound("FROM", options_.from);
-  add_bound("AFTER", options_.after);
-  add_bound("TO", options_.to);
-  add_bound("BEFORE", options_.before);
-  add_bound("PREFIX", options_.prefix);
-  if (options_.reverse) request.emplace_back("REV");
-  request.insert(request.end(), {"LIMIT", fmt::to_string(options_.page_rows)});
-  if (options_.keys_only) request.emplace_back("KEYSONLY");
-  return Start(scope_, client_.Call(std::move(request)));
+  add_bound("FROM", rest.from);
+  add_bound("AFTER", rest.after);
+  add_bound("TO", rest.to);
+  add_bound("BEFORE", rest.before);
+  add_bound("PREFIX", rest.prefix);
+  if (rest.reverse) request.emplace_back("REV");
+  request.insert(request.end(), {"LIMIT", fmt::to_string(std::min(page_rows_, rest.page_rows))});
+  if (rest.keys_only) request.emplace_back("KEYSONLY");
+  return std::make_unique<Asked>(client_, std::move(request), std::optional<std::string>(past));
 }
 
 Task<Result<Page>> Scan::Next() {
-  const Future<Result<Bytes>> asked = asked_ ? *std::exchange(asked_, std::nullopt) : Ask();
-  CO_ASSIGN_OR_RETURN(Bytes reply, co_await asked);
+  const std::unique_ptr<Asked> asked =
+      asked_ && asked_->past == past_ ? std::move(asked_) : Ask(past_);
+  page_rows_ = asked->reply.ready() ? std::max(page_rows_ - (page_rows_ / 16), kLeastPageRows)
+                                    : std::min(2 * page_rows_, options_.page_rows);
+
+  // If the reply breaks off, another node's may end at another key. This request is then dropped.
+  Page head{.reply = co_await asked->head.future()};
+  ReplyReader reader(head.reply.view());
+  ReadHead(reader, head);
+  asked_ = head.next && !head.next->empty() ? Ask(head.next) : nullptr;
+  if (asked_) co_await Yield();  // Lets the request leave before the page takes the thread.
+
+  CO_ASSIGN_OR_RETURN(Bytes reply, co_await asked->reply);
   CO_ASSIGN_OR_RETURN(Page page, ParsePage(std::move(reply)));
   done_ = !page.next;
-  if (page.next) {
-    (options_.reverse ? options_.to : options_.from).clear();
-    (options_.reverse ? options_.before : options_.after) = *page.next;
-    asked_ = Ask();
-    co_await Yield();  // Lets the request leave before the caller takes the thread.
-  }
+  if (page.next) past_ = *page.next;
   co_return page;
 }
 

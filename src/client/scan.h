@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,7 +19,8 @@ struct ScanOptions {
   std::string prefix;
   bool reverse = false;
   bool keys_only = false;
-  size_t page_rows = kDefaultPageRows;
+  // The most in one page. By default, enough for rows of a few hundred bytes to fill one.
+  size_t page_rows = 16'000;
 };
 
 struct Row {
@@ -36,8 +38,10 @@ struct Page {
 
 Result<Page> ParsePage(Bytes reply);
 
-// The rows at one timestamp, which the caller should pin. It asks for each page while the caller
-// works on the one before, and goes on at another node if this one fails.
+// The rows at one timestamp, which the caller should pin. It asks for each page as soon as the one
+// before begins to arrive, and goes on at another node if this one fails. Pages grow while the
+// caller has to wait for them, and shrink while it does not: a large page hides a long round trip,
+// and a small one holds up the node's other clients less.
 class Scan {
  public:
   Scan(Client& client, Timestamp ts, ScanOptions options)
@@ -49,14 +53,26 @@ class Scan {
   Task<Result<Page>> Next();
 
  private:
-  Future<Result<Bytes>> Ask();
+  // A request for one page. Destroying it ends its retries.
+  struct Asked {
+    Asked(Client& client, Request request, std::optional<std::string> from);
+
+    std::optional<std::string> past;
+    Promise<Bytes> head;
+    TaskScope scope;
+    Future<Result<Bytes>> reply;
+  };
+
+  // For the page that goes on past this key, or else for the first.
+  std::unique_ptr<Asked> Ask(std::optional<std::string_view> past);
 
   Client& client_;
   Timestamp ts_;
-  ScanOptions options_;
+  const ScanOptions options_;
+  size_t page_rows_ = kDefaultPageRows;
+  std::optional<std::string> past_;  // Where the last page that was given ended.
   bool done_ = false;
-  std::optional<Future<Result<Bytes>>> asked_;
-  TaskScope scope_;
+  std::unique_ptr<Asked> asked_;
 };
 
 }  // namespace varve::client

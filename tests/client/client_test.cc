@@ -18,11 +18,15 @@ using testing::HasSubstr;
 constexpr const char* kHangUp = "hang up";
 constexpr const char* kStaySilent = "";
 
-// Answers each request with the next reply of its script, and notes what it was asked.
+// Answers each request with its set answer or else the next reply of its script, and notes what it
+// was asked.
 class ScriptedNode {
  public:
-  explicit ScriptedNode(std::deque<std::string> script)
-      : script_(std::move(script)), listener_(*Listener::Open({"127.0.0.1", 0})) {
+  explicit ScriptedNode(std::deque<std::string> script,
+                        std::map<std::string, std::string> answers = {})
+      : script_(std::move(script)),
+        answers_(std::move(answers)),
+        listener_(*Listener::Open({"127.0.0.1", 0})) {
     listener_->Start([this](Descriptor socket) { peers_.emplace_back(*this, std::move(socket)); });
   }
 
@@ -53,6 +57,7 @@ class ScriptedNode {
     std::vector<std::string> words(reader.Array());
     for (std::string& word : words) word = reader.Text();
     requests_.push_back(absl::StrJoin(words, " "));
+    if (answers_.contains(requests_.back())) script_.push_front(answers_[requests_.back()]);
     ASSERT_FALSE(script_.empty()) << requests_.back();
     if (script_.front() == kHangUp) {
       stream.Close();
@@ -63,6 +68,7 @@ class ScriptedNode {
   }
 
   std::deque<std::string> script_;
+  std::map<std::string, std::string> answers_;
   std::vector<std::string> requests_;
   std::unique_ptr<Listener> listener_;
   std::list<Peer> peers_;
@@ -186,6 +192,39 @@ TEST_F(ClientTest, ScanGoesOnAtADiscoveredNodeFromWhereItWas) {
   EXPECT_EQ(keys, "ca");
   EXPECT_EQ(first.requests().at(1), "RANGE 9 FROM a TO z REV LIMIT 1");
   EXPECT_THAT(second.requests(), ElementsAre("RANGE 9 FROM a BEFORE b REV LIMIT 1"));
+}
+
+// The start of a page of one row, whose value is cut off at 20,000 bytes.
+std::string PageStart(std::string_view next, std::string_view key) {
+  return fmt::format("*3\r\n:9\r\n+{}\r\n*1\r\n*3\r\n+{}\r\n$20001\r\n{}", next, key,
+                     std::string(20'000, 'v'));
+}
+
+std::string LastPage(std::string_view key) {
+  return fmt::format("*3\r\n:9\r\n$-1\r\n*1\r\n*3\r\n+{}\r\n+v\r\n:4\r\n", key);
+}
+
+TEST_F(ClientTest, ScanAsksForALargerPageBeforeTheLastHasAllArrived) {
+  const ScriptedNode node({PageStart("b", "a"), "v\r\n:4\r\n" + LastPage("c")});
+  Client client({node.address()}, {});
+  Scan scan(client, Timestamp{9}, {});
+  EXPECT_EQ(Await(scan.Next())->rows.at(0).key, "a");
+  EXPECT_EQ(Await(scan.Next())->rows.at(0).key, "c");
+  EXPECT_THAT(node.requests(), ElementsAre("RANGE 9 LIMIT 1000", "RANGE 9 AFTER b LIMIT 2000"));
+}
+
+TEST_F(ClientTest, ScanDropsWhatItAskedForAfterAPageThatBrokeOff) {
+  const ScriptedNode first({PageStart("x", "a"), kHangUp});
+  // The two requests are sent again in either order, and the one that was dropped perhaps never.
+  const std::string shorter = PageStart("b", "a") + "v\r\n:4\r\n";
+  const ScriptedNode second({}, {{"RANGE 9 LIMIT 5", shorter},
+                                 {"RANGE 9 AFTER b LIMIT 5", LastPage("c")},
+                                 {"RANGE 9 AFTER x LIMIT 5", LastPage("y")}});
+  Client client({first.address(), second.address()}, {});
+  Scan scan(client, Timestamp{9}, {.page_rows = 5});
+  EXPECT_EQ(Await(scan.Next())->next, "b");
+  EXPECT_EQ(Await(scan.Next())->rows.at(0).key, "c");
+  EXPECT_EQ(first.requests().at(1), "RANGE 9 AFTER x LIMIT 5");
 }
 
 TEST_F(ClientTest, PinIsHeldUntilItIsReleased) {

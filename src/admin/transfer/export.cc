@@ -11,7 +11,6 @@
 namespace varve::transfer {
 namespace {
 
-constexpr size_t kPageRows = 10'000;
 constexpr size_t kWriteBytes = 1 * kMiB;
 
 void AppendTextLine(std::string& out, const client::Row& row, bool keys_only) {
@@ -38,7 +37,7 @@ Task<Result<bool>> WriteRows(client::Page page, const ExportOptions& options, Ou
 
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,
                                         Output& output, client::ProgressBar* progress) {
-  options.scan.page_rows = std::min<uint64_t>(kPageRows, options.limit);
+  options.scan.page_rows = std::min<uint64_t>(options.scan.page_rows, options.limit);
   client::Scan scan(client, ts, options.scan);
   EventLoop writer;  // Writes block, and must not hold up the pin's renewal or the next page.
   writer.Start("writer");
