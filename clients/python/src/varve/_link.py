@@ -46,7 +46,7 @@ class Link:
         self._closed = False
 
     def open(self, extra_seconds: float) -> Any:
-        """A connection for one call of `exchange`. If this fails, no request was sent."""
+        """A connection for one request. If this fails, no request was sent."""
         with contextlib.suppress(IndexError):
             while not extra_seconds:
                 process, connection = self._idle.pop()
@@ -63,13 +63,28 @@ class Link:
         return connection
 
     def exchange(self, connection: Any, words: Sequence[Word]) -> Any:
-        reusable = False
+        self.send(connection, words)
+        return self.receive(connection)
+
+    def send(self, connection: Any, words: Sequence[Word]) -> None:
+        """Follow it with `receive`, or else disconnect."""
+        sent = False
         try:
             connection.send_command(*words)
-            reply = connection.read_response()
-            reusable = True
+            sent = True
         except redis.DataError as error:
             raise TypeError(str(error)) from None
+        except redis.RedisError as error:
+            raise self._translate(error, NoReplyError) from None
+        finally:
+            if not sent:
+                connection.disconnect()
+
+    def receive(self, connection: Any) -> Any:
+        reusable = False
+        try:
+            reply = connection.read_response()
+            reusable = True
         except redis.RedisError as error:
             reusable = isinstance(error, redis.ResponseError)
             raise self._translate(error, NoReplyError) from None

@@ -1,9 +1,10 @@
 """Chooses the node for each request, and tries others when it fails."""
 
+import contextlib
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from . import errors
@@ -93,6 +94,32 @@ class Router:
                 failure = error
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+    @contextlib.contextmanager
+    def send_ahead(self, words: Sequence[Word], seconds: float) -> Iterator[Callable[[], Any]]:
+        """Sends a request that is safe to repeat, and gives a function that waits for its reply.
+
+        That function tries again as `call` does, for `seconds`. No node's failure shows before it.
+        """
+        link = self._current
+        unread = []
+        with contextlib.suppress(errors.VarveError):
+            connection = link.open(0)
+            link.send(connection, words)
+            unread.append(connection)
+
+        def reply() -> Any:
+            if unread and not self._closed:
+                with contextlib.suppress(*_CURABLE):
+                    return link.receive(unread.pop())
+            self._leave(link)
+            return self.call(words, Attempts(seconds))
+
+        try:
+            yield reply
+        finally:
+            for connection in unread:
+                connection.disconnect()
 
     def close(self) -> None:
         with self._lock:

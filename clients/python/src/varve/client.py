@@ -1,5 +1,6 @@
 """A method for each of Varve's commands."""
 
+import functools
 import itertools
 import os
 from collections.abc import Iterable, Sequence
@@ -7,6 +8,7 @@ from typing import Any
 
 from . import errors
 from ._link import Access
+from ._paging import PageQuery, parse_rows
 from ._router import Attempts, Router, parse_nodes
 from ._writer import write
 from .ops import Op
@@ -79,7 +81,8 @@ class Client:
 
     def snapshot(self, at: When = "LATEST", *, pin_seconds: int = 60) -> Snapshot:
         """Pins `at` until the snapshot closes, or until `pin_seconds` after this process dies."""
-        return Snapshot(self, self.pin(at, pin_seconds))
+        send_ahead = functools.partial(self._router.send_ahead, seconds=self._patience)
+        return Snapshot(self, self.pin(at, pin_seconds), send_ahead)
 
     def now(self) -> int:
         return int(self._call("NOW"))
@@ -108,15 +111,9 @@ class Client:
         keys_only: bool = False,
     ) -> Page:
         """One page, with nothing pinned. Under `keys_only` every value is empty."""
-        flags = ["REV"] * reverse + ["KEYSONLY"] * keys_only
-        ts, last, rows = self._call("RANGE", when_word(at), *keys.words(), "LIMIT", limit, *flags)
-        if last is None:
-            rest = None
-        elif reverse:
-            rest = keys._replace(to=None, before=last)
-        else:
-            rest = keys._replace(from_=None, after=last)
-        return Page(ts, [Row(key, value or b"", version) for key, value, version in rows], rest)
+        query = PageQuery(keys, at, limit, reverse, keys_only)
+        ts, last, rows = self._call(*query.words())
+        return Page(ts, list(parse_rows(rows)), query.rest(last))
 
     def history(self, key: Data, limit: int | None = None) -> list[Change]:
         """Newest first, back to the horizon."""

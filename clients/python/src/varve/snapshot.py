@@ -3,16 +3,20 @@
 import contextlib
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any
 
+from ._paging import PageQuery, parse_rows
 from .errors import NoPinError, VarveError
-from .values import Data, KeyRange, Pin, Row
+from .values import Data, KeyRange, Pin, Row, Word
 
 if TYPE_CHECKING:
     from .client import Client
 
 _RENEWALS_PER_LIFETIME = 6
+_FIRST_PAGE_ROWS = 1000
+
+SendAhead = Callable[[Sequence[Word]], contextlib.AbstractContextManager[Callable[[], Any]]]
 
 
 class Snapshot:
@@ -21,10 +25,11 @@ class Snapshot:
     If the pin is lost, a read still gives that state or raises TooOldError.
     """
 
-    def __init__(self, client: "Client", pin: Pin) -> None:
+    def __init__(self, client: "Client", pin: Pin, send_ahead: SendAhead) -> None:
         self.ts = pin.ts
         self._client = client
         self._pin = pin
+        self._send_ahead = send_ahead
         self._closed = threading.Event()
         weakref.finalize(self, self._closed.set)  # So that a forgotten snapshot's pin expires.
         threading.Thread(
@@ -60,15 +65,25 @@ class Snapshot:
         before: Data | None = None,
         reverse: bool = False,
         keys_only: bool = False,
-        page_rows: int = 1000,
+        page_rows: int = 16_000,
     ) -> Iterator[Row]:
-        """Every row within the bounds, once, in key order. Under `keys_only` values are empty."""
-        rest: KeyRange | None = KeyRange(prefix, from_, after, to, before)
-        while rest is not None:
-            _, rows, rest = self._open_client().range(
-                rest, self.ts, limit=page_rows, reverse=reverse, keys_only=keys_only
-            )
-            yield from rows
+        """Every row within the bounds, once, in key order. Under `keys_only` values are empty.
+
+        Each page is asked for while the caller takes the rows of the one before. Pages double in
+        size up to `page_rows`, so that a long scan makes few round trips.
+        """
+        keys: KeyRange | None = KeyRange(prefix, from_, after, to, before)
+        limit = min(_FIRST_PAGE_ROWS, page_rows)
+        rows: list[Any] = []
+        while keys is not None:
+            query = PageQuery(keys, self.ts, limit, reverse, keys_only)
+            self._open_client()
+            with self._send_ahead(query.words()) as reply:
+                yield from parse_rows(rows)
+                self._open_client()
+                _, last, rows = reply()
+            keys, limit = query.rest(last), min(2 * limit, page_rows)
+        yield from parse_rows(rows)
 
     def _open_client(self) -> "Client":
         if self._closed.is_set():
