@@ -15,13 +15,12 @@ struct ScanRecord {
   uint64_t rows = 0;
   uint64_t pickups = 0;  // Times that it went on over a newer checkpoint.
   Duration took{};
-  Duration behind{};  // Its slowest strand's pace, when that ended.
+  Duration behind{};  // Its pace, when it ended.
   bool finished = false;
 };
 
-// Runs one pinned scan of the shipments after another, each paced and checked. A fast scan is cut
-// into strands, which different nodes serve side by side. So it keeps its pace over slow round
-// trips, and fills no node's link.
+// Runs one pinned scan of the shipments after another, each paced and checked. A scan is one cursor
+// on one connection, as any user of the client would have it.
 class Dispatcher {
  public:
   Dispatcher(Ledger& ledger, const Scenario& scenario, const Target& target, Schedule schedule,
@@ -37,19 +36,9 @@ class Dispatcher {
   Task<std::vector<ScanRecord>> Run(size_t turn);
 
  private:
-  // Consecutive keys, read in order from the `turn`th node.
-  struct Strand {
-    size_t turn;
-    uint64_t first;
-    uint64_t keys;
-    uint64_t page_rows;
-    Instant start;
-  };
-
   Task<Status> PinAndScan(size_t turn, ScanRecord& record);
-  Task<Status> Scan(size_t turn, uint64_t first, const client::Pin& pin, ScanRecord& record);
-  // Gives whether it reached its end before the schedule did.
-  Task<Result<bool>> Follow(Strand strand, const client::Pin& pin, ScanRecord& record);
+  Task<Status> Scan(client::Client& client, uint64_t first, const client::Pin& pin,
+                    ScanRecord& record);
   void Report(Tally tally);
 
   Ledger& ledger_;
