@@ -1,5 +1,6 @@
 #include "sim/cluster/connection.h"
 
+#include <deque>
 #include <vector>
 
 namespace varve::sim {
@@ -23,6 +24,29 @@ struct Connection::Socket {
   std::vector<Request> requests;
   Signal readable;
   Promise<Done> hung_up;
+};
+
+struct Connection::Server {
+  Server(Gateway& gateway, ReadBudget& budget) : session(gateway, budget, [this] { Answer(); }) {}
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server() {
+    tasks.Cancel();
+    while (!session.reads().empty()) session.reads().Pop().Clear();
+  }
+
+  void Answer() {
+    for (; session.reads().finished() != nullptr; replies.pop_front()) {
+      replies.front()->promise.Set(session.reads().Pop().status);
+      session.reservation().Release();
+    }
+    progress.Notify();
+  }
+
+  Session session;
+  std::deque<std::unique_ptr<Reply<Status>>> replies;  // Of the session's reads.
+  Signal progress;
+  TaskScope tasks;
 };
 
 Connection::Connection(Machine& machine) : machine_(machine) {
@@ -49,37 +73,48 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
   Send([command = std::move(command), reply = std::move(reply), &machine = machine_,
-        sent = machine_.process().Now()](Session& session, TaskScope& writes) mutable {
+        sent = machine_.process().Now()](Server& server) mutable -> Task<> {
+    Session& session = server.session;
+    while (!session.reads().LetsWriteGo()) co_await server.progress.Wait();
     const Status fresh = CheckFresh(machine, sent);
     Future<Result<Receipt>> receipt = fresh.ok() ? session.Submit(std::move(command))
                                                  : Future<Result<Receipt>>::Ready(fresh.error());
-    return Overlap(writes, Forward(std::move(receipt), std::move(reply)));
+    server.tasks.Spawn(Forward(std::move(receipt), std::move(reply)));
   });
   return future;
 }
 
-Task<> Connection::Overlap(TaskScope& scope, Task<> task) {
-  scope.Spawn(std::move(task));
-  co_return;
+Future<Status> Connection::Begin(Read& read) {
+  auto reply = std::make_unique<Reply<Status>>();
+  Future<Status> future = reply->promise.future();
+  Send([&read, reply = std::move(reply)](Server& server) mutable -> Task<> {
+    server.replies.push_back(std::move(reply));
+    server.session.Begin(read);
+    co_return;
+  });
+  return future;
+}
+
+Task<> Connection::RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)> call) {
+  while (!server.session.reads().empty()) co_await server.progress.Wait();
+  co_await call(server.session);
+  server.session.reservation().Release();
 }
 
 Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget) {
-  Session session(gateway, budget);
-  TaskScope scope;
-  scope.Spawn(ServeRequests(*socket, session));
+  Server server(gateway, budget);
+  server.tasks.Spawn(ServeRequests(*socket, server));
   co_await socket->hung_up.future();
 }
 
-Task<> Connection::ServeRequests(Socket& socket, Session& session) {
-  TaskScope writes;
+Task<> Connection::ServeRequests(Socket& socket, Server& server) {
+  Session& session = server.session;
   while (true) {
-    if (socket.requests.empty()) session.patience().Reset();
+    const bool none_left = socket.requests.empty();
     while (socket.requests.empty()) co_await socket.readable.Wait();
+    if (none_left && session.reads().empty()) session.patience().Reset();
     session.MarkArrival();
-    for (Request& request : std::exchange(socket.requests, {})) {
-      co_await request(session, writes);
-      session.reservation().Release();
-    }
+    for (Request& request : std::exchange(socket.requests, {})) co_await request(server);
   }
 }
 

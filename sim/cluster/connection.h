@@ -22,22 +22,28 @@ class Connection {
 
   Future<Result<Receipt>> Submit(Command command);
 
-  // Runs `call`, which takes a Session& and returns a Task of some Result.
+  // Overlaps the read with those around it. The future is ready once the read has its result. The
+  // read must outlive the connection's serving end, and is that end's until then.
+  Future<Status> Begin(Read& read);
+
+  // Runs `call` alone, which takes a Session& and returns a Task of some Result.
   template <typename Function>
   auto Call(Function call) {
     using Answer = decltype(call(std::declval<Session&>()).await_resume());
     auto reply = std::make_unique<Reply<Answer>>();
     Future<Answer> future = reply->promise.future();
-    Send([call = std::move(call), reply = std::move(reply)](Session& session, TaskScope&) mutable {
-      return Forward(call(session), std::move(reply));
+    Send([call = std::move(call), reply = std::move(reply)](Server& server) mutable {
+      return RunAlone(server,
+                      [&](Session& session) { return Forward(call(session), std::move(reply)); });
     });
     return future;
   }
 
  private:
   struct Socket;
-  // Lives until its task ends. The scope is for work that overlaps later requests.
-  using Request = absl::AnyInvocable<Task<>(Session&, TaskScope&)>;
+  struct Server;
+  // Lives until its task ends.
+  using Request = absl::AnyInvocable<Task<>(Server&)>;
 
   template <typename Answer>
   struct Reply {
@@ -46,12 +52,12 @@ class Connection {
   };
 
   static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget);
-  static Task<> ServeRequests(Socket& socket, Session& session);
+  static Task<> ServeRequests(Socket& socket, Server& server);
+  static Task<> RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)> call);
   template <typename Awaitable, typename Answer>
   static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {
     reply->promise.Set(co_await answer);
   }
-  static Task<> Overlap(TaskScope& scope, Task<> task);
   void Send(Request request);
 
   Machine& machine_;

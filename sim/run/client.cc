@@ -5,18 +5,45 @@
 namespace varve::sim {
 namespace {
 
-auto Ask(Session& session, const GetCall& call) {
-  // As the server does for a point read.
-  if (call.keys.size() == 1 && call.part == ValueRange{}) {
-    return session.GetSome(call.when, call.keys);
+// A read that overlaps others, and tells its operation of its waits for memory.
+class RecordedRead final : public Read {
+ public:
+  RecordedRead(const World& world, Operation& operation) : world_(world), operation_(operation) {}
+
+ private:
+  void OnWaitForRoom(bool over) override { operation_.restarted = over ? world_.now() : kForever; }
+
+  const World& world_;
+  Operation& operation_;
+};
+
+void PlanRead(const GetCall& call, Read& read) {
+  read.when = call.when;
+  read.query = Read::OfKeys{call.part};
+  read.keys.assign(call.keys.begin(), call.keys.end());
+}
+void PlanRead(const RangeCall& call, Read& read) {
+  read.when = call.when;
+  read.query = call.query;
+}
+void PlanRead(const HistoryCall& call, Read& read) {
+  read.query = Read::OfHistory{call.limit};
+  read.keys = {call.key};
+}
+
+template <typename Answer>
+Task<Result<Answer>> Collect(Future<Status> finished, Read& read, Operation& operation) {
+  const Status status = co_await finished;
+  operation.charged = read.charged;
+  CO_RETURN_IF_ERROR(status);
+  if constexpr (std::is_same_v<Answer, Entries>) {
+    co_return std::move(read.found);
+  } else {
+    co_return std::get<Answer>(std::move(read.other));
   }
-  return session.Get(call.when, call.keys, call.part);
 }
-auto Ask(Session& session, const RangeCall& call) { return session.Range(call.when, call.query); }
+
 auto Ask(Session& session, const HashCall& call) { return session.Hash(call.when, call.range); }
-auto Ask(Session& session, const HistoryCall& call) {
-  return session.History(call.key, call.limit);
-}
 auto Ask(Session& session, const PinsCall& /*call*/) { return session.Pins(); }
 auto Ask(Session& session, const CheckpointCall& /*call*/) { return session.Checkpoint(); }
 auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(call.successor); }
@@ -34,7 +61,11 @@ auto Try(Session& session, const Call& call, const World& world, Operation& oper
 
 template <typename Call>
 auto Transmit(Connection& to, const Call& call, const World& world, Operation& operation) {
-  if constexpr (std::is_same_v<Call, CommitCall>) {
+  if constexpr (requires(Read& read) { PlanRead(call, read); }) {
+    operation.read = std::make_unique<RecordedRead>(world, operation);
+    PlanRead(call, *operation.read);
+    return Collect<decltype(call.answer)>(to.Begin(*operation.read), *operation.read, operation);
+  } else if constexpr (std::is_same_v<Call, CommitCall>) {
     return to.Submit(call.write->commit);
   } else if constexpr (std::is_same_v<Call, AdminCall>) {
     return to.Submit(call.command);

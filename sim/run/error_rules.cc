@@ -75,6 +75,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kLagging, "could not catch up", kReader, read + fetch + List{kOutdated},
        kRequestTimeout, 0s, lag},
       {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
+      // Its place between two writes is a commit. Or it lost that place, waiting for the store.
+      {Code::kLagging, "between the writes", kReader,
+       write + fetch + List{kQueueFull, kLeaderQueueFull, kUnsureOfTime, kStoreFull, kOutdated}},
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
       {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}},
       {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},

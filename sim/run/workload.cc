@@ -9,10 +9,11 @@ constexpr Duration kTokenPromise = 60s;
 }  // namespace
 
 Workload::Workload(Stage& stage) : stage_(stage), random_(stage.random()), requests_(stage) {
-  std::vector<Action> actions = Skewed<Action>(
-      random_, {&Workload::Read, &Workload::Scan, &Workload::Audit, &Workload::WriteOnce,
-                &Workload::WriteThenReadElsewhere, &Workload::ReadThenWrite,
-                &Workload::WriteWithToken, &Workload::Pipeline, &Workload::UsePin});
+  std::vector<Action> actions =
+      Skewed<Action>(random_, {&Workload::Read, &Workload::Scan, &Workload::Audit,
+                               &Workload::WriteOnce, &Workload::WriteThenReadElsewhere,
+                               &Workload::ReadThenWrite, &Workload::WriteWithToken,
+                               &Workload::Pipeline, &Workload::PipelineReads, &Workload::UsePin});
   actions.insert(actions.end(), {&Workload::WriteOnce, &Workload::WriteOnce, &Workload::Read});
   if (random_.Chance(0.6)) actions.push_back(&Workload::Administer);
   while (clients_.size() < stage.plan.clients) {
@@ -117,6 +118,24 @@ Task<> Workload::Pipeline(Client& client) {
     if (random_.Chance(0.2)) co_await Sleep(random_.Spread(10us, 50ms));
   }
   co_await Try(client, GetCall{When::Recent(), {key}});
+}
+
+// As an application that has one connection would send.
+Task<> Workload::PipelineReads(Client& client) {
+  const double write_share = random_.OneOf({0.0, 0.1, 0.4});
+  for (size_t left = random_.Spread(1, 24); left > 0; --left) {
+    const When when = random_.Chance(0.5) ? When::Latest() : requests_.AnyWhen();
+    if (random_.Chance(write_share)) {
+      std::ignore = client.Send(CommitCall{&client.Prepare(requests_.AnyCommit())});
+    } else if (random_.Chance(0.7)) {
+      std::ignore = client.Send(requests_.AnyGet(when));
+    } else {
+      std::ignore = client.Send(random_.OneOf<Call>(
+          {RangeCall{when, requests_.AnyQuery()}, HistoryCall{requests_.Key(), 10}}));
+    }
+    if (random_.Chance(0.1)) co_await Sleep(random_.Spread(10us, 50ms));
+  }
+  co_await Try(client, requests_.AnyGet(When::Recent()));
 }
 
 Task<> Workload::UsePin(Client& client) {

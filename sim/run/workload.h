@@ -35,6 +35,7 @@ class Workload {
   Task<> ReadThenWrite(Client& client);
   Task<> WriteWithToken(Client& client);
   Task<> Pipeline(Client& client);
+  Task<> PipelineReads(Client& client);
   Task<> UsePin(Client& client);
   Task<> Administer(Client& client);
 

@@ -82,6 +82,10 @@ Status ReadBudget::Reservation::Grow() {
   const bool passed = is_running && passed_;
   const size_t others = line.running - (is_running ? held_ : 0) + line.RepliesAgainst(passed);
   const size_t bytes = std::max(used_, budget_.WithSlack(used_));
+  if (ahead_ != nullptr &&
+      (*ahead_ > kMostAheadBytes || !line.waiters.empty() || others + bytes > line.capacity / 2)) {
+    return budget_.buffers_.Refusal();
+  }
   const bool has_turn = is_running || line.waiters.empty();
   if (!has_turn || (others > 0 && others + bytes > line.capacity)) {
     // One that grows by degrees asks for four times as much, so that it seldom starts again.

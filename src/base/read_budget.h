@@ -24,11 +24,18 @@ class ReadBudget {
   static constexpr size_t kRowBytes = 128;
   // and each lookup while it is under way: its tasks, and a block.
   static constexpr size_t kLookupBytes = 8 * kKiB;
+  // The reads that one connection runs ahead of its first: together they need no room up to the
+  // one size, and get none beyond the other.
+  static constexpr size_t kFreeAheadBytes = 256 * kKiB;
+  static constexpr size_t kMostAheadBytes = 12 * kMiB;
 
   // The room for one read at a time. Use it on one thread.
   class Reservation {
    public:
     explicit Reservation(ReadBudget& budget) : budget_(budget) {}
+    // For a read that runs ahead. It adds its charges to `ahead_bytes`, which its connection's
+    // other such reads share. It gets only room that nobody is short of, and must not wait.
+    Reservation(ReadBudget& budget, size_t& ahead_bytes) : budget_(budget), ahead_(&ahead_bytes) {}
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation() { Release(); }
@@ -40,13 +47,20 @@ class ReadBudget {
     // Fails with kOverloaded if there is no room now, or the read is too large to wait for it.
     Status Charge(size_t bytes) {
       used_ += bytes;
-      return used_ <= std::max(held_, kFreeBytes) ? kOk : Grow();
+      const bool free =
+          ahead_ != nullptr ? (*ahead_ += bytes) <= kFreeAheadBytes : used_ <= kFreeBytes;
+      return free || used_ <= held_ ? kOk : Grow();
     }
     // For memory that the read has freed. The room stays set aside.
-    void Refund(size_t bytes) { used_ -= std::min(bytes, used_); }
+    void Refund(size_t bytes) {
+      bytes = std::min(bytes, used_);
+      used_ -= bytes;
+      if (ahead_ != nullptr) *ahead_ -= bytes;
+    }
     // Ends the read, and gives back the room, except for `kept` bytes that its reply still holds.
     void Release(size_t kept = 0) {
-      used_ = wanted_ = 0;
+      Refund(used_);
+      wanted_ = 0;
       if (held_ > 0) Keep(std::min(kept, held_));
     }
 
@@ -56,8 +70,11 @@ class ReadBudget {
       return wanted_ > 0 && result.Is(ErrorCode::kOverloaded);
     }
 
-    // The result of the task that `read` gives, which is started again after each wait for room.
-    // It is kOverloaded if no room comes by `deadline`, or the line has stopped moving.
+    // Waits for the room that the last charge lacked. It fails with kOverloaded if none comes by
+    // `deadline`, or the line has stopped moving.
+    Task<Status> Wait(Instant deadline = Instant::max());
+
+    // The result of the task that `read` gives, which is started again after each such wait.
     template <std::invocable Function>
     std::invoke_result_t<Function> Run(Function read, Instant deadline = Instant::max()) {
       for (;;) {
@@ -71,12 +88,12 @@ class ReadBudget {
    private:
     Status Grow();
     void Keep(size_t reply_bytes);
-    Task<Status> Wait(Instant deadline);
     // These need the budget's mutex. Hold replaces what is held, and admits nobody.
     void Hold(Line& line, size_t& tally, size_t bytes);
     void GiveBack();
 
     ReadBudget& budget_;
+    size_t* ahead_ = nullptr;
     Line* line_ = nullptr;     // The one that `held_` counts in,
     size_t* tally_ = nullptr;  // and in which of its sums.
     size_t held_ = 0;

@@ -1,6 +1,7 @@
 // What reads ask for, and what they return.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,10 +16,35 @@ namespace varve {
 
 // The part of each value to fetch. A size of zero fetches nothing.
 struct ValueRange {
+  // As GETRANGE's: both are inclusive, and a negative one counts from the end of the value.
+  struct Ends {
+    friend bool operator==(const Ends&, const Ends&) = default;
+
+    int64_t first = 0;
+    int64_t last = 0;
+  };
+
   friend bool operator==(const ValueRange&, const ValueRange&) = default;
+
+  // The offset and size of what it takes from a value of that size.
+  ValueRange Of(uint64_t value_size) const {
+    const auto whole = static_cast<int64_t>(value_size);
+    if (!ends) {
+      const uint64_t begin = std::min(offset, value_size);
+      return {begin, std::min(size, value_size - begin)};
+    }
+    const auto place = [whole](int64_t end) {
+      return end < 0 ? std::max<int64_t>(whole + end, 0) : end;
+    };
+    const int64_t first = place(ends->first);
+    const int64_t last = std::min(place(ends->last), whole - 1);
+    if (first > last || (ends->first < 0 && ends->first > ends->last)) return {.size = 0};
+    return {static_cast<uint64_t>(first), static_cast<uint64_t>(last - first + 1)};
+  }
 
   uint64_t offset = 0;
   uint64_t size = UINT64_MAX;
+  std::optional<Ends> ends;  // In place of those two.
 };
 
 // A key as of some timestamp. Its bytes do not keep a View alive.
@@ -28,6 +54,11 @@ struct Entry {
   uint64_t value_size = 0;
 
   bool present() const { return version != Timestamp{}; }
+};
+
+struct Entries {
+  Timestamp ts;
+  std::vector<Entry> entries;
 };
 
 struct Bound {

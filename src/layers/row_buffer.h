@@ -12,6 +12,8 @@ namespace varve {
 // still held. The copies must stay on one thread.
 class RowBuffer {
  public:
+  static constexpr size_t kMostKeptBytes = 2048;
+
   Bytes Copy(std::string_view payload) {
     if (payload.size() > kMostKeptBytes) return Bytes::Copy(payload);
     if (payload.size() > capacity_ || memory_.use_count() != 1) {
@@ -22,8 +24,6 @@ class RowBuffer {
   }
 
  private:
-  static constexpr size_t kMostKeptBytes = 2048;
-
   std::shared_ptr<char[]> memory_;  // NOLINT(*-c-arrays)
   size_t capacity_ = 0;
 };

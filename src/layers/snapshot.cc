@@ -1,8 +1,7 @@
 // Reads of one key's value. scan.cc has the reads that take a cursor.
 #include "layers/snapshot.h"
 
-#include <algorithm>
-#include <ranges>
+#include <utility>
 
 #include "table/blob.h"
 #include "table/blob_format.h"
@@ -26,15 +25,6 @@ Status Snapshot::Charge(size_t overhead) const {
   return reservation_->Charge(ReadBudget::kCopies * found + overhead);
 }
 
-Entry Snapshot::SmallEntry(std::optional<Version> row, ValueRange part) const {
-  if (!row || row->kind == RowKind::kDelete) return {};
-  const uint64_t size = row->payload.size();
-  Entry entry{row->ts, std::move(row->payload).Slice(std::min(part.offset, size), part.size), size};
-  transfer_bytes_ += entry.value.size();
-  if (entry.value.size() < size) Trim(entry);
-  return entry;
-}
-
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   if (ts < view->horizon()) return TooOld(ts, view->horizon());
   if (ts > view->applied_ts()) {
@@ -50,35 +40,34 @@ Task<Result<std::optional<Version>>> Snapshot::Find(Space space, std::string_vie
   co_return std::move(search.outcome());
 }
 
-size_t Snapshot::GetFromMemory(std::span<const std::string> keys, ValueRange part,
-                               std::vector<Entry>& entries) const {
-  boost::container::static_vector<Search, Search::kGroupSize> searches;
-  Search::Group group;
-  for (const std::string& key : keys | std::views::take(Search::kGroupSize)) {
-    group.push_back(&searches.emplace_back(*view_, Space::kRows, key, ts_));
-  }
-  Search::Advance(group);
-  size_t count = 0;
-  for (Search& search : searches) {
-    if (!search.over() || !search.outcome().ok() || IsLarge(*search.outcome())) break;
-    entries.push_back(SmallEntry(*std::move(search.outcome()), part));
-    ++count;
-  }
-  return count;
+bool Snapshot::IsAtHand(Search& search) {
+  return search.over() && search.outcome().ok() && !IsLarge(*search.outcome());
+}
+
+Entry Snapshot::TakeEntry(Search& search, const ValueRange& part) const {
+  std::optional<Version>& row = *search.outcome();
+  if (!row || row->kind == RowKind::kDelete) return {};
+  const uint64_t size = row->payload.size();
+  const ValueRange taken = part.Of(size);
+  Entry entry{row->ts, std::move(row->payload).Slice(taken.offset, taken.size), size};
+  transfer_bytes_ += taken.size;
+  if (taken.size < size) Trim(entry);
+  return entry;
 }
 
 Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
   if (!search.over()) co_await search.Finish();
-  CO_ASSIGN_OR_RETURN(std::optional<Version> row, std::move(search.outcome()));
-  if (!IsLarge(row)) co_return SmallEntry(std::move(row), part);
+  if (IsAtHand(search)) co_return TakeEntry(search, part);
 
-  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row->payload.view()));
-  Entry entry{.version = row->ts, .value_size = pointer.value_size};
-  if (part.size > 0 && part.offset < pointer.value_size) {
-    transfer_bytes_ += std::min(part.size, pointer.value_size - part.offset);
+  CO_ASSIGN_OR_RETURN(const std::optional<Version> row, std::move(search.outcome()));
+  const Version& large = row.value();  // NOLINT(bugprone-unchecked-optional-access)
+  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.payload.view()));
+  Entry entry{.version = large.ts, .value_size = pointer.value_size};
+  if (const ValueRange taken = part.Of(pointer.value_size); taken.size > 0) {
+    transfer_bytes_ += taken.size;
     CO_RETURN_IF_ERROR(Charge());
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
-                                                            part.offset, part.size));
+                                                            taken.offset, taken.size));
     if (entry.value.size() < entry.value_size) Trim(entry);
   }
   co_return entry;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,11 +23,12 @@ class Snapshot {
 
   Timestamp ts() const { return ts_; }
   const View& view() const { return *view_; }
+  const ViewPtr& shared_view() const { return view_; }
   // The bytes of values that its reads have found or set out to fetch, for their time limit.
   uint64_t transfer_bytes() const { return transfer_bytes_; }
   // From now on, reads are charged before they allocate, and fail as the charge does.
   void ChargeTo(ReadBudget::Reservation& reservation) { reservation_ = &reservation; }
-  // Charges for `overhead`, and for the values found since the last call. Get and GetFromMemory
+  // Charges for `overhead`, and for the values found since the last call. Get and TakeEntry
   // leave small values to their caller, which makes this call once it has a few.
   Status Charge(size_t overhead = 0) const;
 
@@ -40,13 +40,14 @@ class Snapshot {
     return Get(NewSearch(key), part);
   }
   // The same in two steps, between which the search may be advanced with others.
-  Search NewSearch(std::string_view key) const { return {*view_, Space::kRows, key, ts_}; }
+  Search NewSearch(std::string_view key, RowBuffer* buffer = nullptr) const {
+    return {*view_, Space::kRows, key, ts_, buffer};
+  }
   Task<Result<Entry>> Get(Search search, ValueRange part = {}) const;
 
-  // Adds to `entries` what Get would give for the first few keys, for much less work. It stops at
-  // any key for which Get would wait or fail, and returns how many it added.
-  size_t GetFromMemory(std::span<const std::string> keys, ValueRange part,
-                       std::vector<Entry>& entries) const;
+  // Whether Get would neither wait nor fail. If so, TakeEntry gives the same with no task.
+  static bool IsAtHand(Search& search);
+  Entry TakeEntry(Search& search, const ValueRange& part) const;
 
   Task<Result<Page>> Range(const RangeQuery& query) const;
 
@@ -57,8 +58,6 @@ class Snapshot {
 
  private:
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
-
-  Entry SmallEntry(std::optional<Version> row, ValueRange part) const;
 
   ViewPtr view_;
   Timestamp ts_;

@@ -8,8 +8,9 @@ namespace varve {
 namespace {
 
 // The tail grows fourfold from the first size. From the second on it is sealed instead.
-constexpr size_t kLeastTailBytes = 1 * kKiB;
+constexpr size_t kLeastTailBytes = 2 * kKiB;
 constexpr size_t kMostTailBytes = 64 * kKiB;
+constexpr size_t kMostSpareTails = 256;
 
 iovec PartOf(std::string_view bytes) {
   return {const_cast<char*>(bytes.data()), bytes.size()};  // NOLINT(*-const-cast)
@@ -27,6 +28,12 @@ WriteQueue::Buffer& WriteQueue::Buffer::operator=(Buffer&& other) noexcept {
   return *this;
 }
 
+// Tails of the least size that this thread has sent, so that a small reply allocates nothing.
+std::vector<WriteQueue::Buffer>& WriteQueue::SpareTails() {
+  thread_local std::vector<Buffer> spare;
+  return spare;
+}
+
 void WriteQueue::Share(Bytes bytes) {
   SealTail();
   sealed_bytes_ += bytes.size();
@@ -41,6 +48,10 @@ void WriteQueue::Splice(WriteQueue& other) {
 }
 
 void WriteQueue::MakeRoom(size_t bytes) {
+  if (tail_.capacity == 0 && bytes <= kLeastTailBytes && !SpareTails().empty()) {
+    tail_ = std::move(SpareTails().back());
+    return SpareTails().pop_back();
+  }
   const size_t next = std::clamp(4 * tail_.capacity, kLeastTailBytes, kMostTailBytes);
   if (tail_.size + bytes > kMostTailBytes) SealTail();
   Buffer larger(std::max(next, tail_.size + bytes));
@@ -72,6 +83,9 @@ std::span<iovec> WriteQueue::Peek(std::span<iovec> parts) const {
 
 void WriteQueue::Consume(size_t count) {
   if (count == size()) {
+    if (tail_.capacity == kLeastTailBytes && SpareTails().size() < kMostSpareTails) {
+      SpareTails().emplace_back(std::move(tail_)).size = 0;
+    }
     *this = {};
     return;
   }

@@ -57,6 +57,7 @@ class WriteQueue {
     size_t capacity = 0;
   };
 
+  static std::vector<Buffer>& SpareTails();
   void Share(Bytes bytes);
   void MakeRoom(size_t bytes);
   void SealTail();

@@ -43,7 +43,7 @@ Connection::Connection(Worker& worker, Descriptor socket)
     : worker_(worker),
       share_(worker.service().memory),
       stream_(*this, std::move(socket), worker.service().options.tls),
-      interpreter_(worker.service(), worker.gateway(), [this] { Pump(); }) {}
+      interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {}
 
 void Connection::DistrustInput() {
   stale_before_ = kOpenEnded;
@@ -122,6 +122,7 @@ void Connection::OnClose(const Error& /*reason*/) { worker_.Destroy(*this); }
 void Connection::Pump(std::string_view fresh) {
   if (pumping_ || finished_) return;
   pumping_ = true;
+  interpreter_.AddReplies();
   if (!yielding_) RunRequests(fresh);
   if (!fresh.empty()) input_.Append(fresh);
   awaiting_reader_ = replies_backed_up();
@@ -129,7 +130,7 @@ void Connection::Pump(std::string_view fresh) {
   Client& client = interpreter_.client();
   const bool broken = parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp;
   const bool over = client.quitting || broken || past_last_request();
-  finished_ = over && interpreter_.idle() && !interpreter_.has_reads();
+  finished_ = over && interpreter_.done();
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
   if (client.reply.size() > 0) stream_.Write(client.reply.bytes());
@@ -148,10 +149,6 @@ void Connection::RunRequests(std::string_view& fresh) {
   for (size_t work = 0; interpreter_.ready() && !replies_backed_up();) {
     const bool has_input = parsed_ != Outcome::kIncomplete || !input_.empty() || !fresh.empty();
     if (has_input && work < allowance && TakeInput(fresh, work)) continue;
-    if (interpreter_.has_reads()) {
-      interpreter_.RunReads();
-      continue;
-    }
     if (has_input && work >= allowance) tasks_.Spawn(PumpNextTurn());
     return;
   }
@@ -192,8 +189,8 @@ bool Connection::replies_backed_up() const {
 }
 
 bool Connection::caught_up() const {
-  return parsed_ == Outcome::kIncomplete && input_.empty() && interpreter_.idle() &&
-         !interpreter_.has_reads() && !stream_.HasUnreadInput();
+  return parsed_ == Outcome::kIncomplete && input_.empty() && interpreter_.done() &&
+         !stream_.HasUnreadInput();
 }
 
 // A drain lets a request or a transaction that has begun come to its end.
@@ -213,6 +210,8 @@ void Connection::Settle() {
   const bool reads_ahead = awaiting_reader_ && input_.size() < kMaxReadAheadBytes &&
                            !interpreter_.client().needs_login() && !memory.tight();
   input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
+  const size_t reads = memory.tight() ? 1 : ReadPipeline::kMostOpen;
+  interpreter_.client().session.reads().Allow(awaiting_reader_ ? 0 : reads);
   Account();
 }
 
@@ -222,7 +221,7 @@ void Connection::Account() {
   const size_t before = held_bytes();
   share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.queued_bytes());
   if (held_bytes() > before && worker_.service().memory.exceeded()) worker_.ShedSoon();
-  if (!interpreter_.idle()) return;
+  if (interpreter_.holds_room()) return;
   interpreter_.client().session.reservation().Release(crowds_others() ? stream_.queued_bytes() : 0);
 }
 

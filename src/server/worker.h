@@ -7,6 +7,7 @@
 
 #include "net/descriptor.h"
 #include "server/backlog_queue.h"
+#include "server/commands/read_pool.h"
 #include "server/pause_watch.h"
 #include "server/service.h"
 #include "session/gateway.h"
@@ -29,6 +30,7 @@ class Worker {
   // For its connections.
   Service& service() const { return service_; }
   Gateway& gateway() { return gateway_; }
+  ReadPool& read_pool() { return read_pool_; }
   PauseWatch& pauses() { return pauses_; }
   BacklogQueue& backlog() { return backlog_; }
   void Destroy(Connection& connection);
@@ -44,6 +46,7 @@ class Worker {
 
   Service& service_;
   Gateway gateway_;
+  ReadPool read_pool_;
   PauseWatch pauses_;
   BacklogQueue backlog_;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;

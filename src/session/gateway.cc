@@ -1,31 +1,57 @@
 #include "session/gateway.h"
 
 #include "cluster/context/context.h"
+#include "session/read_pipeline.h"
 
 namespace varve {
 namespace {
 
-constexpr Duration kRetestInterval = 50ms;
+constexpr Duration kRevisitInterval = 50ms;
 
 }  // namespace
 
 // Ids need not be unique: two sessions with the same id would only wait for each other's lookups.
-Gateway::Gateway(Node& node) : node_(node), next_session_id_(Executor::Current().Random() >> 32) {
-  tasks_.Spawn(WatchViews());
-  tasks_.Spawn(WatchTime());
-}
+Gateway::Gateway(Node& node) : node_(node), next_session_id_(Executor::Current().Random() >> 32) {}
 
 Gateway::~Gateway() = default;
 
 ViewPtr Gateway::TakeView() {
   const ViewCell& views = shared().views;
-  if (const uint64_t version = views.version(); !turn_view_ || version != turn_version_) {
+  const uint64_t version = views.version();
+  if (!turn_view_ || !*turn_view_ || version != turn_version_) {
     turn_version_ = version;
-    const auto holder = std::make_shared<const ViewPtr>(views.Load());
-    turn_view_ = ViewPtr(holder, holder->get());
+    if (turn_view_.use_count() != 1) turn_view_ = std::make_shared<ViewPtr>();
+    *turn_view_ = views.Load();
     EndTurnSoon();
   }
-  return turn_view_;
+  return {turn_view_, turn_view_->get()};
+}
+
+void Gateway::Visit(Customer& customer) {
+  if (customer.in_turn_) {
+    customer.due_ = true;
+    return;
+  }
+  if (std::exchange(customer.due_, true) && customer.is_linked()) return;
+  customer.unlink();
+  due_.push_back(customer);
+  EndTurnSoon();
+}
+
+void Gateway::VisitNow(Customer& customer) {
+  INVARIANT(!visiting_, "the first part of a visit adds no read");
+  Customers one;
+  customer.unlink();
+  one.push_back(customer);
+  VisitAll(one);
+}
+
+void Gateway::Watch(Customer& customer, bool wants_view) {
+  if (customer.is_linked()) return;
+  if (wants_view && customer.seen_ != turn_version_) return Visit(customer);
+  (wants_view ? awaiting_view_ : awaiting_time_).push_back(customer);
+  if (!watching_time_) tasks_.Spawn(WatchTime());
+  if (wants_view && !watching_view_) tasks_.Spawn(WatchView(turn_version_));
 }
 
 void Gateway::RequestProbe(Instant arrived) {
@@ -39,13 +65,19 @@ void Gateway::Submit(Submission submission) {
 }
 
 void Gateway::EndTurnSoon() {
-  if (!std::exchange(turn_ending_, true)) tasks_.Spawn(EndTurn());
+  if (std::exchange(turn_ending_, true)) return;
+  Executor::Current().Post([self = std::weak_ptr(self_)] {
+    if (const auto gateway = self.lock()) (*gateway)->EndTurn();
+  });
 }
 
-Task<> Gateway::EndTurn() {
-  co_await Yield();
+void Gateway::EndTurn() {
+  Customers due;
+  due.swap(due_);
+  if (!due.empty()) VisitAll(due);
   turn_ending_ = false;
-  turn_view_.reset();
+  if (!due_.empty()) EndTurnSoon();
+  turn_view_.use_count() == 1 ? turn_view_->reset() : turn_view_.reset();
   if (probe_after_ != kLongAgo) {
     shared().probe_demand.Request(std::exchange(probe_after_, kLongAgo));
   }
@@ -55,49 +87,50 @@ Task<> Gateway::EndTurn() {
           node.Submit(std::move(submissions));
         });
   }
-  searches_.Run();
 }
 
-bool Gateway::Waiter::await_ready() const {
-  const ViewPtr view = gateway_.TakeView();
-  return test_(*view, Now());
-}
-
-void Gateway::Waiter::await_suspend(std::coroutine_handle<> task) {
-  task_ = task;
-  if (gateway_.waiters_.empty()) gateway_.waiter_added_.Notify();
-  gateway_.waiters_.push_back(*this);
-}
-
-// A task that is resumed here may add waiters, and cancel others.
-void Gateway::TestWaiters() {
-  const ViewPtr view = TakeView();
-  const Instant now = Now();
-  Waiters done;
-  waiters_.remove_and_dispose_if(
-      [&](const Waiter& waiter) { return now >= waiter.deadline_ || waiter.test_(*view, now); },
-      [&](Waiter* waiter) { done.push_back(*waiter); });
-  while (!done.empty()) {
-    const std::coroutine_handle<> task = done.front().task_;
-    done.pop_front();
-    task.resume();
+void Gateway::VisitAll(Customers& customers) {
+  {
+    const ViewPtr view = TakeView();
+    const uint64_t seen = turn_version_;
+    const Instant now = Now();
+    SearchGroup group;
+    visiting_ = true;
+    for (Customer& customer : customers) {
+      customer.due_ = false;
+      customer.in_turn_ = true;
+      customer.seen_ = seen;
+      customer.OnTurn(group, view, now);
+    }
+    group.Run();
+    visiting_ = false;
+  }
+  while (!customers.empty()) {
+    Customer& customer = customers.front();
+    customers.pop_front();
+    customer.in_turn_ = false;
+    if (customer.due_) Visit(customer);
+    customer.OnSearched();
   }
 }
 
-Task<> Gateway::WatchViews() {
-  for (;;) {
-    while (waiters_.empty()) co_await waiter_added_.Wait();
-    const uint64_t seen = shared().views.version();
-    TestWaiters();
-    if (!waiters_.empty()) co_await shared().views.Changed(seen);
-  }
+void Gateway::MakeDue(Customers& customers) {
+  while (!customers.empty()) Visit(customers.front());
+}
+
+Task<> Gateway::WatchView(uint64_t seen) {
+  watching_view_ = true;
+  co_await shared().views.Changed(seen);
+  watching_view_ = false;
+  MakeDue(awaiting_view_);
 }
 
 Task<> Gateway::WatchTime() {
-  for (;;) {
-    while (waiters_.empty()) co_await waiter_added_.Wait();
-    co_await Sleep(kRetestInterval);
-    TestWaiters();
+  for (watching_time_ = true; watching_time_;) {
+    co_await Sleep(kRevisitInterval);
+    watching_time_ = !awaiting_view_.empty() || !awaiting_time_.empty();
+    MakeDue(awaiting_view_);
+    MakeDue(awaiting_time_);
   }
 }
 

@@ -1,40 +1,41 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
+#include <boost/intrusive/list.hpp>
+
 #include "base/async.h"
-#include "base/watchdog.h"
 #include "cluster/node.h"
-#include "session/search_batch.h"
 
 namespace varve {
 
-// One serving thread's door to the node. Create, use and destroy it on that thread. It outlives its
-// sessions.
+class SearchGroup;
+
+// One serving thread's door to the node. What the thread's connections ask of the node in one turn
+// of the event loop is done together at its end: their reads share a View, a pass through memory
+// and a probe, and their writes one message. Create, use and destroy it on that thread. It outlives
+// its sessions.
 class Gateway {
  public:
-  using Test = std::function<bool(const View& view, Instant now)>;
-
-  // What WaitForView gives, to be awaited at once. Most LATEST reads wait, so it allocates nothing.
-  class [[nodiscard]] Waiter : public boost::intrusive::list_base_hook<
-                                   boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  // Has reads to make.
+  class Customer : public boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    Waiter(Gateway& gateway, Test test, Instant deadline)
-        : gateway_(gateway), test_(std::move(test)), deadline_(deadline) {}
-
-    bool await_ready() const;
-    void await_suspend(std::coroutine_handle<> task);
-    void await_resume() const {}
+    virtual ~Customer() = default;
 
    private:
     friend class Gateway;
 
-    Gateway& gateway_;
-    Test test_;
-    Instant deadline_;
-    std::coroutine_handle<> task_;
+    // The first part of a visit, which must add no read anywhere: the View, and after it `now`,
+    // were taken for the reads that had already arrived.
+    virtual void OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) = 0;
+    // The second, once the group has run. It may destroy the customer.
+    virtual void OnSearched() = 0;
+
+    uint64_t seen_ = 0;     // The version of the View of its last visit.
+    bool due_ = false;      // It is to be visited.
+    bool in_turn_ = false;  // It is between the two parts.
   };
 
   explicit Gateway(Node& node);
@@ -51,45 +52,43 @@ class Gateway {
   // the event loop, so they touch no shared lock or counter, and an idle thread holds no View (V3).
   ViewPtr TakeView();
 
-  // Waits until a View passes `test`, or until about `deadline`. Each new View is tested, and the
-  // same one again as time passes.
-  Waiter WaitForView(Test test, Instant deadline) { return {*this, std::move(test), deadline}; }
+  // Visits the customer at the end of the turn, or at once.
+  void Visit(Customer& customer);
+  void VisitNow(Customer& customer);
+  // Whether the first part of a visit is under way.
+  bool visiting() const { return visiting_; }
+  // Visits it again within 50 ms, and at the next View if it wants that.
+  void Watch(Customer& customer, bool wants_view);
 
-  // Asks, at the end of the turn, for a probe sent after `arrived`. So one probe serves all the
-  // turn's reads.
+  // Asks, at the end of the turn, for a probe sent after `arrived`.
   void RequestProbe(Instant arrived);
-
-  // Advances the search at the end of the turn, in step with the turn's others.
-  SearchBatch::Member AdvanceWithOthers(Search& search) {
-    EndTurnSoon();
-    return searches_.Join(search);
-  }
-
-  Watchdog& watchdog() { return watchdog_; }
-
   // Hands the turn's submissions to the protocol thread together, in order.
   void Submit(Submission submission);
 
  private:
-  using Waiters = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
+  using Customers = boost::intrusive::list<Customer, boost::intrusive::constant_time_size<false>>;
 
   void EndTurnSoon();
-  Task<> EndTurn();
-  void TestWaiters();
-  Task<> WatchViews();
+  void EndTurn();
+  void VisitAll(Customers& customers);
+  void MakeDue(Customers& customers);
+  Task<> WatchView(uint64_t seen);
   Task<> WatchTime();
 
   Node& node_;
   uint64_t next_session_id_;
-  ViewPtr turn_view_;
+  std::shared_ptr<ViewPtr> turn_view_;  // Reads share this count, and not the View's.
   uint64_t turn_version_ = 0;
   std::vector<Submission> outbox_;
   Instant probe_after_ = kLongAgo;
   bool turn_ending_ = false;
-  SearchBatch searches_;
-  Watchdog watchdog_;
-  Waiters waiters_;
-  Signal waiter_added_;
+  bool visiting_ = false;
+  bool watching_view_ = false;
+  bool watching_time_ = false;
+  Customers due_;
+  Customers awaiting_view_;
+  Customers awaiting_time_;
+  std::shared_ptr<Gateway*> self_ = std::make_shared<Gateway*>(this);  // For posted callbacks.
   TaskScope tasks_;
 };
 

@@ -9,9 +9,6 @@
 namespace varve {
 namespace {
 
-// Short enough to need no allocation: most LATEST reads meet it once.
-Error NotYet() { return {ErrorCode::kNotYet, "not yet"}; }
-
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
   if (view.damage) return *view.damage;

@@ -35,6 +35,9 @@ struct ReadRequest {
   Timestamp aged_ts = Timestamp::Max();
 };
 
+// Short enough to need no allocation: most LATEST reads meet it once.
+inline Error NotYet() { return {ErrorCode::kNotYet, "not yet"}; }
+
 // The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
 // View may do, and otherwise with the error for the client. Read `now` after taking the View.
 Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now);

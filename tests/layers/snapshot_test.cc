@@ -36,7 +36,7 @@ TEST(Snapshot, MissingTableIsAnErrorAndNeverAnOlderValue) {
   EXPECT_EQ(test.Get(view, Timestamp{1}, "k")->value.view(), "old") << "it needs no newer table";
 }
 
-TEST(Snapshot, KeysComeFromMemoryUpToTheFirstThatMustWait) {
+TEST(Snapshot, OnlySmallValuesInMemoryAreAtHand) {
   TestLayers test;
   const ViewPtr view = test.MakeView({{Put("cold", 1)}, {Put("cached", 2), Put("deleted", 3)}},
                                      {{Put("large", 4, std::string(kMiB, 'x')),
@@ -45,15 +45,20 @@ TEST(Snapshot, KeysComeFromMemoryUpToTheFirstThatMustWait) {
   const Snapshot snapshot = *Snapshot::At(view, Timestamp{6});
   ASSERT_TRUE(test.Get(view, Timestamp{6}, "cached").ok());
 
-  for (const char* obstacle : {"cold", "large"}) {
-    const std::vector<std::string> keys = {"ingest", "cached", "deleted", "zz", obstacle, "ingest"};
-    std::vector<Entry> entries;
-    EXPECT_EQ(snapshot.GetFromMemory(keys, {}, entries), 4);
-    std::vector<int64_t> versions;
-    versions.reserve(entries.size());
-    for (const Entry& entry : entries) versions.push_back(entry.version.value);
-    EXPECT_THAT(versions, testing::ElementsAre(6, 2, 0, 0));
+  std::vector<Search> searches;
+  for (const char* key : {"ingest", "cached", "cold", "deleted", "large", "zz"}) {
+    searches.push_back(snapshot.NewSearch(key));
   }
+  Search::Group group;
+  for (Search& search : searches) group.push_back(&search);
+  Search::Advance(group);
+  std::vector<int64_t> versions;
+  versions.reserve(searches.size());
+  for (Search& search : searches) {
+    versions.push_back(Snapshot::IsAtHand(search) ? snapshot.TakeEntry(search, {}).version.value
+                                                  : -1);
+  }
+  EXPECT_THAT(versions, testing::ElementsAre(6, 2, -1, 0, -1, 0));
 }
 
 TEST(Snapshot, PageThatMeetsAStoreFaultFailsWholeAndCanBeAskedAgain) {
@@ -123,8 +128,7 @@ TEST(Snapshot, SmallValuesEarnALongReadItsTime) {
   for (int64_t ts = 1; ts <= 1'000; ++ts) versions.push_back(Put("k", ts, std::string(1'000, 'x')));
   const Snapshot snapshot = *Snapshot::At(test.MakeView({}, {versions}), Timestamp{1'000});
 
-  std::vector<Entry> entries;
-  ASSERT_EQ(snapshot.GetFromMemory(std::vector<std::string>{"k", "k"}, {}, entries), 2);
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(test.box().Run(snapshot.Get("k")).ok());
   ASSERT_TRUE(test.box().Run(snapshot.Get("k", {.size = 10})).ok());
   EXPECT_EQ(snapshot.transfer_bytes(), 2'010);
 

@@ -38,7 +38,7 @@ struct Watches {
 struct Client {
   Client(Service& node_service, Gateway& gateway, Callback progress_handler)
       : service(node_service),
-        session(gateway, node_service.reads),
+        session(gateway, node_service.reads, [this] { on_progress(); }),
         on_progress(std::move(progress_handler)),
         id(++service.last_client_id) {}
 

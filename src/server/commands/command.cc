@@ -7,7 +7,6 @@
 #include <absl/strings/ascii.h>
 
 #include "server/commands/arguments.h"
-#include "server/commands/transaction.h"
 #include "server/commands/unsupported.h"
 
 namespace varve::resp {
@@ -28,11 +27,6 @@ Status CheckKeys(const Request& request, KeyPlaces places) {
 }
 
 }  // namespace
-
-Task<Result<Entries>> Call::Get(std::vector<std::string> keys, ValueRange part) const {
-  return transaction != nullptr ? transaction->Get(std::move(keys), part)
-                                : client.session.Get(when, std::move(keys), part);
-}
 
 void Tell(Answer answer, const Result<Receipt>& verdict, Reply& reply) {
   const bool declined = verdict.Is(ErrorCode::kConflict);

@@ -1,7 +1,6 @@
 // How a command is declared and called. Each group of commands has a file, which ends in its table.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,9 +15,6 @@ class Transaction;
 
 // One run of a command. A handler that fails must have added nothing to `reply`.
 struct Call {
-  // Reads for a plain Redis command: in its transaction if it has one, and otherwise at `when`.
-  Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part = {}) const;
-
   Client& client;
   const Request& request;
   Reply& reply;
@@ -42,13 +38,15 @@ struct Write {
 
 void Tell(Answer answer, const Result<Receipt>& verdict, Reply& reply);
 
-// A read of one key's whole value, which can be looked up together with those around it.
-struct PointRead {
-  using Teller = void (*)(Timestamp ts, std::span<const Entry> entries, Reply& reply);
+// A command that only reads, so that it can overlap with those around it.
+struct Reader {
+  using Teller = void (*)(const Read& read, Reply& reply);
+  // For a reply that may take long to encode.
+  using SlowTeller = Task<> (*)(const Read& read, Call call);
 
-  When when;
-  std::string_view key;
-  Teller tell = nullptr;
+  // Says what to read. The read's `when` starts as the call's, and its keys may lie in the request.
+  Status (*plan)(const Call& call, Read& read);
+  std::variant<Teller, SlowTeller> tell;
 };
 
 using Immediate = Status (*)(Call call);
@@ -79,13 +77,11 @@ struct CommandSpec {
 
   std::string_view name;
   int arity = 0;  // The number of words, the name included. -n means n or more.
-  std::variant<Immediate, Waiting, Planner> handler;
+  std::variant<Immediate, Waiting, Planner, Reader> handler;
   int flags = 0;
   KeyPlaces keys;
   // For a command whose options change its nature: the spec to use instead, or null.
   const CommandSpec* (*refine)(const Request& request) = nullptr;
-  // For a command that is often a point read. Where this gives one, the handler is not called.
-  std::optional<PointRead> (*as_point_read)(const Call& call) = nullptr;
 };
 
 std::span<const CommandSpec> ReadCommands();

@@ -8,7 +8,7 @@ namespace varve::resp {
 namespace {
 
 constexpr size_t kMaxWritesInFlight = 4'096;
-constexpr size_t kMaxWriteBytesInFlight = 16 * kMiB;
+constexpr size_t kMaxBytesInFlight = 16 * kMiB;
 constexpr size_t kWriteOverheadBytes = 512;
 constexpr size_t kMaxQueuedCommands = 100'000;
 constexpr size_t kMaxQueuedBytes = 2 * kMaxValueBytes;
@@ -24,61 +24,64 @@ Error StaleWrite() {
                    kLongPause / 1s, kTransferTimeout / 1s);
 }
 
-Error Unplaced(const Error& cause) {
-  return MakeError(ErrorCode::kLagging,
-                   "this node cannot read between the writes before and after this read ({}); send "
-                   "it again",
-                   ErrorWord(cause.code));
-}
+size_t BytesOf(const ReadCall& read) { return sizeof(read) + read.request.bytes(); }
 
 }  // namespace
 
+Interpreter::~Interpreter() {
+  tasks_.Cancel();
+  while (!reads().empty()) PopRead();
+}
+
+// Reads that wait between writes leave the others as many places.
 bool Interpreter::ready() const {
   if (running_ || client_.quitting) return false;
-  return writes_.empty() || placed_reads_due_ ||
-         (writes_.size() < kMaxWritesInFlight && write_bytes_ < kMaxWriteBytesInFlight &&
-          !client_.service.memory.tight());
+  return done() || (writes_.size() < kMaxWritesInFlight &&
+                    reads().size() < ReadPipeline::kMostOpen + writes_.size() &&
+                    bytes_in_flight_ < kMaxBytesInFlight && !client_.service.memory.tight());
 }
 
 size_t Interpreter::bytes() const {
-  return write_bytes_ + reads_.bytes() + ahead_.bytes() + client_.watches.bytes +
+  return bytes_in_flight_ + reads().bytes() + client_.watches.bytes +
          (client_.multi ? client_.multi->bytes : 0);
 }
 
 bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
-  if (placed_reads_due_) return false;
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
-  const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
-  const bool overlaps = spec != nullptr && std::holds_alternative<Planner>(spec->handler);
-  const std::optional<PointRead> read = AsPointRead(spec, request);
-  if (read) {
-    if (!TryGather(*read)) return false;
-  } else if (writes_.empty() ? !reads_.empty() : !overlaps) {
-    return false;
-  }
+  const bool runs = admitted.ok() && !client_.needs_login() && !Queues(**admitted);
+  const auto* handler = runs ? &(*admitted)->handler : nullptr;
+  const auto* reader = std::get_if<Reader>(handler);
+  const auto* planner = std::get_if<Planner>(handler);
+  if (planner != nullptr ? !reads().LetsWriteGo() : reader == nullptr && !done()) return false;
 
   commands.Add();
+  if (reader != nullptr) {
+    BeginRead(*reader, request);
+  } else if (planner != nullptr) {
+    BeginWrite(*planner, request);
+  } else {
+    RunAlone(admitted, request);
+  }
+  return true;
+}
+
+void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& request) {
+  const CommandSpec* spec = admitted.ok() ? *admitted : nullptr;
   reservation().Release();
-  if (read) {
-    // RunReads answers it.
-  } else if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
+  if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
     client_.reply.Fail("NOAUTH Authentication required.");
     FailSafe(request);
   } else if (spec == nullptr) {
     Refuse(request, admitted.error());
   } else if (Queues(*spec)) {
     Enqueue(*spec, request);
-  } else if (overlaps) {
-    Submit(std::get<Planner>(spec->handler), request);
   } else if (const auto* run = std::get_if<Immediate>(&spec->handler)) {
     const Status status = (*run)(MakeCall(request));
     if (!status.ok()) client_.reply.Fail(status.error());
   } else {
-    tasks_.Spawn(Run(*spec, request));
-    return true;
+    return tasks_.Spawn(Run(*spec, request));
   }
   request.Clear();
-  return true;
 }
 
 Result<const CommandSpec*> Interpreter::Admit(const Request& request,
@@ -112,23 +115,6 @@ Call Interpreter::MakeCall(const Request& request) {
   return {client_, request, client_.reply, client_.plain_when()};
 }
 
-std::optional<PointRead> Interpreter::AsPointRead(const CommandSpec* spec, const Request& request) {
-  if (spec == nullptr || spec->as_point_read == nullptr) return std::nullopt;
-  if (client_.needs_login() || Queues(*spec)) return std::nullopt;
-  return spec->as_point_read(MakeCall(request));
-}
-
-bool Interpreter::TryGather(const PointRead& read) {
-  if (!writes_.empty()) return reads_.TryAddBehindWrites(read);
-  return (ahead_.empty() && reads_.TryAdd(read)) || ahead_.TryAdd(read);
-}
-
-void Interpreter::RunReads() {
-  reservation().Release();
-  tasks_.Spawn(placed_reads_due_ ? AnswerPlacedReads() : AnswerReads());
-  if (running_) ahead_.Warm(client_.session);
-}
-
 void Interpreter::Refuse(const Request& request, const Error& error) {
   client_.reply.Fail(error);
   FailSafe(request);
@@ -159,82 +145,6 @@ void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
   client_.reply.Simple("QUEUED");
 }
 
-void Interpreter::Submit(Planner plan, const Request& request) {
-  if (!reads_.empty()) PlaceReads();
-  Result<Write> write = plan(request);
-  const size_t bytes = request.bytes() + kWriteOverheadBytes;
-  writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
-                                : Future<Result<Receipt>>::Ready(write.error()),
-                     write.ok() ? write->answer : Answer::kTimestamp, bytes});
-  write_bytes_ += bytes;
-  if (!collecting_) tasks_.Spawn(CollectVerdicts());
-}
-
-void Interpreter::PlaceReads() {
-  const size_t bytes = reads_.bytes() + kWriteOverheadBytes;
-  writes_.push_back({.verdict = client_.session.Submit(Commit{}),
-                     .bytes = bytes,
-                     .placed_reads = std::make_unique<ReadQueue>(std::exchange(reads_, {}))});
-  write_bytes_ += bytes;
-}
-
-void Interpreter::PopWrite() {
-  write_bytes_ -= writes_.front().bytes;
-  writes_.pop_front();
-}
-
-// It stops at placed reads, since their replies may have to wait for the client to take others.
-Task<> Interpreter::CollectVerdicts() {
-  collecting_ = true;
-  Result<Receipt> verdict = Receipt{};
-  while (!writes_.empty() && !placed_reads_due_) {
-    const WriteInFlight& write = writes_.front();
-    // A node that is cut off refuses reads at once.
-    const bool cut_off = verdict.Is(ErrorCode::kNoLeader) || verdict.Is(ErrorCode::kUnknown);
-    if (!write.placed_reads || !cut_off) verdict = co_await write.verdict;
-    if (!write.placed_reads) {
-      Tell(write.answer, verdict, client_.reply);
-      PopWrite();
-    } else if (verdict.ok()) {
-      write.placed_reads->FixAt(verdict->ts);
-      placed_reads_due_ = true;
-    } else {
-      write.placed_reads->RefuseAll(Unplaced(verdict.error()), client_.reply);
-      PopWrite();
-    }
-    if (!placed_reads_due_ && (writes_.empty() || !writes_.front().verdict.ready()))
-      client_.on_progress();
-  }
-  collecting_ = false;
-  if (placed_reads_due_) client_.on_progress();
-}
-
-Task<> Interpreter::AnswerPlacedReads() {
-  running_ = true;
-  ReadQueue& reads = *writes_.front().placed_reads;
-  Result<Entries> found = co_await reads.ReadSome(client_.session);
-  if (reservation().MustWait(found)) found = co_await reads.ReadFirst(client_.session);
-  if (found.Is(ErrorCode::kTooOld)) found = Unplaced(found.error());
-  reads.Answer(found, client_.reply);
-  running_ = false;
-  if (reads.empty()) {
-    placed_reads_due_ = false;
-    PopWrite();
-    tasks_.Spawn(CollectVerdicts());
-  }
-  client_.on_progress();
-}
-
-Task<> Interpreter::AnswerReads() {
-  running_ = true;
-  Result<Entries> found = co_await reads_.ReadSome(client_.session);
-  if (reservation().MustWait(found)) found = co_await reads_.ReadFirst(client_.session);
-  reads_.Answer(found, client_.reply);
-  ahead_.Feed(reads_);
-  running_ = false;
-  client_.on_progress();
-}
-
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   running_ = true;
   const auto run = [&] {
@@ -257,6 +167,86 @@ Task<Status> Interpreter::RunInTransaction(const CommandSpec& spec, const Reques
   CO_ASSIGN_OR_RETURN(auto reply, co_await Transact(client_, {&step, 1}, none));
   client_.reply.bytes().Splice(reply.value().bytes());
   co_return kOk;
+}
+
+void Interpreter::AddReplies() {
+  while (!running_ && !awaiting_write_) {
+    if (!writes_.empty() && writes_.front().reads_before == reads_answered_) {
+      Future<Result<Receipt>>& verdict = writes_.front().verdict;
+      verdict.ready() ? AnswerWrite(verdict.Take()) : tasks_.Spawn(AwaitWrite());
+    } else if (const Read* read = reads().finished()) {
+      AnswerRead(static_cast<const ReadCall&>(*read));
+    } else {
+      return;
+    }
+  }
+}
+
+void Interpreter::BeginWrite(Planner plan, Request& request) {
+  Result<Write> write = plan(request);
+  const size_t bytes = request.bytes() + kWriteOverheadBytes;
+  writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
+                                : Future<Result<Receipt>>::Ready(write.error()),
+                     write.ok() ? write->answer : Answer::kTimestamp, bytes,
+                     reads_answered_ + reads().size()});
+  bytes_in_flight_ += bytes;
+  request.Clear();
+  AddReplies();
+}
+
+Task<> Interpreter::AwaitWrite() {
+  awaiting_write_ = true;
+  AnswerWrite(co_await writes_.front().verdict);
+  awaiting_write_ = false;
+  client_.on_progress();
+}
+
+void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
+  Tell(writes_.front().answer, verdict, client_.reply);
+  bytes_in_flight_ -= writes_.front().bytes;
+  writes_.pop_front();
+  // A node that is cut off refuses reads at once.
+  const bool cut_off = verdict.Is(ErrorCode::kNoLeader) || verdict.Is(ErrorCode::kUnknown);
+  if (cut_off && (writes_.empty() || writes_.front().reads_before > reads_answered_)) {
+    reads().GiveUpPlace(verdict.error());
+  }
+}
+
+void Interpreter::BeginRead(const Reader& reader, Request& request) {
+  ReadCall& read = *pool_.Take().release();  // PopRead gives it back.
+  read.reader = &reader;
+  std::swap(read.request, request);
+  const Call call = MakeCall(read.request);
+  read.when = call.when;
+  read.status = reader.plan(call, read);
+  bytes_in_flight_ += BytesOf(read);
+  client_.session.Begin(read);
+}
+
+void Interpreter::AnswerRead(const ReadCall& read) {
+  if (!read.status.ok()) {
+    client_.reply.Fail(read.status.error());
+  } else if (const auto* tell = std::get_if<Reader::Teller>(&read.reader->tell)) {
+    (*tell)(read, client_.reply);
+  } else {
+    return tasks_.Spawn(AnswerReadSlowly(read));
+  }
+  PopRead();
+}
+
+Task<> Interpreter::AnswerReadSlowly(const ReadCall& read) {
+  running_ = true;
+  co_await std::get<Reader::SlowTeller>(read.reader->tell)(read, MakeCall(read.request));
+  PopRead();
+  running_ = false;
+  client_.on_progress();
+}
+
+void Interpreter::PopRead() {
+  std::unique_ptr<ReadCall> read(&static_cast<ReadCall&>(reads().Pop()));
+  ++reads_answered_;
+  bytes_in_flight_ -= BytesOf(*read);
+  pool_.Give(std::move(read));
 }
 
 }  // namespace varve::resp

@@ -1,51 +1,49 @@
 #pragma once
 
 #include <list>
-#include <memory>
 
 #include <absl/functional/function_ref.h>
 
 #include "server/commands/command.h"
-#include "server/commands/read_ahead.h"
-#include "server/commands/read_queue.h"
+#include "server/commands/read_pool.h"
 
 namespace varve::resp {
 
-// Runs one connection's requests, and adds their replies to client().reply in order. Writes that
-// need no read overlap, and point reads are gathered. Any other request runs alone. It does no I/O.
-//
-// LATEST point reads between two writes do not hold up the second. An empty commit is sent in their
-// place, and they are made at its timestamp, which lies between those of the writes (W5).
+// Runs one connection's requests, and adds their replies to client().reply in order. Reads, and
+// writes that need no read, overlap. Any other request runs alone. It does no I/O.
 class Interpreter {
  public:
-  Interpreter(Service& service, Gateway& gateway, Callback on_progress)
-      : client_(service, gateway, std::move(on_progress)) {}
+  // After `on_progress`, call AddReplies.
+  Interpreter(Service& service, Gateway& gateway, ReadPool& pool, Callback on_progress)
+      : client_(service, gateway, std::move(on_progress)), pool_(pool) {}
+  ~Interpreter();
 
   Client& client() { return client_; }
   const Client& client() const { return client_; }
 
   // Whether TryRun may be called.
   bool ready() const;
-  bool idle() const { return !running_ && (writes_.empty() || placed_reads_due_); }
-  // The memory held by writes in flight, queued commands and watches.
+  // Whether every request has its reply.
+  bool done() const { return !running_ && writes_.empty() && reads().empty(); }
+  // The same, or it goes on only once the client takes some replies.
+  bool idle() const { return done() || (!running_ && reads().held_back()); }
+  // Whether a request is using the session's reservation.
+  bool holds_room() const { return running_ || reads().first_has_room(); }
+  // The memory held by requests in flight, queued commands and watches.
   size_t bytes() const;
 
-  // False if the request must wait for the writes or the gathered reads before it. Otherwise it is
-  // cleared when it is done with, which is before the next ready(). A stale one may not change
-  // the cluster (W6).
+  // False if the request must wait for those before it. Otherwise it is cleared when it is done
+  // with, which is before the next ready(). A stale one may not change the cluster (W6).
   bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
-
-  // Gathered reads wait until the caller has no request to add to them, and calls RunReads.
-  bool has_reads() const { return placed_reads_due_ || (writes_.empty() && !reads_.empty()); }
-  // Answers one or more of them. Needs ready().
-  void RunReads();
+  // Adds the replies that are known and have none missing before them.
+  void AddReplies();
 
  private:
   struct WriteInFlight {
     Future<Result<Receipt>> verdict;
     Answer answer;
     size_t bytes;
-    std::unique_ptr<ReadQueue> placed_reads;  // Set for an empty commit.
+    uint64_t reads_before;
   };
 
   Result<const CommandSpec*> Admit(const Request& request,
@@ -53,30 +51,33 @@ class Interpreter {
   Status CheckQueueable(const CommandSpec& spec, const Request& request) const;
   bool Queues(const CommandSpec& spec) const { return client_.multi && !spec.Has(kSkipsQueue); }
   ReadBudget::Reservation& reservation() { return client_.session.reservation(); }
+  ReadPipeline& reads() { return client_.session.reads(); }
+  const ReadPipeline& reads() const { return client_.session.reads(); }
   Call MakeCall(const Request& request);
-  std::optional<PointRead> AsPointRead(const CommandSpec* spec, const Request& request);
 
+  void RunAlone(const Result<const CommandSpec*>& admitted, Request& request);
   void Refuse(const Request& request, const Error& error);
   void FailSafe(const Request& request);
   void Enqueue(const CommandSpec& spec, Request& request);
-  void Submit(Planner plan, const Request& request);
-  void PlaceReads();
-  void PopWrite();
-  bool TryGather(const PointRead& read);
-  Task<> CollectVerdicts();
-  Task<> AnswerPlacedReads();
-  Task<> AnswerReads();
   Task<> Run(const CommandSpec& spec, Request& request);
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
 
+  void BeginWrite(Planner plan, Request& request);
+  Task<> AwaitWrite();
+  void AnswerWrite(const Result<Receipt>& verdict);
+
+  void BeginRead(const Reader& reader, Request& request);
+  void AnswerRead(const ReadCall& read);
+  Task<> AnswerReadSlowly(const ReadCall& read);
+  void PopRead();
+
   Client client_;
-  bool running_ = false;
-  bool collecting_ = false;
-  bool placed_reads_due_ = false;  // Those of the first of `writes_`, which have their timestamp.
+  ReadPool& pool_;
+  bool running_ = false;  // A request runs alone, or a long reply is being encoded.
+  bool awaiting_write_ = false;
   std::list<WriteInFlight> writes_;
-  size_t write_bytes_ = 0;
-  ReadQueue reads_;
-  ReadAhead ahead_;  // Empty if `reads_` is, and while writes are in flight.
+  uint64_t reads_answered_ = 0;
+  size_t bytes_in_flight_ = 0;
   TaskScope tasks_;
 };
 

@@ -6,77 +6,47 @@
 #include "base/async.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
-#include "server/commands/deadline.h"
 #include "server/commands/glob.h"
 #include "server/commands/values.h"
 
 namespace varve::resp {
 namespace {
 
-constexpr ValueRange kNoValue{.size = 0};
+Status PlanValues(const Call& call, Read& read) { return PlanKeys(call.request, 1, read); }
 
-void TellValue(Timestamp /*ts*/, std::span<const Entry> entries, Reply& reply) {
-  AddValue(entries.front(), reply);
+Status PlanSizes(const Call& call, Read& read) {
+  read.query = Read::OfKeys{{.size = 0}};
+  return PlanValues(call, read);
 }
 
-std::optional<PointRead> GetAsPointRead(const Call& call) {
-  return PointRead{call.when, call.request[1], TellValue};
+Status PlanGetRange(const Call& call, Read& read) {
+  ASSIGN_OR_RETURN(const int64_t first, ParseNumber(call.request[2]));
+  ASSIGN_OR_RETURN(const int64_t last, ParseNumber(call.request[3]));
+  read.query = Read::OfKeys{{.ends = {{first, last}}}};
+  read.keys.push_back(call.request[1]);
+  return kOk;
 }
 
-Task<Status> RunGet(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  AddValue(found.entries.front(), call.reply);
-  co_return kOk;
+const Entry& Only(const Read& read) { return read.found.entries.front(); }
+
+void TellValue(const Read& read, Reply& reply) { AddValue(Only(read), reply); }
+void TellPart(const Read& read, Reply& reply) { reply.Bulk(Only(read).value); }
+
+void TellValues(const Read& read, Reply& reply) {
+  reply.Array(read.found.entries.size());
+  for (const Entry& entry : read.found.entries) AddValue(entry, reply);
 }
 
-Task<Status> RunMget(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
-  call.reply.Array(found.entries.size());
-  for (const Entry& entry : found.entries) AddValue(entry, call.reply);
-  co_return kOk;
+void TellCount(const Read& read, Reply& reply) {
+  reply.Integer(std::ranges::count_if(read.found.entries, &Entry::present));
 }
 
-Task<Status> RunExists(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1), kNoValue));
-  call.reply.Integer(std::ranges::count_if(found.entries, &Entry::present));
-  co_return kOk;
+void TellSize(const Read& read, Reply& reply) {
+  reply.Integer(static_cast<int64_t>(Only(read).value_size));
 }
 
-Task<Status> RunStrlen(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1), kNoValue));
-  call.reply.Integer(static_cast<int64_t>(found.entries.front().value_size));
-  co_return kOk;
-}
-
-Task<Status> RunType(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1), kNoValue));
-  call.reply.Simple(found.entries.front().present() ? "string" : "none");
-  co_return kOk;
-}
-
-// Both ends are inclusive, and a negative one counts from the end of the value.
-ValueRange ResolveEnds(int64_t start, int64_t end, int64_t value_size) {
-  if (start < 0 && end < 0 && start > end) return kNoValue;
-  if (start < 0) start = std::max<int64_t>(value_size + start, 0);
-  if (end < 0) end = std::max<int64_t>(value_size + end, 0);
-  end = std::min(end, value_size - 1);
-  if (start > end) return kNoValue;
-  return {static_cast<uint64_t>(start), static_cast<uint64_t>(end - start + 1)};
-}
-
-// It learns the size first, so that only the part is fetched.
-Task<Status> RunGetRange(Call call) {
-  CO_ASSIGN_OR_RETURN(const int64_t start, ParseNumber(call.request[2]));
-  CO_ASSIGN_OR_RETURN(const int64_t end, ParseNumber(call.request[3]));
-  const std::vector<std::string> key = Strings(call.request, 1, 2);
-  const Instant deadline = Now() + kAnswerTimeout;
-  CO_ASSIGN_OR_RETURN(const Entries sized, co_await call.Get(key, kNoValue));
-  call.when = When::At(sized.ts);
-  const auto size = static_cast<int64_t>(sized.entries.front().value_size);
-  CO_ASSIGN_OR_RETURN(const Entries found,
-                      co_await Within(deadline, call.Get(key, ResolveEnds(start, end, size))));
-  call.reply.Bulk(found.entries.front().value);
-  co_return kOk;
+void TellType(const Read& read, Reply& reply) {
+  reply.Simple(Only(read).present() ? "string" : "none");
 }
 
 struct ScanOptions {
@@ -124,41 +94,45 @@ Task<std::vector<std::string_view>> MatchingKeys(const Page& page, std::string_v
   co_return keys;
 }
 
-Task<Status> RunScan(Call call) {
-  CO_ASSIGN_OR_RETURN(const ScanOptions options, ParseScan(call.request));
-  ScanTable& scans = call.client.service.scans;
+Status PlanScan(const Call& call, Read& read) {
+  ASSIGN_OR_RETURN(const ScanOptions options, ParseScan(call.request));
   RangeQuery query{
       .range = {.prefix = GlobPrefix(options.pattern)}, .limit = options.count, .keys_only = true};
   if (options.cursor != 0) {
-    std::optional<ScanPosition> position = scans.Use(options.cursor);
+    std::optional<ScanPosition> position = call.client.service.scans.Use(options.cursor);
     if (!position) {
-      co_return Invalid(
+      return Invalid(
           "invalid cursor: this node did not give it out, or has forgotten it; start again from 0, "
           "or use RANGE, which can go on at any node");
     }
-    call.when = When::At(position->ts);
+    read.when = When::At(position->ts);
     query.range.lower = {std::move(position->after_key), false};
   }
-  Page page;
-  if (options.wants_strings) {
-    CO_ASSIGN_OR_RETURN(page, co_await call.client.session.Range(call.when, std::move(query)));
-  }
-  const std::vector<std::string_view> keys = co_await MatchingKeys(page, options.pattern);
+  // No key has any other type, so there is then nothing to read.
+  if (options.wants_strings) read.query = std::move(query);
+  return kOk;
+}
+
+Task<> TellScan(const Read& read, Call call) {
+  const Page none;
+  const Page& page = std::holds_alternative<Page>(read.other) ? std::get<Page>(read.other) : none;
+  const std::vector<std::string_view> keys =
+      co_await MatchingKeys(page, ParseScan(call.request)->pattern);
+  ScanTable& scans = call.client.service.scans;
   call.reply.Array(2);
   call.reply.Bulk(std::to_string(page.next ? scans.Add({page.ts, *page.next}) : 0));
   call.reply.Array(keys.size());
   for (const std::string_view key : keys) call.reply.Bulk(key);
-  co_return kOk;
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"get", 2, RunGet, kQueues, kOneKey, nullptr, GetAsPointRead},
-    {"mget", -2, RunMget, kQueues, kAllKeys},
-    {"exists", -2, RunExists, kQueues, kAllKeys},
-    {"strlen", 2, RunStrlen, kQueues, kOneKey},
-    {"type", 2, RunType, kQueues, kOneKey},
-    {"getrange", 4, RunGetRange, kQueues, kOneKey},
-    {"scan", -2, RunScan},
+    {"get", 2, Reader{PlanValues, TellValue}, kQueues, kOneKey},
+    {"mget", -2, Reader{PlanValues, TellValues}, kQueues, kAllKeys},
+    {"exists", -2, Reader{PlanSizes, TellCount}, kQueues, kAllKeys},
+    {"strlen", 2, Reader{PlanSizes, TellSize}, kQueues, kOneKey},
+    {"type", 2, Reader{PlanSizes, TellType}, kQueues, kOneKey},
+    {"getrange", 4, Reader{PlanGetRange, TellPart}, kQueues, kOneKey},
+    {"scan", -2, Reader{PlanScan, TellScan}},
 });
 
 }  // namespace

@@ -60,7 +60,8 @@ bool Equals(const Entry& entry, std::string_view value) {
 
 Task<Status> RunReadingSet(Call call) {
   CO_ASSIGN_OR_RETURN(const SetOptions options, ParseSet(call.request));
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1, 2)));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await call.transaction->Get(Strings(call.request, 1, 2)));
   const Entry& old = found.entries.front();
   const bool allowed =
       options.if_equal ? Equals(old, *options.if_equal) : Allows(options.kind, old.present());
@@ -113,14 +114,16 @@ Result<Write> PlanDel(const Request& request) {
 }
 
 Task<Status> RunGetDel(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1)));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await call.transaction->Get(Strings(call.request, 1)));
   if (found.entries.front().present()) call.transaction->Set(call.request[1], std::nullopt);
   AddValue(found.entries.front(), call.reply);
   co_return kOk;
 }
 
 Task<Status> RunDelIfEq(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found, co_await call.Get(Strings(call.request, 1, 2)));
+  CO_ASSIGN_OR_RETURN(const Entries found,
+                      co_await call.transaction->Get(Strings(call.request, 1, 2)));
   const bool equal = Equals(found.entries.front(), call.request[2]);
   if (equal) call.transaction->Set(call.request[1], std::nullopt);
   call.reply.Integer(equal ? 1 : 0);

@@ -1,6 +1,7 @@
 // Varve's own reads.
 #include <array>
 
+#include "base/async.h"
 #include "base/turn_meter.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
@@ -9,43 +10,38 @@
 namespace varve::resp {
 namespace {
 
-Task<Status> RunNow(Call call) {
-  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await call.client.session.Resolve(When::Latest()));
-  call.reply.Integer(ts);
-  co_return kOk;
+Status PlanNow(const Call& /*call*/, Read& read) {
+  read.when = When::Latest();
+  return kOk;
 }
 
-void TellVersions(Timestamp ts, std::span<const Entry> entries, Reply& reply) {
+void TellTimestamp(const Read& read, Reply& reply) { reply.Integer(read.found.ts); }
+
+Status PlanGetAt(const Call& call, Read& read) {
+  ASSIGN_OR_RETURN(read.when, ParseWhen(call.request[1]));
+  return PlanKeys(call.request, 2, read);
+}
+
+void TellVersions(const Read& read, Reply& reply) {
   reply.Array(2);
-  reply.Integer(ts);
-  reply.Array(entries.size());
-  for (const Entry& entry : entries) {
+  reply.Integer(read.found.ts);
+  reply.Array(read.found.entries.size());
+  for (const Entry& entry : read.found.entries) {
     reply.Array(2);
     AddValue(entry, reply);
     reply.Integer(entry.version);
   }
 }
 
-Task<Status> RunGetAt(Call call) {
-  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
-  CO_ASSIGN_OR_RETURN(const Entries found,
-                      co_await call.client.session.Get(when, Strings(call.request, 2)));
-  TellVersions(found.ts, found.entries, call.reply);
-  co_return kOk;
+Status PlanRange(const Call& call, Read& read) {
+  ASSIGN_OR_RETURN(read.when, ParseWhen(call.request[1]));
+  ASSIGN_OR_RETURN(read.query, ParseRange(call.request, /*paged=*/true));
+  return kOk;
 }
 
-std::optional<PointRead> GetAtAsPointRead(const Call& call) {
-  if (call.request.size() != 3) return std::nullopt;
-  const Result<When> when = ParseWhen(call.request[1]);
-  if (!when.ok()) return std::nullopt;
-  return PointRead{*when, call.request[2], TellVersions};
-}
-
-Task<Status> RunRange(Call call) {
-  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
-  CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true));
-  const bool keys_only = query.keys_only;
-  CO_ASSIGN_OR_RETURN(const Page page, co_await call.client.session.Range(when, std::move(query)));
+Task<> TellPage(const Read& read, Call call) {
+  const bool keys_only = std::get<RangeQuery>(read.query).keys_only;
+  const Page& page = std::get<Page>(read.other);
   Reply& reply = call.reply;
   reply.Array(3);
   reply.Integer(page.ts);
@@ -62,25 +58,29 @@ Task<Status> RunRange(Call call) {
     call.client.on_progress();
     co_await Yield();
   }
-  co_return kOk;
 }
 
-Task<Status> RunHistory(Call call) {
+Status PlanHistory(const Call& call, Read& read) {
   Arguments arguments(call.request, 2);
   size_t limit = kMaxPageRows;
   if (arguments.Take("limit")) {
-    CO_ASSIGN_OR_RETURN(limit, arguments.Limit());
+    ASSIGN_OR_RETURN(limit, arguments.Limit());
   }
-  if (!arguments.done()) co_return arguments.Unexpected();
-  CO_ASSIGN_OR_RETURN(const auto history,
-                      co_await call.client.session.History(std::string(call.request[1]), limit));
-  call.reply.Array(history.size());
+  if (!arguments.done()) return arguments.Unexpected();
+  read.when = When::Latest();
+  read.query = Read::OfHistory{limit};
+  read.keys.push_back(call.request[1]);
+  return kOk;
+}
+
+void TellHistory(const Read& read, Reply& reply) {
+  const auto& history = std::get<std::vector<HistoryEntry>>(read.other);
+  reply.Array(history.size());
   for (const HistoryEntry& entry : history) {
-    call.reply.Array(2);
-    call.reply.Integer(entry.version);
-    call.reply.BulkOrNil(entry.value);
+    reply.Array(2);
+    reply.Integer(entry.version);
+    reply.BulkOrNil(entry.value);
   }
-  co_return kOk;
 }
 
 Task<Status> RunDigest(Call call) {
@@ -96,10 +96,10 @@ Task<Status> RunDigest(Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"now", 1, RunNow},
-    {"getat", -3, RunGetAt, 0, {2, -1, 1}, nullptr, GetAtAsPointRead},
-    {"range", -2, RunRange},
-    {"history", -2, RunHistory, 0, kOneKey},
+    {"now", 1, Reader{PlanNow, TellTimestamp}},
+    {"getat", -3, Reader{PlanGetAt, TellVersions}, 0, {2, -1, 1}},
+    {"range", -2, Reader{PlanRange, TellPage}},
+    {"history", -2, Reader{PlanHistory, TellHistory}, 0, kOneKey},
     {"digest", -2, RunDigest},
 });
 

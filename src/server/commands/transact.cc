@@ -22,10 +22,24 @@ Counter transaction_retries("transaction_retries",
 Counter blind_transactions("blind_transactions",
                            "Transactions that met a conflict, and then wrote before they read");
 
+// Only reads of keys are queued.
+Task<Status> RunRead(const Reader& reader, Call call) {
+  Read read;
+  CO_RETURN_IF_ERROR(reader.plan(call, read));
+  CO_ASSIGN_OR_RETURN(read.found,
+                      co_await call.transaction->Get({read.keys.begin(), read.keys.end()},
+                                                     std::get<Read::OfKeys>(read.query).part));
+  std::get<Reader::Teller>(reader.tell)(read, call.reply);
+  co_return kOk;
+}
+
 Task<Status> RunStep(const CommandSpec& spec, Call call) {
   if (spec.Has(kTransacts)) call.transaction->set_conditional();
   if (const auto* run = std::get_if<Immediate>(&spec.handler)) co_return (*run)(call);
   if (const auto* run = std::get_if<Waiting>(&spec.handler)) co_return co_await (*run)(call);
+  if (const auto* reader = std::get_if<Reader>(&spec.handler)) {
+    co_return co_await RunRead(*reader, call);
+  }
   CO_ASSIGN_OR_RETURN(Write write, std::get<Planner>(spec.handler)(call.request));
   const Result<Receipt> verdict = co_await call.transaction->Apply(std::move(write.commit));
   if (!verdict.ok() && !verdict.Is(ErrorCode::kConflict)) co_return verdict.error();

@@ -10,8 +10,8 @@ constexpr ValueRange kNumberPart{.size = 32};
 
 Entry Uncommitted(const std::optional<Bytes>& value, ValueRange part) {
   if (!value) return {};
-  return {Timestamp::Max(), value->Slice(std::min<size_t>(part.offset, value->size()), part.size),
-          value->size()};
+  const ValueRange taken = part.Of(value->size());
+  return {Timestamp::Max(), value->Slice(taken.offset, taken.size), value->size()};
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ class Transaction {
  public:
   Transaction(Session& session, When when) : session_(session), when_(when) {}
 
-  Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part);
+  Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part = {});
   // Brings the keys' rows into memory side by side, for calls that will read them one by one.
   Task<Status> Prefetch(std::vector<std::string> keys);
   // Without a value, deletes the key.

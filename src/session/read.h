@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/read_budget.h"
+#include "layers/snapshot.h"
+#include "session/read_point.h"
+
+namespace varve {
+
+// One read: what it asks, how far it has come, and what it found. After Clear it can be used again,
+// and keeps its buffers, so that a read of a few keys from memory allocates nothing.
+class Read : public boost::intrusive::list_base_hook<> {
+ public:
+  // With no keys, it only finds its timestamp.
+  struct OfKeys {
+    ValueRange part;
+  };
+  // Of its one key.
+  struct OfHistory {
+    size_t limit = 0;
+  };
+  // It finds its View, which the caller must soon drop.
+  struct OfView {};
+
+  Read() = default;
+  Read(const Read&) = delete;
+  Read& operator=(const Read&) = delete;
+  virtual ~Read() = default;
+
+  void Clear();
+  // What Clear keeps, at most.
+  size_t kept_bytes() const;
+
+  // What it asks. The keys' bytes must outlive it.
+  When when;
+  std::variant<OfKeys, RangeQuery, OfHistory, OfView> query;
+  std::vector<std::string_view> keys;
+
+  // What it found. One that has failed before it joins a pipeline only keeps its place there.
+  Status status = kOk;
+  Entries found;  // Every kind of read has the timestamp.
+  std::variant<Done, Page, std::vector<HistoryEntry>, ViewPtr> other;
+  size_t charged = 0;  // The memory that its last try was charged for.
+
+ private:
+  friend class ReadPipeline;
+  friend class SearchGroup;
+
+  enum class Stage : uint8_t { kUnopened, kRunning, kFinished };
+  // The verdict of the empty commit that stands between two writes in place of some reads.
+  using Place = std::optional<Result<Timestamp>>;
+
+  // Its turn begins anew after a wait for memory.
+  virtual void OnWaitForRoom(bool /*over*/) {}
+
+  // Starts a try. The searches for its first keys are then to be advanced.
+  void Open(Snapshot snapshot, ReadBudget::Reservation& room);
+  // Takes the result, if those searches have found it all.
+  std::optional<Status> TakeFromMemory();
+  // The rest of a try that TakeFromMemory did not end. Without `may_fetch`, it fails where it would
+  // need the store.
+  Task<Status> Fetch(bool may_fetch);
+  Task<Status> FetchKeys(ValueRange part, bool may_fetch);
+  void BeginSearches(size_t first_key);
+  Status ChargeForKeys();
+  // Ends the try, and drops its View.
+  void Close();
+  void DropResult();
+
+  const Snapshot& snapshot() const { return *snapshot_; }  // NOLINT(*-unchecked-optional-access)
+
+  Stage stage_ = Stage::kUnopened;
+  uint64_t number_ = 0;
+  ReadRequest request_;
+  // A later write of its connection has been submitted, which it must not see. So it reads at
+  // `kept_ts_`, or where `place_` says.
+  bool overtaken_ = false;
+  std::optional<Timestamp> kept_ts_;
+  std::shared_ptr<Place> place_;
+  // Its last try met a missing or damaged object in this checkpoint (V6).
+  std::optional<std::pair<CheckpointId, Error>> tripped_;
+
+  std::optional<ReadBudget::Reservation> own_room_;  // If it runs ahead.
+  ReadBudget::Reservation* room_ = nullptr;
+  std::optional<Snapshot> snapshot_;
+  std::vector<RowBuffer> buffers_;
+  std::vector<Search> searches_;
+  TaskScope task_;
+};
+
+}  // namespace varve

@@ -1,0 +1,395 @@
+#include "session/read_pipeline.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/hooks.h"
+#include "cluster/context/context.h"
+
+namespace varve {
+namespace {
+
+// One connection gives way to the others after opening this many reads.
+constexpr size_t kOpenedPerTurn = 64;
+
+Error Lagging(Duration waited, const View& view) {
+  const std::string why =
+      waited > 0s ? fmt::format("could not catch up within {} ms", waited / 1ms)
+                  : "is behind, and the reads before this one on its connection waited in vain";
+  return MakeError(ErrorCode::kLagging,
+                   "this node {}; it has applied timestamp {}. Try another node", why,
+                   view.applied_ts());
+}
+
+Error Unplaced(const Error& cause) {
+  return MakeError(ErrorCode::kLagging,
+                   "this node cannot read between the writes before and after this read ({}); send "
+                   "it again",
+                   ErrorWord(cause.code));
+}
+
+}  // namespace
+
+void SearchGroup::Add(ReadPipeline& pipeline, Read& read) {
+  if (reads_.size() == reads_.capacity() ||
+      searches_.size() + read.searches_.size() > searches_.capacity()) {
+    Run();
+  }
+  for (Search& search : read.searches_) searches_.push_back(&search);
+  reads_.emplace_back(&pipeline, &read);
+}
+
+void SearchGroup::Run() {
+  if (!searches_.empty()) Search::Advance(searches_);
+  for (const auto& [pipeline, read] : reads_) pipeline->Continue(*read);
+  searches_.clear();
+  reads_.clear();
+}
+
+ReadPipeline::ReadPipeline(Gateway& gateway, ReadBudget& budget, ReadBudget::Reservation& room,
+                           WritePipeline& writes, Callback on_progress)
+    : gateway_(gateway),
+      budget_(budget),
+      room_(room),
+      writes_(writes),
+      on_progress_(std::move(on_progress)),
+      patience_(gateway.node().tuning().patience) {}
+
+void ReadPipeline::Add(Read& read, Instant arrived) {
+  read.number_ = ++added_;
+  read.request_ = {read.when, arrived, gateway_.shared().started_at};
+  if (read.when.kind == When::Kind::kLatest) newest_latest_ = arrived;
+  reads_.push_back(read);
+  if (next_ == reads_.end()) next_ = reads_.iterator_to(read);
+  gateway_.Visit(*this);
+}
+
+Read& ReadPipeline::Pop() {
+  Read& read = first();
+  if (read.stage_ == Stage::kUnopened) {
+    ++next_;
+    parked_.Cancel();
+    parked_view_.reset();
+  } else {
+    --open_;
+  }
+  if (to_try_again_ == &read) to_try_again_ = nullptr;
+  read.task_.Cancel();
+  read.own_room_.reset();
+  reads_.pop_front();
+  turn_.reset();
+  room_is_taken_ = awaiting_room_ = false;
+  if (empty()) {
+    width_ = kMostOpen;
+  } else {
+    if (ahead_bytes_ + 2 * read.charged < ReadBudget::kMostAheadBytes) ++width_;
+    gateway_.Visit(*this);
+  }
+  return read;
+}
+
+Task<Status> ReadPipeline::RunAlone(Read& read, Instant arrived) {
+  INVARIANT(empty(), "a read that runs alone has none before it");
+  callers_bytes_ = room_.used();
+  Add(read, arrived);
+  const absl::Cleanup leave = [this] {
+    Pop();
+    callers_bytes_.reset();
+    caller_.reset();
+  };
+  gateway_.VisitNow(*this);
+  if (finished() == nullptr) co_await caller_.emplace().future();
+  co_return read.status;
+}
+
+bool ReadPipeline::LetsWriteGo() {
+  for (const Read& read : reads_ | std::views::reverse) {
+    if (read.overtaken_ || read.stage_ != Stage::kUnopened) break;
+    const When when = read.when;
+    // Only a LATEST read is placed, since any other must be answered even with no leader.
+    const bool may_be_placed = when.kind == When::Kind::kLatest && !writes_.idle();
+    const bool is_past =
+        when.kind == When::Kind::kAt && when.ts <= gateway_.TakeView()->applied_ts();
+    if (!may_be_placed && !is_past && read.status.ok()) return false;
+  }
+  return true;
+}
+
+// LATEST reads between two writes do not hold up the second. An empty commit is sent in their
+// place, and they are made at its timestamp, which lies between those of the writes.
+void ReadPipeline::Overtake() {
+  INVARIANT(LetsWriteGo(), "a read must not see a later write");
+  std::shared_ptr<Read::Place> place;
+  for (Read& read : reads_ | std::views::reverse) {
+    if (std::exchange(read.overtaken_, true)) break;
+    if (read.when.kind == When::Kind::kAt || !read.status.ok()) continue;
+    if (read.stage_ != Stage::kUnopened) {
+      read.kept_ts_ = read.found.ts;
+      continue;
+    }
+    if (!place) place = std::make_shared<Read::Place>();
+    read.place_ = place;
+  }
+  if (place) tasks_.Spawn(AwaitPlace(writes_.Submit(Commit{}), place));
+}
+
+Task<> ReadPipeline::AwaitPlace(Future<Result<Receipt>> verdict,
+                                std::shared_ptr<Read::Place> place) {
+  REACHED("read.placed_between_writes");
+  const Result<Receipt> receipt = co_await verdict;
+  if (!*place) *place = receipt.ok() ? Result<Timestamp>(receipt->ts) : receipt.error();
+  gateway_.Visit(*this);
+}
+
+void ReadPipeline::GiveUpPlace(const Error& cause) {
+  if (empty() || !first().place_ || *first().place_) return;
+  *first().place_ = cause;
+  gateway_.Visit(*this);
+}
+
+void ReadPipeline::Allow(size_t reads) {
+  if (std::exchange(allowed_, reads) < reads && next_ != reads_.end()) gateway_.Visit(*this);
+}
+
+void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) {
+  if (to_try_again_ != nullptr) TryAgainFrom(*std::exchange(to_try_again_, nullptr));
+  awaiting_view_ = false;
+  // A read that has begun its turn, or has waited for room, sees it through.
+  const size_t allowed = std::max<size_t>(allowed_, turn_ || room_is_taken_ || callers_bytes_);
+  const size_t most = awaiting_room_ ? 0 : std::min({allowed, width_, kMostOpen});
+  for (size_t opened = 0; next_ != reads_.end() && open_ < most; ++opened) {
+    if (opened == kOpenedPerTurn) return gateway_.Visit(*this);
+    if (!OpenNext(group, view, now)) break;
+  }
+  if (awaiting_view_ && next_->request_.when.kind == When::Kind::kLatest &&
+      probed_for_ < newest_latest_) {
+    gateway_.RequestProbe(probed_for_ = newest_latest_);
+  }
+}
+
+void ReadPipeline::OnSearched() {
+  if (empty()) return;
+  if (finished() == nullptr) CheckTime(Now());
+  if (awaiting_view_ || (turn_ && finished() == nullptr)) gateway_.Watch(*this, awaiting_view_);
+  if (callers_bytes_) {
+    if (caller_ && finished() != nullptr) caller_->Set({});
+  } else if (std::exchange(progressed_, false) || finished() != nullptr) {
+    on_progress_();
+  }
+}
+
+bool ReadPipeline::OpenNext(SearchGroup& group, const ViewPtr& view, Instant now) {
+  Read& read = *next_;
+  if (read.status.ok() && !FollowsWrites(read)) return false;
+  Result<Snapshot> snapshot = read.status.ok() ? Choose(read, view, now) : read.status.error();
+  if (snapshot.Is(ErrorCode::kNotYet)) return false;
+  progressed_ = true;
+  ++next_;
+  if (snapshot.ok()) {
+    read.Open(*std::move(snapshot), RoomFor(read));
+    if (open_++ == 0 && turn_ && !turn_->opened) turn_->opened = now;
+    group.Add(*this, read);
+  } else {
+    ++open_;
+    Finish(read, snapshot.error());
+  }
+  return true;
+}
+
+bool ReadPipeline::FollowsWrites(Read& read) {
+  if (read.place_) {
+    const Read::Place& place = *read.place_;
+    if (!place) return false;
+    place->ok() ? void(read.kept_ts_ = **place) : void(read.status = Unplaced(place->error()));
+    read.place_.reset();
+  }
+  if (read.overtaken_ || read.when.kind == When::Kind::kAt || writes_.idle()) return true;
+  if (!awaiting_writes_) tasks_.Spawn(AwaitWrites());
+  return false;
+}
+
+Task<> ReadPipeline::AwaitWrites() {
+  awaiting_writes_ = true;
+  co_await writes_.Drain();
+  awaiting_writes_ = false;
+  gateway_.Visit(*this);
+}
+
+// Fails with kNotYet if the read must wait.
+Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Instant now) {
+  ViewPtr held;
+#if VARVE_TESTING
+  if (Hooks::installed != nullptr) {
+    if (parked_.empty() && !parked_view_) parked_.Spawn(TakeViewWithPauses());
+    if (!parked_view_) return NotYet();
+    held = std::move(parked_view_);
+    now = Now();
+  }
+#endif
+  const ViewPtr& view = held ? held : turn_view;
+  ReadRequest& request = read.request_;
+  if (read.kept_ts_) request.when = When::At(*read.kept_ts_);
+  // An age counts from after the reads and writes before it.
+  if (request.when.kind == When::Kind::kAgo && request.aged_ts == Timestamp::Max()) {
+    request.arrived = now;
+  }
+  Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
+  if (ts.ok() && read.tripped_ && view->checkpoint->id() <= read.tripped_->first) ts = NotYet();
+  if (ts.ok()) {
+    Result<Snapshot> snapshot = Snapshot::At(view, *ts);
+    const bool lost_its_place =
+        snapshot.Is(ErrorCode::kTooOld) && read.kept_ts_ && read.when.kind != When::Kind::kAgo;
+    if (lost_its_place) return Unplaced(snapshot.error());
+    return snapshot;
+  }
+  // If this thread was held up, its View may be out of date though the node is not.
+  const bool outdated = ts.Is(ErrorCode::kLagging) && view != gateway_.TakeView();
+  if (!outdated && !ts.Is(ErrorCode::kNotYet)) return ts.error();
+  if (view != gateway_.TakeView()) {
+    gateway_.Visit(*this);
+  } else if (!read.tripped_ && patience_.For(ReadPatience::kCatchUp, now) == 0s) {
+    REACHED("read.no_patience_to_catch_up");
+    return Lagging(0s, *view);
+  }
+  awaiting_view_ = true;
+  return NotYet();
+}
+
+Task<> ReadPipeline::TakeViewWithPauses() {
+  PAUSE_POINT("read.before_view");
+  ViewPtr view = gateway_.TakeView();
+  PAUSE_POINT("read.view_taken");
+  if (PLANTED_BUG("view_taken_in_two_steps") && view != gateway_.TakeView()) {
+    // An old checkpoint under ingest that has since been pruned.
+    auto torn = std::make_shared<View>(*gateway_.TakeView());
+    torn->checkpoint = view->checkpoint;
+    view = std::move(torn);
+  }
+  parked_view_ = std::move(view);
+  if (!gateway_.visiting()) gateway_.Visit(*this);
+  co_return;
+}
+
+ReadBudget::Reservation& ReadPipeline::RoomFor(Read& read) {
+  if (open_ > 0) return read.own_room_.emplace(budget_, ahead_bytes_);
+  if (std::exchange(room_is_taken_, true) || callers_bytes_) {
+    room_.Refund(room_.used() - std::min(room_.used(), callers_bytes_.value_or(0)));
+  } else {
+    room_.Release();
+  }
+  return room_;
+}
+
+void ReadPipeline::Continue(Read& read) {
+  if (std::optional<Status> status = read.TakeFromMemory()) return EndTry(read, *std::move(status));
+  read.task_.Spawn(Fetch(read));
+}
+
+Task<> ReadPipeline::Fetch(Read& read) {
+  EndTry(read, co_await read.Fetch(patience_.For(ReadPatience::kFetch, Now()) > 0s));
+  if (&read == &first() && !gateway_.visiting()) gateway_.Visit(*this);
+}
+
+void ReadPipeline::EndTry(Read& read, Status status) {
+  read.charged = read.room_->used();
+  bool again = false;
+  if (status.Is(ErrorCode::kOverloaded)) {
+    again = read.own_room_ || (room_.MustWait(status) && !callers_bytes_);
+    read.tripped_.reset();
+  } else if (status.Is(ErrorCode::kNotFound) || status.Is(ErrorCode::kCorrupt)) {
+    // V6: the object may have been collected because this node was slow to move on.
+    REACHED("read.object_missing");
+    const CheckpointId tried = read.snapshot().view().checkpoint->id();
+    again = status.Is(ErrorCode::kNotFound) || gateway_.TakeView()->checkpoint->id() > tried;
+    Error error = status.error();
+    if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
+    read.tripped_ = {tried, std::move(error)};
+  }
+  if (!again) return Finish(read, std::move(status));
+  if (to_try_again_ == nullptr || read.number_ < to_try_again_->number_) to_try_again_ = &read;
+  gateway_.Visit(*this);
+}
+
+void ReadPipeline::Finish(Read& read, Status status) {
+  if (!status.ok() && !status.Is(ErrorCode::kOverloaded) && turn_ && &read == &first()) {
+    const Instant now = Now();
+    patience_.OnFailure(ReadPatience::kCatchUp, turn_->began, turn_->opened.value_or(now));
+    patience_.OnFailure(ReadPatience::kFetch, turn_->opened.value_or(now), now);
+  }
+  read.status = std::move(status);
+  read.stage_ = Stage::kFinished;
+  read.Close();
+}
+
+// The later reads go too: they must not have older timestamps, nor hold memory while it waits.
+void ReadPipeline::TryAgainFrom(Read& read) {
+  const bool lacked_room = !read.tripped_;
+  const bool ran_ahead = read.own_room_.has_value();
+  if (next_ != reads_.end()) next_->request_.aged_ts = Timestamp::Max();
+  const Reads::iterator from = reads_.iterator_to(read);
+  for (Read& later : std::ranges::subrange(from, std::exchange(next_, from))) {
+    if (&later != &read && PLANTED_BUG("later_reads_keep_timestamps")) {
+      later.kept_ts_ = later.found.ts;
+    }
+    later.DropResult();
+    later.stage_ = Stage::kUnopened;
+    later.request_.aged_ts = Timestamp::Max();
+    --open_;
+  }
+  parked_.Cancel();
+  parked_view_.reset();
+  if (!lacked_room) return;
+  width_ = std::max<size_t>(open_, 1);
+  if (open_ == 0) turn_.reset();
+  if (ran_ahead) REACHED("read.ran_too_far_ahead");
+  if (!ran_ahead) read.task_.Spawn(AwaitRoom(read));
+}
+
+Task<> ReadPipeline::AwaitRoom(Read& read) {
+  awaiting_room_ = true;
+  read.OnWaitForRoom(false);
+  read.status = co_await room_.Wait();
+  read.OnWaitForRoom(read.status.ok());
+  awaiting_room_ = false;
+  gateway_.Visit(*this);
+}
+
+void ReadPipeline::CheckTime(Instant now) {
+  Read& read = first();
+  const bool running = read.stage_ == Stage::kRunning;
+  if ((!running && !awaiting_view_) || to_try_again_ == &read) return;
+  if (!turn_) {
+    turn_ = {now, patience_.For(ReadPatience::kCatchUp, now),
+             patience_.For(ReadPatience::kFetch, now)};
+    if (running || read.tripped_) turn_->opened = now;
+  }
+  const Turn turn = *turn_;
+  Instant deadline = turn.began + turn.to_catch_up;
+  if (turn.opened) deadline = std::min(*turn.opened + turn.to_fetch, turn.began + kRequestTimeout);
+  if (running) {
+    const uint64_t bytes =
+        read.snapshot().transfer_bytes() + read.keys.size() * ReadBudget::kRowBytes;
+    deadline = std::max(deadline, turn.began + TransferTime(bytes));
+  }
+  if (now < deadline) return;
+
+  // The store is not to blame if catching up left it little of the time.
+  const Duration behind = Elapsed(turn.began, turn.opened.value_or(deadline));
+  Error error = TimedOut();
+  if (!turn.opened || (behind > kRequestTimeout / 2 && now >= turn.began + kRequestTimeout)) {
+    error = Lagging(behind, *gateway_.TakeView());
+  } else if (!running && read.tripped_) {
+    error = read.tripped_->second;
+  }
+  if (!running) {
+    ++next_;
+    ++open_;
+    awaiting_view_ = false;
+  }
+  read.DropResult();
+  Finish(read, std::move(error));
+}
+
+}  // namespace varve
