@@ -12,6 +12,7 @@ from scale.plan import Plan
 from .admin import admin
 from .cold import cold
 from .gaps import gaps
+from .one_connection import one_connection
 from .python_client import python_client
 from .reads import reads
 from .rig import Setup, new_rig
@@ -23,7 +24,7 @@ from .writes import writes
 GROUPS = {
     group.__name__: group
     for group in (
-        *(reads, scans, deletes, gaps, chains, cold, writes, admin),
+        *(reads, scans, deletes, gaps, chains, cold, one_connection, writes, admin),
         *(few_rows, many_rows, large_rows, python_client),
     )
 }

@@ -36,15 +36,15 @@ struct Connection::Server {
   }
 
   void Answer() {
-    for (; session.reads().finished() != nullptr; replies.pop_front()) {
-      replies.front()->promise.Set(session.reads().Pop().status);
+    for (; session.reads().finished() != nullptr; reads.pop_front()) {
+      reads.front().second->promise.Set(session.reads().Pop().status);
       session.reservation().Release();
     }
     progress.Notify();
   }
 
   Session session;
-  std::deque<std::unique_ptr<Reply<Status>>> replies;  // Of the session's reads.
+  std::deque<std::pair<std::shared_ptr<Read>, std::unique_ptr<Reply<Status>>>> reads;
   Signal progress;
   TaskScope tasks;
 };
@@ -84,12 +84,12 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
   return future;
 }
 
-Future<Status> Connection::Begin(Read& read) {
+Future<Status> Connection::Begin(std::shared_ptr<Read> read) {
   auto reply = std::make_unique<Reply<Status>>();
   Future<Status> future = reply->promise.future();
-  Send([&read, reply = std::move(reply)](Server& server) mutable -> Task<> {
-    server.replies.push_back(std::move(reply));
-    server.session.Begin(read);
+  Send([read = std::move(read), reply = std::move(reply)](Server& server) mutable -> Task<> {
+    server.reads.emplace_back(read, std::move(reply));
+    server.session.Begin(*read);
     co_return;
   });
   return future;

@@ -22,9 +22,8 @@ class Connection {
 
   Future<Result<Receipt>> Submit(Command command);
 
-  // Overlaps the read with those around it. The future is ready once the read has its result. The
-  // read must outlive the connection's serving end, and is that end's until then.
-  Future<Status> Begin(Read& read);
+  // Overlaps the read with those around it. The future is ready once the read has its result.
+  Future<Status> Begin(std::shared_ptr<Read> read);
 
   // Runs `call` alone, which takes a Session& and returns a Task of some Result.
   template <typename Function>

@@ -32,14 +32,14 @@ void PlanRead(const HistoryCall& call, Read& read) {
 }
 
 template <typename Answer>
-Task<Result<Answer>> Collect(Future<Status> finished, Read& read, Operation& operation) {
+Task<Result<Answer>> Collect(Future<Status> finished, std::shared_ptr<Read> read, Operation& operation) {
   const Status status = co_await finished;
-  operation.charged = read.charged;
+  operation.charged = read->charged;
   CO_RETURN_IF_ERROR(status);
   if constexpr (std::is_same_v<Answer, Entries>) {
-    co_return std::move(read.found);
+    co_return std::move(read->found);
   } else {
-    co_return std::get<Answer>(std::move(read.other));
+    co_return std::get<Answer>(std::move(read->other));
   }
 }
 
@@ -62,9 +62,9 @@ auto Try(Session& session, const Call& call, const World& world, Operation& oper
 template <typename Call>
 auto Transmit(Connection& to, const Call& call, const World& world, Operation& operation) {
   if constexpr (requires(Read& read) { PlanRead(call, read); }) {
-    operation.read = std::make_unique<RecordedRead>(world, operation);
-    PlanRead(call, *operation.read);
-    return Collect<decltype(call.answer)>(to.Begin(*operation.read), *operation.read, operation);
+    const auto read = std::make_shared<RecordedRead>(world, operation);
+    PlanRead(call, *read);
+    return Collect<decltype(call.answer)>(to.Begin(read), read, operation);
   } else if constexpr (std::is_same_v<Call, CommitCall>) {
     return to.Submit(call.write->commit);
   } else if constexpr (std::is_same_v<Call, AdminCall>) {

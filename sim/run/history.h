@@ -116,7 +116,6 @@ struct Operation {
   WorldTime restarted{};
   // The memory that its last try was charged for.
   size_t charged = 0;
-  std::unique_ptr<Read> read;  // For one that overlaps others.
 };
 
 struct HorizonSighting {

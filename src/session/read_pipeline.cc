@@ -126,7 +126,7 @@ void ReadPipeline::Overtake() {
     if (std::exchange(read.overtaken_, true)) break;
     if (read.when.kind == When::Kind::kAt || !read.status.ok()) continue;
     if (read.stage_ != Stage::kUnopened) {
-      read.kept_ts_ = read.found.ts;
+      if (!PLANTED_BUG("overtaken_read_moves_on")) read.kept_ts_ = read.found.ts;
       continue;
     }
     if (!place) place = std::make_shared<Read::Place>();

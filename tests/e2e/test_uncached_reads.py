@@ -1,6 +1,7 @@
 """Pipelines and transactions whose rows have to come from the store."""
 
 import random
+import time
 
 from harness import varve
 from rig.resp import Failure
@@ -43,3 +44,52 @@ def test_a_lost_value_fails_only_its_own_read(start_cluster, connect, tmp_path):
     replies = connect(cluster.add_node()).pipeline(*(["GET", key] for key in keys))
     words = [reply.word if isinstance(reply, Failure) else reply for reply in replies]
     assert words == [b"x" * 75_000, b"value", "UNAVAILABLE", b"x" * 75_000, b"value"]
+
+
+def test_reads_of_every_kind_overlap_and_keep_their_order(start_cluster, connect):
+    """One by one, these would wait for the store for over ten minutes."""
+    cluster, draw = start_cluster(nodes=1), random.Random(1)
+    rows = {b"row/%04d" % number: draw.randbytes(3000) for number in range(3000)}
+    near = connect(cluster.nodes[0])
+    near.pipeline(*(["PUT", key, value] for key, value in rows.items()))
+    cluster.checkpoint()
+    now, keys = near("NOW"), list(rows)
+    commands = []
+    for key in draw.sample(keys, 1500):
+        forms = [
+            ["GET", key],
+            ["MGET", key, draw.choice(keys), "absent"],
+            ["GETAT", now - draw.randrange(2), key],
+            ["RANGE", now, "FROM", key, "LIMIT", 2],
+            ["HISTORY", key],
+            ["GETRANGE", key, -9, -3],
+            ["GETRANGE", key, "not", "numbers"],
+            ["STRLEN", key],
+        ]
+        commands.append(draw.choice(forms))
+    distant = connect(cluster.add_node(store_delay="500ms", cache_disk=0))
+    began = time.monotonic()
+    replies = distant.pipeline(*commands)
+    assert list(map(repr, replies)) == list(map(repr, near.pipeline(*commands)))
+    assert time.monotonic() - began < 100
+
+
+def test_uncached_reads_between_writes_see_just_the_writes_before_them(start_cluster, connect):
+    cluster, draw = start_cluster(nodes=1), random.Random(1)
+    rows = {b"row/%03d" % number: draw.randbytes(3000) for number in range(100)}
+    stored(cluster, rows)
+    commands, expected = [], []
+    for number in range(2000):
+        key, other = draw.sample(sorted(rows), 2)
+        if draw.random() < 0.2:
+            rows[key] = b"%d" % number * draw.choice([1, 1, 5000])
+            commands.append(["SET", key, rows[key]])
+            expected.append("OK")
+        elif draw.random() < 0.5:
+            commands.append(["GET", key])
+            expected.append(rows[key])
+        else:
+            commands.append(["MGET", key, other])
+            expected.append([rows[key], rows[other]])
+    distant = connect(cluster.add_node(store_delay="10ms", cache_disk=0, cache_memory="64KiB"))
+    assert distant.pipeline(*commands) == expected

@@ -33,10 +33,16 @@ Task<Result<Receipt>> SubmitOn(std::shared_ptr<Connection> connection, Command c
 }
 
 Task<std::string> GetOn(std::shared_ptr<Connection> connection, std::string key, When when) {
-  const Result<Entries> found =
-      co_await connection->Call([key, when](Session& session) { return session.Get(when, {key}); });
-  if (!found.ok()) co_return Outcome(found);
-  const Entry& entry = found->entries.at(0);
+  struct ReadOfKey : Read {
+    std::string key;
+  };
+  const auto read = std::make_shared<ReadOfKey>();
+  read->when = when;
+  read->keys = {read->key = std::move(key)};
+  if (const Status status = co_await connection->Begin(read); !status.ok()) {
+    co_return Outcome(status);
+  }
+  const Entry& entry = read->found.entries.at(0);
   co_return entry.present() ? std::string(entry.value.view()) : kAbsent;
 }
 

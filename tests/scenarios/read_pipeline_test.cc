@@ -1,0 +1,114 @@
+// A connection's reads are all under way at once, and still take effect in order (W5).
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::Each;
+
+class PipelinedReads : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 100; ++i) cluster_.Put(Shipment(i), Large(static_cast<char>('0' + i % 50)));
+    cluster_.Put("cold", Large('c'));
+    cluster_.Put("hot", "0");
+    cluster_.CatchUp();
+  }
+
+  StoreFilter Fetches(size_t limit = SIZE_MAX) {
+    return {StoreOp::kGet, "blobs/", node_.name(), limit};
+  }
+
+  TestCluster cluster_{{.settings = kShortRetention, .node = {.cache_bytes = 1}}};
+  TestNode& node_ = cluster_.follower();
+  TestClient client_ = node_.Connect();
+};
+
+TEST_F(PipelinedReads, FetchSideBySideWhateverTheirTimestamps) {
+  const Timestamp now = node_.Now();
+  const std::array<When, 4> whens = {When::Latest(), When::At(now), When::Recent(), When::Ago(0s)};
+  SimStore::Trap fetches(cluster_.store(), Fetches(), Fate::kHold);
+  std::vector<Pending<std::string>> reads;
+  reads.reserve(100);
+  for (int i = 0; i < 100; ++i) reads.push_back(client_.GetAsync(Shipment(i), whens.at(i % 4)));
+  cluster_.RunFor(1s);
+  EXPECT_EQ(fetches.caught().size(), 100);
+
+  fetches.Release();
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(reads[i].get(), Large(static_cast<char>('0' + i % 50)));
+}
+
+TEST_F(PipelinedReads, HaveTheirFullTimeFromTheirTurn) {
+  SimStore::Trap first_fetch(cluster_.store(), Fetches(1), Fate::kHold);
+  auto first = client_.GetAsync(Shipment(0));
+  WaitUntilCaught(cluster_, first_fetch);
+  SimStore::Trap second_fetch(cluster_.store(), Fetches(1), Fate::kHold);
+  auto second = client_.GetAsync("cold");
+  WaitUntilCaught(cluster_, second_fetch);
+  cluster_.RunFor(3s);
+  first_fetch.Release();
+  cluster_.RunFor(3s);
+  second_fetch.Release();
+
+  EXPECT_EQ(first.get(), Large('0'));
+  EXPECT_EQ(second.get(), Large('c'));
+}
+
+TEST_F(PipelinedReads, DoNotHoldUpOrSeeALaterWrite) {
+  SimStore::Trap fetch(cluster_.store(), Fetches(1), Fate::kHold);
+  auto read = client_.GetAsync("cold");
+  EXPECT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "cold", "later"))), "OK");
+  EXPECT_FALSE(read.ready());
+  fetch.Release();
+  EXPECT_EQ(read.get(), Large('c'));
+}
+
+// Its first read finds its table gone, and is tried again after the pickup.
+class PipelineOnAStrandedNode : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.Put("old", "first");
+    cluster_.Cycle();
+    const std::string table = cluster_.store().Names("tables/").front();
+    pickup_.emplace("pickup.loaded", node_.name());
+    for (int i = 0; cluster_.store().Read(table); ++i) {
+      ASSERT_LT(i, 100) << "compaction replaces the table";
+      cluster_.Put("old/" + std::to_string(i), "v");
+      cluster_.Put("hot", "first");
+      cluster_.Checkpoint();
+      cluster_.RunFor(200ms);
+    }
+  }
+
+  void ChangeBothAndPickUp() {
+    cluster_.WaitUntil([&] { return cluster_.times_reached("read.object_missing") > 0; }, "a miss");
+    ASSERT_TRUE(cluster_.leader()
+                    .Submit(Commit{{{OpKind::kPut, "old", Bytes(std::string("second"))},
+                                    {OpKind::kPut, "hot", Bytes(std::string("second"))}}})
+                    .ok());
+    cluster_.RunFor(500ms);
+    pickup_.reset();
+  }
+
+  TestCluster cluster_{{.node = {.tuning = {.retire_patience = 10ms}, .cache_bytes = 1}}};
+  TestNode& node_ = cluster_.follower();
+  TestClient client_ = node_.Connect();
+  std::optional<Pause> pickup_;
+};
+
+TEST_F(PipelineOnAStrandedNode, NeverReadsEarlierThanTheReadBefore) {
+  auto old = client_.GetAsync("old");
+  auto hot = client_.GetAsync("hot");
+  ChangeBothAndPickUp();
+  EXPECT_THAT((std::array{old.get(), hot.get()}), Each("second"));
+}
+
+TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
+  auto old = client_.GetAsync("old");
+  ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
+  ChangeBothAndPickUp();
+  EXPECT_EQ(old.get(), "first");
+}
+
+}  // namespace
+}  // namespace varve::sim
