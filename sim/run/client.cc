@@ -32,7 +32,8 @@ void PlanRead(const HistoryCall& call, Read& read) {
 }
 
 template <typename Answer>
-Task<Result<Answer>> Collect(Future<Status> finished, std::shared_ptr<Read> read, Operation& operation) {
+Task<Result<Answer>> Collect(Future<Status> finished, std::shared_ptr<Read> read,
+                             Operation& operation) {
   const Status status = co_await finished;
   operation.charged = read->charged;
   CO_RETURN_IF_ERROR(status);

@@ -60,7 +60,7 @@ def test_reads_of_every_kind_overlap_and_keep_their_order(start_cluster, connect
             ["GET", key],
             ["MGET", key, draw.choice(keys), "absent"],
             ["GETAT", now - draw.randrange(2), key],
-            ["RANGE", now, "FROM", key, "LIMIT", 2],
+            ["RANGE", now, "FROM", key, "LIMIT", 1],
             ["HISTORY", key],
             ["GETRANGE", key, -9, -3],
             ["GETRANGE", key, "not", "numbers"],

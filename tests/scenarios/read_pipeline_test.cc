@@ -25,8 +25,9 @@ class PipelinedReads : public testing::Test {
 };
 
 TEST_F(PipelinedReads, FetchSideBySideWhateverTheirTimestamps) {
+  cluster_.RunFor(2s);
   const Timestamp now = node_.Now();
-  const std::array<When, 4> whens = {When::Latest(), When::At(now), When::Recent(), When::Ago(0s)};
+  const std::array<When, 4> whens = {When::Latest(), When::At(now), When::Recent(), When::Ago(1s)};
   SimStore::Trap fetches(cluster_.store(), Fetches(), Fate::kHold);
   std::vector<Pending<std::string>> reads;
   reads.reserve(100);

@@ -48,8 +48,9 @@ void Request::Clear() {
     *this = {};
     return;
   }
-  spans_.clear();
-  shared_.clear();
+  // Unlike clear(), this keeps their memory.
+  spans_.resize(0);
+  shared_.resize(0);
   own_.clear();
   bytes_ = 0;
   skipped_ = false;
