@@ -334,20 +334,32 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
 void Excuses::AddQueues(const History& history, const Plan& plan) {
   std::map<std::string, std::map<WorldTime, int64_t>> own;
   std::map<WorldTime, int64_t> all;
-  for (const Operation& operation : history.operations) {
-    const auto bytes = static_cast<int64_t>(QueuedBytes(operation));
+  const auto queue = [&](const Operation& operation, WorldTime sent, size_t bytes, bool in_doubt) {
     const auto add = [&](std::map<WorldTime, int64_t>& changes, const std::vector<Excuse>& stops) {
       // Its client may not have waited for the node, nor the node for the leader. Only one that
       // runs can drop it.
-      const WorldTime left = operation.Is(ErrorCode::kUnknown)
-                                 ? After(operation.answered, kRequestTimeout + usual_time_,
-                                         During(operation.node, stops))
-                                 : operation.answered;
-      changes[operation.sent] += bytes;
-      changes[left] -= bytes;
+      const WorldTime left = in_doubt ? After(operation.answered, kRequestTimeout + usual_time_,
+                                              During(operation.node, stops))
+                                      : operation.answered;
+      changes[sent] += static_cast<int64_t>(bytes);
+      changes[left] -= static_cast<int64_t>(bytes);
     };
     add(own[operation.node], {kFrozen});
     add(all, {kFrozen, kLeaderUnfit});
+  };
+  // By connection, the last LATEST read since a write. The next write may have it placed.
+  std::map<size_t, const Operation*> unplaced;
+  for (const Operation& operation : history.operations) {
+    const Operation*& read = unplaced[operation.connection];
+    if (operation.when() == When::Latest() || operation.As<HistoryCall>() != nullptr) {
+      read = &operation;
+    }
+    if (!operation.writes()) continue;
+    queue(operation, operation.sent, QueuedBytes(operation), operation.Is(ErrorCode::kUnknown));
+    if (read != nullptr && read->answered >= operation.sent) {
+      queue(*read, operation.sent, Proposal{.command = Commit{}}.bytes(), !read->ok());
+    }
+    read = nullptr;
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     const std::string node = NodeName(i);
