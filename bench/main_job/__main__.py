@@ -18,6 +18,7 @@ STEPS: dict[str, Callable[[Runner], None]] = {
     "job": steps.job,
     "floor": steps.floor,
     "faults": steps.faults,
+    "stall": steps.stall,
     "hot-key": steps.hot_key,
     "connections": steps.connections,
     "curve": steps.curve,
@@ -41,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rows", type=int, default=40_000_000)
     parser.add_argument("--documents", type=int, default=100_000)
     parser.add_argument("--length", type=float, default=1, help="multiplies the lengths of runs")
-    parser.add_argument("--turns", type=int, default=3, help="for floor and gain")
+    parser.add_argument("--turns", type=int, default=3, help="of each step that compares")
     arguments = parser.parse_args()
     if "gain" in arguments.steps and not arguments.baseline:
         parser.error("gain needs --baseline")

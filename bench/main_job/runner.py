@@ -46,6 +46,9 @@ def describe(report: Report) -> str:
         parts.append(f"{report['stolen_cores']['mean']:.2f} cores stolen")
     if follower_us := report.get("follower_us_per_request"):
         parts.append(f"{follower_us:.1f} µs a request on a follower")
+    if catch_up := report.get("catch_up"):
+        seconds = catch_up["seconds"]
+        parts.append("never caught up" if seconds is None else f"caught up in {seconds:.1f} s")
     for kind, others in report.get("waits_on_other_nodes", {}).items():
         if kind in ("latest_reads", "past_reads", "writes", "documents"):
             parts.append(f"others' {kind} {wait(others['longest_ms'])} ({others['failed']} failed)")

@@ -11,6 +11,13 @@ from .runner import Runner, flags, ratios, wait
 SHORT_RUN_S = 32
 
 
+def beside_floor(runner: Runner, name: str, options: list[str]) -> None:
+    for turn in range(runner.arguments.turns):
+        least = runner.run_floor(f"{name}-floor-{turn}", options)
+        report = runner.run_on_store(f"{name}-{turn}", options)
+        print(f"  times the floor: {ratios(report, least)}", flush=True)
+
+
 def job(runner: Runner) -> None:
     """The peak, for five minutes."""
     report = runner.run_on_store("job", runner.load(length_s=300))
@@ -22,17 +29,19 @@ def job(runner: Runner) -> None:
 
 def floor(runner: Runner) -> None:
     """The floor and the peak in turn, for five minutes each, with Varve's ratios to the floor."""
-    load = runner.load(length_s=300)
-    for turn in range(runner.arguments.turns):
-        least = runner.run_floor(f"floor-{turn}", load)
-        report = runner.run_on_store(f"job-{turn}", load)
-        print(f"  times the floor: {ratios(report, least)}", flush=True)
+    beside_floor(runner, "job", runner.load(length_s=300))
 
 
 def faults(runner: Runner) -> None:
     """Each fault, at the peak."""
     for fault in ("kill-leader", "stepdown", "kill-follower", "pause-follower"):
         runner.run_on_store(fault, runner.load(length_s=10) + flags(fault=fault))
+
+
+def stall(runner: Runner) -> None:
+    """A follower stops for 2 s at the peak, on the floor and on Varve."""
+    options = runner.load(SHORT_RUN_S) + flags(fault="pause-follower", pause_length="2s")
+    beside_floor(runner, "stall", options)
 
 
 def hot_key(runner: Runner) -> None:

@@ -220,7 +220,8 @@ void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read
         .write_connections = scenario().connections / 8 / all_threads,
         .mix = {.loaded = loaded_,
                 .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
-                .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share}};
+                .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share},
+        .keeps_longest_reads = scenario().fault == Fault::kPauseFollower};
     jobs.emplace_back([this, &ledger, options] { return Drive(ledger, options); });
   }
 }

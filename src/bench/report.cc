@@ -118,6 +118,32 @@ void AddCosts(const Results& results, Json& summary) {
       {"send_delay_p99_ms", results.total.send_delay.PercentileMs(0.99)}};
 }
 
+// Normal is what the paused node gave before. One quiet tenth of a second may be chance, so it
+// takes a few in a row.
+void AddCatchUp(const Results& results, size_t node, Json& summary) {
+  constexpr int64_t kNormalTenths = 3;
+  const Scenario& scenario = results.scenario;
+  const Duration resumed = scenario.fault_at + scenario.pause_length;
+  std::vector<double> before;
+  std::map<Tenths, double> after;
+  for (const auto& [where, ms] : results.total.longest_read_ms) {
+    const Tenths due(where.second);
+    if (where.first == node && due + Tenths(1) < scenario.fault_at) before.push_back(ms);
+    if (where.first == node && due >= resumed) after[due] = ms;
+  }
+  std::ranges::sort(before);
+  const double usual_ms = before.empty() ? 0 : before[before.size() / 2];
+  const double normal_ms = std::max(Ms(kReadTailLimit), std::isinf(usual_ms) ? 0 : 2 * usual_ms);
+  Json& catch_up = summary["catch_up"] = {{"seconds", nullptr}, {"normal_ms", normal_ms}};
+  int64_t in_a_row = 0;
+  for (const auto& [due, ms] : after) {
+    in_a_row = ms > normal_ms ? 0 : 1 + (after.contains(due - Tenths(1)) ? in_a_row : 0);
+    if (in_a_row < kNormalTenths) continue;
+    catch_up["seconds"] = (due - Tenths(kNormalTenths - 1) - resumed) / 1.0s;
+    return;
+  }
+}
+
 // A flush and each step of compaction end in a pickup.
 void AddPickupSeconds(const Results& results, Json& summary) {
   std::vector<double> with;
@@ -341,6 +367,8 @@ Json Summarize(const Results& results) {
     if (*results.struck_node < others.nodes.size()) others.nodes[*results.struck_node] = {};
     summary["struck_node"] = NameOf(results, *results.struck_node);
     summary["waits_on_other_nodes"] = WaitsByKind(results, others);
+    if (results.scenario.fault == Fault::kPauseFollower)
+      AddCatchUp(results, *results.struck_node, summary);
   }
   AddCounts(results, summary);
   AddNodes(results, summary);

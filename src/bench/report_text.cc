@@ -88,6 +88,17 @@ std::string Seconds(const Json& summary) {
          Line("Stolen time", text);
 }
 
+std::string CatchUp(const Json& summary) {
+  if (!summary.contains("catch_up")) return "";
+  const Json& seconds = summary["catch_up"]["seconds"];
+  const std::string when = seconds.is_null()
+                               ? "not before the end"
+                               : fmt::format("{:.1f} s after the pause", Real(seconds));
+  return Line("Caught up", fmt::format("{}; normal is no read over {} on {}", when,
+                                       WithUnit(summary["catch_up"]["normal_ms"]),
+                                       Text(summary["struck_node"])));
+}
+
 std::string Scans(const Json& summary) {
   if (summary["scans"].empty()) return "";
   uint64_t finished = 0;
@@ -206,7 +217,8 @@ std::string Describe(const Json& summary) {
   if (summary.contains("struck_node")) {
     text += WaitsTable("Without " + Text(summary["struck_node"]), summary["waits_on_other_nodes"]);
   }
-  text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Seconds(summary) + Work(summary);
+  text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Seconds(summary) +
+          CatchUp(summary) + Work(summary);
   if (!IsFloor(summary)) {
     text += Upkeep(summary) + Line("Store work", StoreRequests(summary["store_requests"]));
   }

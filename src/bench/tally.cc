@@ -1,5 +1,7 @@
 #include "bench/tally.h"
 
+#include <algorithm>
+
 namespace varve::bench {
 
 Histogram& Tally::WaitsAt(size_t node, Kind kind) {
@@ -31,6 +33,11 @@ void Tally::NoteFailure(const Error& error) {
   if (of_word.count++ == 0) of_word.example = error.message;
 }
 
+void Tally::NoteRead(size_t node, Tenths due, double wait_ms) {
+  double& longest = longest_read_ms[{node, due.count()}];
+  longest = std::max(longest, wait_ms);
+}
+
 void Tally::Merge(const Tally& other) {
   for (size_t node = 0; node < other.nodes.size(); ++node) {
     for (const Kind kind : kAllKinds) {
@@ -43,6 +50,8 @@ void Tally::Merge(const Tally& other) {
   scan_rows += other.scan_rows;
   document_bytes_read += other.document_bytes_read;
   document_bytes_written += other.document_bytes_written;
+  for (const auto& [where, ms] : other.longest_read_ms)
+    NoteRead(where.first, Tenths(where.second), ms);
   for (const auto& [word, theirs] : other.failures) {
     Failures& ours = failures[word];
     if (ours.count == 0) ours.example = theirs.example;

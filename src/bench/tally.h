@@ -21,6 +21,8 @@ inline constexpr Kinds kDocuments = {Kind::kDocumentRead, Kind::kDocumentWrite};
 inline constexpr Kinds kAllKinds = {Kind::kLatestRead, Kind::kPastRead, Kind::kWrite,
                                     Kind::kDocumentRead, Kind::kDocumentWrite};
 
+using Tenths = std::chrono::duration<int64_t, std::deci>;
+
 struct Tally {
   struct Failures {
     uint64_t count = 0;
@@ -33,6 +35,7 @@ struct Tally {
   uint64_t failed() const;
 
   void NoteFailure(const Error& error);
+  void NoteRead(size_t node, Tenths due, double wait_ms);
   void Merge(const Tally& other);
 
   std::vector<std::array<Histogram, kAllKinds.size()>> nodes;
@@ -43,6 +46,9 @@ struct Tally {
   uint64_t document_bytes_read = 0;
   uint64_t document_bytes_written = 0;
   std::map<std::string, Failures> failures;  // By error word.
+  // By node, and by the tenth of a second in which the reads were due. Kept only if a node is
+  // paused.
+  std::map<std::pair<size_t, int64_t>, double> longest_read_ms;
 };
 
 // By the second in which the requests were due. The warm-up's are negative.
@@ -70,6 +76,8 @@ struct Schedule {
   int64_t SecondOf(Instant when) const {
     return std::chrono::floor<std::chrono::seconds>(when - measured_from).count();
   }
+
+  Tenths TenthOf(Instant when) const { return std::chrono::floor<Tenths>(when - measured_from); }
 
   Instant start;
   Instant measured_from;

@@ -1,6 +1,7 @@
 #include "bench/traffic.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/async.h"
 #include "base/prefetch.h"
@@ -36,6 +37,7 @@ Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, T
       box_(box),
       nodes_(options.nodes),
       serving_(target.Serving()),
+      keeps_longest_reads_(options.keeps_longest_reads),
       mix_(ledger, options.mix, Executor::Current().Random()),
       avoided_(target.addresses.size()) {
   const uint64_t past_connections = (options.read_connections + 3) / 4;
@@ -160,8 +162,13 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
   --unanswered_;
   Tally& tally = tallies_[schedule_.SecondOf(sent.due)];
   Histogram& waits = tally.WaitsAt(sent.node, sent.kind);
+  const Duration wait = Elapsed(sent.due, Now());
+  if (keeps_longest_reads_ && std::ranges::count(kReads, sent.kind) > 0) {
+    tally.NoteRead(sent.node, schedule_.TenthOf(sent.due),
+                   reply.ok() ? wait / 1.0ms : std::numeric_limits<double>::infinity());
+  }
   if (reply.ok() || reply.Is(ErrorCode::kConflict)) {
-    waits.Add(Elapsed(sent.due, Now()));
+    waits.Add(wait);
     return tally;
   }
   waits.AddFailure();

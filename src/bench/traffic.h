@@ -20,6 +20,7 @@ class Traffic {
     uint64_t read_connections = 1;
     uint64_t write_connections = 1;
     Mix::Options mix;
+    bool keeps_longest_reads = false;
   };
 
   Traffic(Ledger& ledger, const Target& target, const Options& options, TallyBox& box);
@@ -66,6 +67,7 @@ class Traffic {
   TallyBox& box_;
   const std::vector<size_t> nodes_;
   const std::vector<size_t> serving_;
+  const bool keeps_longest_reads_;
   Mix mix_;
   Schedule schedule_;
   Tallies tallies_;

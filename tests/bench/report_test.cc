@@ -106,6 +106,23 @@ TEST_F(Verdict, CostOfARequestLeavesOutTheLeaderAndStolenTimeChangesNothing) {
                         "follower_us=20.0 node_cores=0.04 "));
 }
 
+TEST_F(Verdict, PausedNodeHasCaughtUpOnceItsReadsStayNormal) {
+  results_.scenario.fault = Fault::kPauseFollower;
+  results_.scenario.fault_at = 1s;
+  results_.scenario.pause_length = 2s;
+  results_.struck_node = 1;
+  const auto waited = [&](int64_t tenth, std::initializer_list<double> longest) {
+    for (const double ms : longest) results_.total.NoteRead(1, Tenths(tenth++), ms);
+    return Summarize(results_)["catch_up"]["seconds"];
+  };
+  for (int tenth = 0; tenth < 50; ++tenth) results_.total.NoteRead(0, Tenths(tenth), 1);
+  EXPECT_EQ(waited(0, {7, 8, 90}), nullptr);
+  EXPECT_EQ(waited(30, {900, 16, 16, 17, 2}), nullptr);
+  EXPECT_THAT(Describe(Summarize(results_)), HasSubstr("not before the end"));
+  EXPECT_EQ(waited(36, {2, 16}), nullptr) << "no read was due in tenth 35";
+  EXPECT_EQ(waited(38, {2, 500}), 0.6);
+}
+
 TEST_F(Verdict, FloorNeedsNoPickupsAndSaysWhatItIs) {
   results_.scenario.floor = true;
   for (NodeRecord& node : results_.nodes) node.rises.clear();

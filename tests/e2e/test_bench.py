@@ -138,6 +138,7 @@ def test_no_answer_is_wrong_through_a_fault(tmp_path, fault):
         assert summary["leader_changes"] > 0
     else:
         assert struck["longest_wait_ms"] > 1000
+        assert summary["catch_up"]["normal_ms"] >= 10
         assert any(
             s["node"] == struck["name"] and s["longest_ms"] > 1000 for s in summary["stalls"]
         )
