@@ -20,6 +20,7 @@ STEPS: dict[str, Callable[[Runner], None]] = {
     "faults": steps.faults,
     "stall": steps.stall,
     "hot-key": steps.hot_key,
+    "uneven": steps.uneven,
     "connections": steps.connections,
     "curve": steps.curve,
     "gain": steps.gain,

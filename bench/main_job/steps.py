@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from .plot import draw
-from .runner import Runner, flags, ratios, wait
+from .runner import PEAK_NODES, Runner, flags, ratios, wait
 
 # Longer than the checkpoint interval, so that every run has a pickup.
 SHORT_RUN_S = 32
@@ -47,6 +47,16 @@ def stall(runner: Runner) -> None:
 def hot_key(runner: Runner) -> None:
     """The peak, with 30% of requests for one key."""
     runner.run_on_store("hot-key", runner.load(SHORT_RUN_S) + flags(hot_key_share=0.3))
+
+
+def uneven(runner: Runner) -> None:
+    """Bursts, a busy node, and reads on the connections of writes and documents, with the floor."""
+    peak, half = runner.load(SHORT_RUN_S), runner.load(SHORT_RUN_S, rate=0.5)
+    beside_floor(runner, "bursts", half + flags(burst=3))
+    beside_floor(runner, "busy-node", peak + flags(busy_node_weight=2))
+    beside_floor(runner, "shared", [*peak, "--shared-connections"])
+    few = runner.load(SHORT_RUN_S, connections=PEAK_NODES) + flags(threads=runner.arguments.nodes)
+    beside_floor(runner, "one-connection", [*few, "--shared-connections"])
 
 
 def connections(runner: Runner) -> None:

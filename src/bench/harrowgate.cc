@@ -23,7 +23,7 @@ constexpr Duration kTimeToConnect = 500ms;
 constexpr Duration kOldestRead = 50s;
 
 size_t ThreadsFor(const Scenario& scenario, double share, double per_thread) {
-  const double per_s = (scenario.reads_per_s + scenario.writes_per_s) * share;
+  const double per_s = (scenario.reads_per_s + scenario.writes_per_s) * scenario.burst * share;
   return std::ceil(per_s / static_cast<double>(scenario.share.count) / per_thread);
 }
 
@@ -103,9 +103,11 @@ class Run {
  private:
   const Scenario& scenario() const { return results_.scenario; }
   Task<Status> PrepareFloor();
-  void AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
+  // One thread's part, if this many share the ledger's dataset.
+  Traffic::Load LoadOfThread(Ledger& ledger, size_t threads) const;
+  void AddTraffic(std::initializer_list<Ledger*> ledgers, size_t threads,
                   std::vector<Crew::Job>& jobs);
-  Task<Status> Drive(Ledger& ledger, Traffic::Options options);
+  Task<Status> Drive(std::vector<size_t> nodes, std::vector<Traffic::Load> loads);
   Task<Status> Dispatch(size_t turn, std::vector<ScanRecord>& records);
   Task<> StrikeLater(const Monitor& monitor);
   Task<> ShowEachSecond(const Monitor& monitor);
@@ -176,10 +178,12 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
   schedule_.end = schedule_.measured_from + scenario().length;
   results_.timed_from = Executor::Current().WallTime() + kTimeToConnect + scenario().warm_up;
   std::vector<Crew::Job> jobs;
-  const double share = scenario().document_share;
-  const uint64_t connections = scenario().connections;
-  AddTraffic(rows_, 1 - share, row_threads_, connections, jobs);
-  AddTraffic(documents_, share, document_threads_, share < 1 ? connections / 8 : connections, jobs);
+  if (scenario().shared_connections && row_threads_ > 0) {
+    AddTraffic({&rows_, &documents_}, row_threads_, jobs);
+  } else {
+    AddTraffic({&rows_}, row_threads_, jobs);
+    AddTraffic({&documents_}, document_threads_, jobs);
+  }
   for (uint64_t scan = 0; scan < scenario().share.Of(scenario().scans); ++scan) {
     jobs.emplace_back([this, scan, &records = scans_.emplace_back()] {
       return Dispatch(1 + scenario().share.Key(scan), records);
@@ -200,34 +204,42 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
   Collect();
 }
 
+Traffic::Load Run::LoadOfThread(Ledger& ledger, size_t threads) const {
+  const bool documents = ledger.dataset().documents();
+  const double share = documents ? scenario().document_share : 1 - scenario().document_share;
+  const uint64_t connections = scenario().connections;
+  const uint64_t all_threads = threads * scenario().share.count;
+  return {
+      .ledger = &ledger,
+      .reads_per_s = scenario().reads_per_s * share / static_cast<double>(all_threads),
+      .writes_per_s = scenario().writes_per_s * share / static_cast<double>(all_threads),
+      .read_connections = (documents && share < 1 ? connections / 8 : connections) / all_threads,
+      .write_connections = connections / 8 / all_threads,
+      .mix = {.loaded = loaded_,
+              .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
+              .hot_key_share = documents ? 0 : scenario().hot_key_share}};
+}
+
 // Each thread keeps to as few nodes as it can, so that a node gets its requests in bunches, and the
 // sockets at both ends of a connection stay in few processors' caches.
-void Run::AddTraffic(Ledger& ledger, double share, size_t threads, uint64_t read_connections,
+void Run::AddTraffic(std::initializer_list<Ledger*> ledgers, size_t threads,
                      std::vector<Crew::Job>& jobs) {
-  const std::vector<size_t> nodes = target_.Serving();
-  const uint64_t all_threads = threads * scenario().share.count;
+  std::vector<size_t> nodes = target_.Serving();
+  nodes.resize(nodes.size() + scenario().busy_node_weight - 1, size_t{nodes.back()});
   const size_t parts = std::lcm(threads, nodes.size());
   for (size_t thread = 0; thread < threads; ++thread) {
     std::vector<size_t> own(parts / threads);
     for (size_t i = 0; i < own.size(); ++i) {
       own[i] = nodes[((thread * own.size()) + i) * nodes.size() / parts];
     }
-    const Traffic::Options options{
-        .nodes = own,
-        .reads_per_s = scenario().reads_per_s * share / static_cast<double>(all_threads),
-        .writes_per_s = scenario().writes_per_s * share / static_cast<double>(all_threads),
-        .read_connections = read_connections / all_threads,
-        .write_connections = scenario().connections / 8 / all_threads,
-        .mix = {.loaded = loaded_,
-                .oldest_read = std::min(kOldestRead, results_.retention * 5 / 6),
-                .hot_key_share = ledger.dataset().documents() ? 0 : scenario().hot_key_share},
-        .keeps_longest_reads = scenario().fault == Fault::kPauseFollower};
-    jobs.emplace_back([this, &ledger, options] { return Drive(ledger, options); });
+    std::vector<Traffic::Load> loads;
+    for (Ledger* ledger : ledgers) loads.push_back(LoadOfThread(*ledger, threads));
+    jobs.emplace_back([this, own, loads] { return Drive(own, loads); });
   }
 }
 
-Task<Status> Run::Drive(Ledger& ledger, Traffic::Options options) {
-  Traffic traffic(ledger, target_, options, box_);
+Task<Status> Run::Drive(std::vector<size_t> nodes, std::vector<Traffic::Load> loads) {
+  Traffic traffic(scenario(), target_, std::move(nodes), loads, box_);
   co_await traffic.Run(schedule_);
   co_return kOk;
 }

@@ -21,6 +21,7 @@ class Mix {
 
   Mix(Ledger& ledger, Options options, uint64_t seed);
 
+  Ledger& ledger() const { return ledger_; }
   void MoveTo(Timestamp wall_time) { ranking_.MoveTo(wall_time); }
 
   // Of any driver's keys.

@@ -245,6 +245,10 @@ Json ScenarioOf(const Results& results) {
           {"checkpoint_interval", FormatDuration(results.checkpoint_interval)},
           {"lease", FormatDuration(results.lease)},
           {"avoid_leader", scenario.avoid_leader},
+          {"hot_key_share", scenario.hot_key_share},
+          {"burst", scenario.burst},
+          {"busy_node_weight", scenario.busy_node_weight},
+          {"shared_connections", scenario.shared_connections},
           {"driver", scenario.share.index},
           {"drivers", scenario.share.count}};
 }

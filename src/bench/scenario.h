@@ -34,6 +34,11 @@ struct Scenario {
   uint64_t connections = 2'000;  // That read rows. Writes and documents have others.
   bool avoid_leader = false;     // Whichever node leads at the start.
 
+  // Uneven loads, with the same mean rates.
+  double burst = 1;                 // The rate in the first tenth of each second, over the mean.
+  uint64_t busy_node_weight = 1;    // The last serving node takes as much as this many others.
+  bool shared_connections = false;  // Writes and documents go over the reading connections.
+
   uint64_t scans = 2;
   uint64_t scan_rows = 10'000'000;
   Duration scan_length = 90s;

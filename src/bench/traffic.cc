@@ -1,6 +1,7 @@
 #include "bench/traffic.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/async.h"
@@ -28,48 +29,63 @@ void Send(client::Connection& connection, std::span<const std::string_view> word
 
 }  // namespace
 
-Instant Traffic::Lane::due() const {
-  return start + std::chrono::duration_cast<Instant::duration>(interval * sent);
+std::chrono::duration<double> InBursts(std::chrono::duration<double> even, double burst) {
+  constexpr double kLength = 0.1;
+  const auto second = std::chrono::floor<std::chrono::seconds>(even);
+  const double done = (even - second).count();  // Of this second's requests.
+  const double in_burst = burst * kLength;
+  if (done < in_burst) return second + (1s * done / burst);
+  return second + (1s * std::lerp(kLength, 1.0, (done - in_burst) / (1 - in_burst)));
 }
 
-Traffic::Traffic(Ledger& ledger, const Target& target, const Options& options, TallyBox& box)
-    : ledger_(ledger),
+Traffic::Traffic(const Scenario& scenario, const Target& target, std::vector<size_t> nodes,
+                 std::span<const Load> loads, TallyBox& box)
+    : scenario_(scenario),
       box_(box),
-      nodes_(options.nodes),
+      nodes_(std::move(nodes)),
       serving_(target.Serving()),
-      keeps_longest_reads_(options.keeps_longest_reads),
-      mix_(ledger, options.mix, Executor::Current().Random()),
       avoided_(target.addresses.size()) {
-  const uint64_t past_connections = (options.read_connections + 3) / 4;
-  Open(Kind::kLatestRead, options.reads_per_s * 0.75, options.read_connections - past_connections,
-       target);
-  Open(Kind::kPastRead, options.reads_per_s * 0.25, past_connections, target);
-  Open(Kind::kWrite, options.writes_per_s, options.write_connections, target);
+  if (scenario.shared_connections) OpenPool(loads.front().read_connections, target);
+  for (const Load& load : loads) {
+    Mix& mix = mixes_.emplace_back(*load.ledger, load.mix, Executor::Current().Random());
+    const auto add_lane = [&](Kind kind, double per_s, uint64_t connections) {
+      if (per_s <= 0) return;
+      if (!scenario.shared_connections) OpenPool(connections, target);
+      lanes_.push_back({.mix = &mix, .pool = &pools_.back(), .kind = kind, .interval = 1s / per_s});
+    };
+    const uint64_t past_connections = (load.read_connections + 3) / 4;
+    add_lane(Kind::kLatestRead, load.reads_per_s * 0.75, load.read_connections - past_connections);
+    add_lane(Kind::kPastRead, load.reads_per_s * 0.25, past_connections);
+    add_lane(Kind::kWrite, load.writes_per_s, load.write_connections);
+  }
 }
 
-void Traffic::Open(Kind kind, double per_s, uint64_t connections, const Target& target) {
-  if (per_s <= 0) return;
-  Lane& lane = lanes_.emplace_back();
-  lane.kind = kind;
-  lane.interval = std::chrono::duration<double>(1 / per_s);
+void Traffic::OpenPool(uint64_t connections, const Target& target) {
+  Pool& pool = pools_.emplace_back();
   // Each node gets as many, so that each gets the same load.
-  while (lane.connections.size() < std::max<uint64_t>(connections, 1)) {
+  while (pool.connections.size() < std::max<uint64_t>(connections, 1)) {
     for (const size_t node : nodes_) {
-      auto& connection = lane.connections.emplace_back(target.addresses[node], target.credentials);
+      auto& connection = pool.connections.emplace_back(target.addresses[node], target.credentials);
       std::ignore = connection.Call({"PING"});
     }
   }
-  while (lane.spares.size() < lane.connections.size()) {
+  while (pool.spares.size() < pool.connections.size()) {
     for (const size_t node : serving_) {
-      lane.spares.emplace_back(target.addresses[node], target.credentials);
+      pool.spares.emplace_back(target.addresses[node], target.credentials);
     }
   }
-  lane.turn = Executor::Current().Random() % lane.connections.size();
+  pool.turn = Executor::Current().Random() % pool.connections.size();
+}
+
+Instant Traffic::Due(const Lane& lane) const {
+  const auto even = (lane.start - schedule_.start) + (lane.interval * lane.sent);
+  return schedule_.start +
+         std::chrono::duration_cast<Instant::duration>(InBursts(even, scenario_.burst));
 }
 
 Instant Traffic::NextDue() const {
   Instant due = schedule_.end;
-  for (const Lane& lane : lanes_) due = std::min(due, lane.due());
+  for (const Lane& lane : lanes_) due = std::min(due, Due(lane));
   return due;
 }
 
@@ -88,7 +104,7 @@ Task<> Traffic::Run(Schedule schedule) {
       box_.Put(std::exchange(tallies_, {}));
       hand_over = schedule.measured_from + ((schedule.SecondOf(Now()) + 1) * 1s);
     }
-    mix_.MoveTo(Executor::Current().WallTime());
+    for (Mix& mix : mixes_) mix.MoveTo(Executor::Current().WallTime());
     for (Lane& lane : lanes_) SendDue(lane);
     if (Now() > schedule.end + 1s) break;  // The send delays will make the run void.
   }
@@ -99,62 +115,63 @@ Task<> Traffic::Run(Schedule schedule) {
 void Traffic::SendDue(Lane& lane) {
   const Instant now = Now();
   for (int sends = 0; sends < kSendsPerTurn; ++sends, ++lane.sent) {
-    const Instant due = lane.due();
+    const Instant due = Due(lane);
     if (due > now || due >= schedule_.end) return;
     tallies_[schedule_.SecondOf(due)].send_delay.Add(Elapsed(due, now));
-    SendNext(lane);
+    SendNext(lane, due);
   }
 }
 
-void Traffic::SendNext(Lane& lane) {
+void Traffic::SendNext(Lane& lane, Instant due) {
+  Pool& pool = *lane.pool;
   ++unanswered_;
-  Sent sent{.due = lane.due(), .node = nodes_[++lane.turn % nodes_.size()], .kind = lane.kind};
-  client::Connection* connection = &lane.connections[lane.turn % lane.connections.size()];
+  Sent sent{.due = due, .node = nodes_[++pool.turn % nodes_.size()], .kind = lane.kind};
+  client::Connection* connection = &pool.connections[pool.turn % pool.connections.size()];
   // A connection has left the cache by the time that its turn comes again.
-  lane.connections[(lane.turn + 1) % lane.connections.size()].Prefetch();
-  Prefetch(&lane.connections[(lane.turn + 2) % lane.connections.size()], sizeof(*connection));
+  pool.connections[(pool.turn + 1) % pool.connections.size()].Prefetch();
+  Prefetch(&pool.connections[(pool.turn + 2) % pool.connections.size()], sizeof(*connection));
   for (size_t tried = 0; tried < serving_.size() && avoided_[sent.node]; ++tried) {
-    sent.node = serving_[++lane.spare_turn % serving_.size()];
-    connection = &lane.spares[lane.spare_turn % lane.spares.size()];
+    sent.node = serving_[++pool.spare_turn % serving_.size()];
+    connection = &pool.spares[pool.spare_turn % pool.spares.size()];
   }
   if (lane.kind == Kind::kWrite) {
-    SendWrite(*connection, sent);
+    SendWrite(*lane.mix, *connection, sent);
   } else {
-    SendRead(*connection, sent);
+    SendRead(*lane.mix, *connection, sent);
   }
 }
 
-void Traffic::SendRead(client::Connection& connection, Sent sent) {
-  const Read read = sent.kind == Kind::kPastRead ? mix_.NextPastRead() : mix_.NextLatestRead();
-  if (ledger_.dataset().documents()) sent.kind = Kind::kDocumentRead;
+void Traffic::SendRead(Mix& mix, client::Connection& connection, Sent sent) {
+  const Read read = sent.kind == Kind::kPastRead ? mix.NextPastRead() : mix.NextLatestRead();
+  if (mix.ledger().dataset().documents()) sent.kind = Kind::kDocumentRead;
   const fmt::format_int at(read.at.value_or(Timestamp{}).value);
-  const std::string key = ledger_.dataset().Key(read.key);
+  const std::string key = mix.ledger().dataset().Key(read.key);
   const std::array<std::string_view, 3> words{
       "GETAT", read.at ? std::string_view(at.data(), at.size()) : "LATEST", key};
-  Send(connection, words, [this, sent, read](const Result<std::string_view>& reply) {
+  Send(connection, words, [this, &mix, sent, read](const Result<std::string_view>& reply) {
     Tally& tally = Record(sent, reply);
     if (!reply.ok()) return;
     if (sent.kind == Kind::kDocumentRead) tally.document_bytes_read += reply->size();
-    CheckRead(ledger_, read, *reply);
+    CheckRead(mix.ledger(), read, *reply);
   });
 }
 
-void Traffic::SendWrite(client::Connection& connection, Sent sent) {
-  if (ledger_.dataset().documents()) sent.kind = Kind::kDocumentWrite;
-  Write write = mix_.NextWrite();
-  const client::Request request = BeginWrite(ledger_, write);
+void Traffic::SendWrite(Mix& mix, client::Connection& connection, Sent sent) {
+  if (mix.ledger().dataset().documents()) sent.kind = Kind::kDocumentWrite;
+  Write write = mix.NextWrite();
+  const client::Request request = BeginWrite(mix.ledger(), write);
   const absl::InlinedVector<std::string_view, 8> words(request.begin(), request.end());
   uint64_t bytes = 0;
   for (const std::string_view word : words) bytes += word.size();
   Send(connection, words,
-       [this, sent, bytes, write = std::move(write)](const Result<std::string_view>& reply) {
+       [this, &mix, sent, bytes, write = std::move(write)](const Result<std::string_view>& reply) {
          Tally& tally = Record(sent, reply);
-         CheckWrite(ledger_, write, reply);
+         CheckWrite(mix.ledger(), write, reply);
          if (reply.Is(ErrorCode::kConflict)) ++tally.conflicts;
          if (!reply.ok()) return;
          ++tally.commits;
          if (sent.kind == Kind::kDocumentWrite) tally.document_bytes_written += bytes;
-         mix_.NoteCommitted(write);
+         mix.NoteCommitted(write);
        });
 }
 
@@ -163,7 +180,7 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
   Tally& tally = tallies_[schedule_.SecondOf(sent.due)];
   Histogram& waits = tally.WaitsAt(sent.node, sent.kind);
   const Duration wait = Elapsed(sent.due, Now());
-  if (keeps_longest_reads_ && std::ranges::count(kReads, sent.kind) > 0) {
+  if (scenario_.fault == Fault::kPauseFollower && std::ranges::count(kReads, sent.kind) > 0) {
     tally.NoteRead(sent.node, schedule_.TenthOf(sent.due),
                    reply.ok() ? wait / 1.0ms : std::numeric_limits<double>::infinity());
   }
@@ -183,7 +200,7 @@ Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) 
 Task<> Traffic::Avoid(size_t node) {
   avoided_[node] = true;
   client::Connection& watcher =
-      lanes_.back().spares[std::ranges::find(serving_, node) - serving_.begin()];
+      pools_.back().spares[std::ranges::find(serving_, node) - serving_.begin()];
   while (!(co_await watcher.Call({"PING"})).ok()) co_await Sleep(200ms);
   avoided_[node] = false;
 }

@@ -143,8 +143,6 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--rate", options.rate_factor, 1e-4, 20, "Multiplies both of those");
   AddNumber(group, "--document-share", scenario.document_share, 0, 1,
             "The part of them that is for documents");
-  AddNumber(group, "--hot-key-share", scenario.hot_key_share, 0, 1,
-            "The part of them that is for one shipment");
   AddNumber(group, "--connections", scenario.connections, 1, 1e6, "Reading connections");
   group.add_flag("--avoid-leader", scenario.avoid_leader,
                  "Send all of it to the nodes that do not lead at the start");
@@ -158,6 +156,17 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
       ->type_name("N");
   AddNumber(group, "--threads", scenario.threads, 1, 256, "The generator's threads for rows")
       ->default_str("by the rate");
+}
+
+void AddUnevenOptions(CLI::App& group, Scenario& scenario) {
+  AddNumber(group, "--hot-key-share", scenario.hot_key_share, 0, 1,
+            "The part of reads and writes that is for one shipment");
+  AddNumber(group, "--burst", scenario.burst, 1, 10,
+            "The rate in the first tenth of each second, as a multiple of the mean");
+  AddNumber(group, "--busy-node-weight", scenario.busy_node_weight, 1, 64,
+            "The last node takes as much of the load as this many others");
+  group.add_flag("--shared-connections", scenario.shared_connections,
+                 "Send writes and documents over the reading connections too");
 }
 
 void AddFaultOptions(CLI::App& group, Scenario& scenario) {
@@ -268,6 +277,7 @@ Action DefineBench(CLI::App& command) {
       ->check(CLI::Validator(CLI::ExistingFile).description(""))
       ->type_name("FILE");
   AddLoadOptions(*command.add_option_group("The load"), *options);
+  AddUnevenOptions(*command.add_option_group("An uneven load"), options->scenario);
   AddFaultOptions(*command.add_option_group("A fault part way"), options->scenario);
   AddRigOptions(*command.add_option_group(kOwnCluster), options->rig);
   AddRunningClusterOptions(*command.add_option_group("A running cluster"), *options);

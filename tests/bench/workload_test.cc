@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/mix.h"
+#include "bench/traffic.h"
 
 namespace varve::bench {
 namespace {
@@ -119,6 +120,21 @@ TEST_F(MixTest, WritesThatDoNotRaceAllCommitInTheStatedProportions) {
       {"UPDATE", 60}, {"PUT", 15}, {"INSERT", 10}, {"DELETE", 10}, {"COMMIT", 5}};
   for (const auto& [command, percent] : percents) {
     EXPECT_NEAR(commands[command], percent * 1000, 500) << command;
+  }
+}
+
+TEST(Bursts, KeepEachSecondsRequestsAndTheirOrder) {
+  for (const double burst : {1.0, 3.0, 10.0}) {
+    std::map<int64_t, int> by_tenth;
+    auto last = 0.0s;
+    for (int request = 0; request < 1800; ++request) {
+      const auto due = InBursts(1s * (request + 0.5) / 900, burst);
+      ASSERT_GT(due, std::exchange(last, due));
+      ++by_tenth[std::chrono::floor<Tenths>(due).count()];
+    }
+    for (int tenth = 0; tenth < 20; ++tenth) {
+      EXPECT_EQ(by_tenth[tenth], tenth % 10 == 0 ? 90 * burst : 100 - (10 * burst)) << tenth;
+    }
   }
 }
 

@@ -188,6 +188,25 @@ def test_a_fast_scan_is_read_in_strands_that_miss_no_key(cluster):
     assert {scan["rows"] for scan in summary["scans"] if scan["finished"]} == {4999}
 
 
+def test_an_uneven_load_keeps_the_rates_and_can_share_a_few_connections(cluster):
+    uneven = {"burst": 4, "busy_node_weight": 4, "shared_connections": True, "connections": 6}
+    command = [BINARY, *arguments(node=cluster.nodes[0].address, scans=0, **uneven)]
+
+    def connections():
+        return [node.info()["connected_clients"] for node in cluster.nodes]
+
+    idle = connections()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as run:
+        next(line for line in run.stderr if line.startswith(b"warm-up"))
+        opened = sorted(now - before for now, before in zip(connections(), idle, strict=True))
+        summary = json.loads(run.communicate(timeout=5 * PATIENCE)[0])
+    assert opened == [2, 2, 5]  # One on each node is for INFO.
+    assert summary["wrong_answers"] == 0
+    assert summary["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
+    assert summary["waits"]["writes"]["per_s"] == pytest.approx(198, abs=2)
+    assert summary["waits"]["documents"]["per_s"] == pytest.approx(12, abs=1)
+
+
 def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
     shared = {"node": cluster.nodes[0].address, "seed": 7, "length": "2s"}
     refused = varve(*arguments(rerun=1, **shared), check=False)
