@@ -16,7 +16,7 @@ Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
   size_t turn_bytes = 0;
   for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
     if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
-    if (cursor.done() || (rewrite.last_key && cursor.row().key > *rewrite.last_key)) break;
+    if (cursor.done()) break;
     const RowView& row = cursor.row();
     CO_RETURN_IF_ERROR(Pass(row, rewrite, writer));
     turn_bytes += kRowCostBytes + row.key.size() + row.payload.size();

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <string>
 #include <vector>
 
 #include "base/counter.h"
@@ -18,8 +16,6 @@ struct Rewrite {
   Space space = Space::kRows;
   std::unique_ptr<RowCursor> rows;
   RowFilter filter;
-  // Rows of later keys are left unread.
-  std::optional<std::string> last_key;
   // If set, is shown each row that is read, and may fail the job.
   std::function<Status(const RowView&)> on_read;
 };

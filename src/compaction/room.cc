@@ -74,7 +74,9 @@ uint64_t StepBytes(const Extent& extent, const StorageTuning& tuning) {
 double GarbageBytes(const Tree& tree, const ClusterState& state) {
   double bytes = 0;
   for (const Run& run : tree.row_runs) {
-    for (const TableInfo& table : run.tables) bytes += DeadBytes(table, state.horizon);
+    for (const TableInfo& table : run.tables) {
+      bytes += DeadShare(table, state.horizon) * static_cast<double>(table.size + table.blob_bytes);
+    }
   }
   for (const Run& run : tree.token_runs) {
     for (const TableInfo& table : run.tables) {

@@ -45,7 +45,7 @@ std::vector<RowSample> RowSampler::Take(const TableInfo& table) {
   return samples;
 }
 
-double DeadBytes(const TableInfo& table, Timestamp horizon) {
+double DeadShare(const TableInfo& table, Timestamp horizon) {
   double all = 0;
   double dead = 0;
   for (const RowSample& sample : table.samples) {
@@ -53,7 +53,7 @@ double DeadBytes(const TableInfo& table, Timestamp horizon) {
     all += weight;
     if (sample.dead_ts != Timestamp{} && sample.dead_ts <= horizon) dead += weight;
   }
-  return dead == 0 ? 0 : static_cast<double>(table.size + table.blob_bytes) * dead / all;
+  return dead == 0 ? 0 : dead / all;
 }
 
 }  // namespace varve

@@ -31,8 +31,8 @@ class RowSampler {
   std::vector<Candidate> highest_;  // A heap, with the lowest of them first.
 };
 
-// An estimate of the stored bytes, in the table and in blobs, of the table's rows that no read at
-// or above `horizon` needs.
-double DeadBytes(const TableInfo& table, Timestamp horizon);
+// An estimate of how much of the table, and of the values that it points to, no read at or above
+// `horizon` needs.
+double DeadShare(const TableInfo& table, Timestamp horizon);
 
 }  // namespace varve

@@ -4,8 +4,6 @@
 #include <span>
 
 #include "base/hooks.h"
-#include "compaction/blob_plan.h"
-#include "compaction/row_sampler.h"
 #include "compaction/stack.h"
 
 namespace varve {
@@ -13,11 +11,6 @@ namespace {
 
 // A merge's growth is its size over that of its largest run. This much is always worth its cost.
 constexpr double kGoodGrowth = 3.5;
-// A purge waits until the store is this wasteful, counting the dead values in blobs. It rewrites
-// the tables, so the dead rows that it drops must also come to this share of those.
-constexpr double kWastedShare = 0.2;
-// Beside large values the tables are tiny, so this keeps purges from following every flush.
-constexpr double kLeastDeadShareOfStore = 0.02;
 
 double SizeOf(const Run& run) { return static_cast<double>(run.bytes()); }
 
@@ -79,34 +72,6 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
 }
 
 bool AnyTableIsDue(const std::vector<Run>& runs) { return std::ranges::any_of(runs, HasDueTable); }
-
-bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room) {
-  const std::vector<Run>& runs = tree.row_runs;
-  if (std::ranges::any_of(runs, &Run::merging) || AnyTableIsDue(runs)) return false;
-  double tables = 0;
-  double dead_rows = 0;
-  for (const Run& run : runs) {
-    tables += SizeOf(run);
-    for (const TableInfo& table : run.tables) dead_rows += DeadBytes(table, horizon);
-  }
-  if (room == Room::kShort) return dead_rows > 0;
-  double store = tables;
-  double dead_values = 0;
-  for (const BlobInfo& blob : tree.blobs) {
-    store += static_cast<double>(blob.size);
-    dead_values += static_cast<double>(DeadBytes(blob));
-  }
-  return dead_rows + dead_values > kWastedShare * store &&
-         dead_rows > std::max(kWastedShare * tables, kLeastDeadShareOfStore * store);
-}
-
-void StartPurge(std::vector<Run>& runs, Timestamp horizon) {
-  REACHED("compaction.purge_started");
-  for (Run& run : runs) {
-    run.merging = &run != &runs.back();
-    for (TableInfo& table : run.tables) table.due |= DeadBytes(table, horizon) > 0;
-  }
-}
 
 void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
   if (std::ranges::any_of(runs, &Run::merging)) return;

@@ -1,11 +1,10 @@
 // Which runs to merge. Runs of like size are merged, so a row is rewritten about once each time the
-// data grows fourfold. All are merged, in a purge, only when that would free much.
+// data grows fourfold.
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "compaction/room.h"
 #include "layers/tree.h"
 #include "table/storage.h"
 
@@ -22,10 +21,6 @@ struct Merge {
 std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning& tuning);
 
 bool AnyTableIsDue(const std::vector<Run>& runs);
-
-// Whether enough is dead at this horizon to pay for merging every run. False during any merge.
-bool IsWorthPurging(const Tree& tree, Timestamp horizon, Room room);
-void StartPurge(std::vector<Run>& runs, Timestamp horizon);
 
 // Moves tables down, unwritten, to the lowest run that they can reach without meeting their keys.
 // The runs of a load that is nearly in key order overlap only at their ends, and become two. It

@@ -12,6 +12,8 @@ namespace {
 
 // A key is long once its rows, before compression, would take this share of a table.
 constexpr size_t kLongKeysInTable = 4;
+// In one stream of rows. However the keys are laid out, tables do not become many.
+constexpr size_t kMostSeams = 2;
 
 Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
   for (DraftBlock& draft : drafts) draft.Compress();
@@ -44,9 +46,9 @@ void RunWriter::Release(bool long_key) {
   std::string_view payloads = held_payloads_;
   for (const HeldRow& held : held_) {
     const bool first = released_ts_ == Timestamp{};
-    if (building_.empty() || (first && (long_key || long_key_)) ||
-        ((first || long_key) &&
-         building_.back().builder.estimated_size() >= storage.tuning.table_bytes)) {
+    const bool full = building_.empty() ||
+                      building_.back().builder.estimated_size() >= storage.tuning.table_bytes;
+    if (first ? full || long_key || long_key_ || TakeSeam(held.kind) : full && long_key) {
       if (!first) REACHED("compaction.key_spans_tables");
       building_.push_back({TableBuilder(storage, uploader_.NewId())});
       long_key_ = long_key;
@@ -62,10 +64,23 @@ void RunWriter::Release(bool long_key) {
   held_payloads_.clear();
 }
 
+bool RunWriter::TakeSeam(RowKind next) {
+  const Table& table = building_.back();
+  const size_t table_bytes = uploader_.storage().tuning.table_bytes;
+  const bool seam = next == RowKind::kPointer ? table.plain_bytes >= table_bytes / 4
+                                              : table.plain_bytes >= table_bytes / 32 &&
+                                                    table.notes.blob_bytes >= table_bytes;
+  if (!seam || seams_ == kMostSeams) return false;
+  ++seams_;
+  return true;
+}
+
 void RunWriter::Note(const RowView& row, Timestamp shadowed_ts) {
   Table& table = building_.back();
   uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
+  table.plain_bytes += weight;
   if (row.kind == RowKind::kPointer) {
+    table.plain_bytes = 0;
     const BlobPointer pointer = *DecodeBlobPointer(row.payload);
     weight += pointer.value_size;
     table.notes.blob_bytes += StoredValueSize(pointer.value_size);

@@ -32,6 +32,7 @@ class RunWriter {
     TableBuilder builder;
     TableInfo notes;
     RowSampler sampler;
+    uint64_t plain_bytes = 0;  // Of the rows since the last pointer.
     std::deque<Future<std::vector<DraftBlock>>> compressing;
   };
 
@@ -45,6 +46,9 @@ class RunWriter {
   // Puts the rows that are held in tables. A long key has tables to itself, so that it can have
   // many.
   void Release(bool long_key);
+  // Whether to end the table early, where a stretch of pointers meets one of other rows. Pointers
+  // are rewritten often, to free or move their values, and that is cheap if they lie apart.
+  bool TakeSeam(RowKind next);
   void Note(const RowView& row, Timestamp shadowed_ts);
   Task<Status> Advance(size_t open_tables);
   Task<> Compress(Table& table, size_t most_unplaced);
@@ -61,6 +65,7 @@ class RunWriter {
   std::string held_payloads_;
   Timestamp released_ts_;  // Of the last row of `key_` that is in a table, or zero.
   bool long_key_ = false;  // Whether the open table is a long key's.
+  size_t seams_ = 0;
   std::vector<TableInfo> tables_;
 };
 

@@ -11,11 +11,13 @@
 
 namespace varve {
 
-// Keys to merge, both ends included. No table of the merge straddles the first.
+// Keys to merge, both ends included.
 struct Slice {
   std::string first_key;
   std::string last_key;
 };
+
+inline std::string KeyAfter(std::string_view key) { return std::string(key) + '\0'; }
 
 // Moves into the last run, unwritten, the large tables that overlap nothing in any of the runs.
 void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning);

@@ -12,7 +12,9 @@ namespace {
 template <typename Visit>
 void ForEachSample(std::span<Run> runs, Visit visit) {
   for (Run& run : runs) {
-    for (TableInfo& table : run.tables) std::ranges::for_each(table.samples, visit);
+    for (TableInfo& table : run.tables) {
+      for (RowSample& sample : table.samples) visit(table, sample);
+    }
   }
 }
 
@@ -27,15 +29,15 @@ void EditRuns(const RunsEdit& edit, std::vector<Run>& runs) {
 // in a newer run. So what was known of the old samples is carried over.
 void EditRowRuns(const TreeEdit& edit, std::vector<Run>& runs) {
   absl::flat_hash_map<std::pair<uint64_t, Timestamp>, Timestamp> dead;
-  ForEachSample(runs, [&](const RowSample& sample) {
+  ForEachSample(runs, [&](const TableInfo& /*table*/, const RowSample& sample) {
     if (sample.dead_ts != Timestamp{}) dead[{sample.key_hash, sample.ts}] = sample.dead_ts;
   });
   EditRuns(edit.rows, runs);
-  if (runs.empty()) return;
-  // Nothing is newer than the first run, so a false mark, from keys of equal hash, ends there.
-  ForEachSample(std::span(runs).subspan(1), [&](RowSample& sample) {
+  ForEachSample(runs, [&](const TableInfo& table, RowSample& sample) {
     if (sample.dead_ts != Timestamp{}) return;
     if (const auto known = dead.find({sample.key_hash, sample.ts}); known != dead.end()) {
+      // A mark that outlives a purge is false, from keys of equal hash, and would cause another.
+      if (known->second <= edit.purge_horizon && edit.purged.contains(table.id)) return;
       sample.dead_ts = known->second;
     } else if (const auto write = edit.overwritten.find(sample.key_hash);
                write != edit.overwritten.end() && write->second > sample.ts) {

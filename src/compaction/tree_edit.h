@@ -3,6 +3,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "layers/tree.h"
 
@@ -32,6 +33,10 @@ struct TreeEdit {
   std::vector<ObjectId> start_draining;
   // When the flush first wrote each key that the base has a sample of, by the key's hash.
   absl::flat_hash_map<uint64_t, Timestamp> overwritten;
+
+  // The tables that a purge has left with no row that is dead at its horizon.
+  absl::flat_hash_set<ObjectId> purged;
+  Timestamp purge_horizon;
 
   RunsEdit& runs(Space space) { return space == Space::kRows ? rows : tokens; }
 };

@@ -1,0 +1,147 @@
+#include "compaction/purge_plan.h"
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "compaction/blob_plan.h"
+#include "compaction/row_sampler.h"
+#include "compaction/stack.h"
+
+namespace varve {
+namespace {
+
+// The share of the tables, and of the whole store, that may be dead.
+constexpr double kWastedShare = 0.2;
+// Beside large values the tables are tiny, so this keeps purges from following every flush.
+constexpr double kLeastDeadShareOfStore = 0.02;
+
+// What purging would free.
+struct Garbage {
+  double rows = 0;
+  double values = 0;  // In blobs.
+};
+
+Garbage GarbageIn(std::span<const TableInfo> tables, Timestamp horizon) {
+  Garbage garbage;
+  for (const TableInfo& table : tables) {
+    const double share = DeadShare(table, horizon);
+    garbage.rows += share * static_cast<double>(table.size);
+    garbage.values += share * static_cast<double>(table.blob_bytes);
+  }
+  return garbage;
+}
+
+// What counts as a purge's gain, and how much of it there must be for each byte that is read.
+struct Goal {
+  bool values = false;
+  double least_yield = 0;
+};
+
+// Tables and blobs are judged apart. Otherwise dead values would bring rows due that have nothing
+// to do with them, and live ones would hide any number of dead rows.
+std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, Room room) {
+  Garbage garbage;
+  bool quiet = true;
+  for (const Run& run : tree.row_runs) {
+    const Garbage more = GarbageIn(run.tables, horizon);
+    garbage = {garbage.rows + more.rows, garbage.values + more.values};
+    for (const TableInfo& table : run.tables) quiet &= table.newest_ts <= horizon;
+  }
+  if (garbage.rows == 0) return {};
+  if (room == Room::kShort) return {{.values = true}};
+
+  const Extent extent = Extent::Of(tree);
+  const auto tables = static_cast<double>(extent.row_tables);
+  const double store = tables + static_cast<double>(extent.blobs);
+  double wasted = garbage.rows + garbage.values;
+  for (const BlobInfo& blob : tree.blobs) wasted += static_cast<double>(DeadBytes(blob));
+
+  std::vector<Goal> goals;
+  if (wasted > kWastedShare * store && garbage.values > kLeastDeadShareOfStore * store) {
+    goals.push_back({.values = true, .least_yield = kWastedShare});
+  }
+  if (garbage.rows > kWastedShare * tables) {
+    goals.emplace_back();
+  } else if (quiet) {
+    // Once writes have stopped, no range gets cheaper by waiting.
+    goals.push_back({.least_yield = kWastedShare});
+  }
+  return goals;
+}
+
+// The keys after one table's last, in any run, up to the next such key.
+struct Cell {
+  std::string_view last_key;
+  // Each table's is taken to lie evenly over its cells.
+  Garbage garbage;
+  // The sizes of the tables that begin here, and of those that come in from the cell before.
+  uint64_t beginning_bytes = 0;
+  uint64_t entering_bytes = 0;
+};
+
+std::vector<Cell> CellsOf(std::span<const Run> runs, Timestamp horizon) {
+  std::vector<Stack> stacks;
+  for (const Run& run : runs) std::ranges::copy(StacksOf(run), std::back_inserter(stacks));
+  std::ranges::sort(stacks, {}, &Stack::last_key);
+  std::vector<Cell> cells;
+  for (const Stack& stack : stacks) {
+    if (cells.empty() || cells.back().last_key != stack.last_key()) {
+      cells.push_back({stack.last_key()});
+    }
+    const std::span<Cell> own(
+        std::ranges::lower_bound(cells, std::string_view(stack.first_key()), {}, &Cell::last_key),
+        cells.end());
+    const Garbage garbage = GarbageIn(stack.tables, horizon);
+    for (Cell& cell : own) {
+      cell.garbage.rows += garbage.rows / static_cast<double>(own.size());
+      cell.garbage.values += garbage.values / static_cast<double>(own.size());
+      (&cell == own.data() ? cell.beginning_bytes : cell.entering_bytes) += stack.size;
+    }
+  }
+  return cells;
+}
+
+std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64_t most_bytes,
+                               const StorageTuning& tuning) {
+  std::optional<Slice> best;
+  double best_score = 0;
+  for (size_t first = 0; first < cells.size(); ++first) {
+    uint64_t bytes = cells[first].entering_bytes;
+    double gain = 0;
+    for (size_t last = first; last < cells.size(); ++last) {
+      bytes += cells[last].beginning_bytes;
+      if (bytes > most_bytes) break;
+      gain += cells[last].garbage.rows + (goal.values ? cells[last].garbage.values : 0);
+      // Each step also costs every node a pickup, which counts as one more table.
+      const double score = gain / static_cast<double>(bytes + tuning.table_bytes);
+      if (score <= best_score || gain <= goal.least_yield * static_cast<double>(bytes)) continue;
+      best_score = score;
+      best = {first == 0 ? "" : KeyAfter(cells[first - 1].last_key),
+              std::string(cells[last].last_key)};
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+std::optional<Purge> NextPurge(const Tree& tree, Timestamp horizon, const StorageTuning& tuning,
+                               Room room) {
+  const std::vector<Goal> goals = GoalsFor(tree, horizon, room);
+  if (goals.empty()) return std::nullopt;
+  const auto is_old = [&](const TableInfo& table) { return table.oldest_ts <= horizon; };
+  const auto first = std::ranges::find_if(
+      tree.row_runs, [&](const Run& run) { return std::ranges::any_of(run.tables, is_old); });
+  const std::vector<Cell> cells = CellsOf({first, tree.row_runs.end()}, horizon);
+  const uint64_t most_bytes = tuning.step_bytes + Extent::Of(tree).largest_tables;
+  for (const Goal& goal : goals) {
+    if (std::optional<Slice> slice = BestSlice(cells, goal, most_bytes, tuning)) {
+      return Purge{static_cast<size_t>(first - tree.row_runs.begin()), *std::move(slice)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace varve
