@@ -30,7 +30,7 @@ class Verifier {
       : store_(store), cluster_(cluster), storage_(store, cluster) {}
 
   Task<Result<VerifyReport>> Run(bool has_log) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Root> root, co_await CheckRoots());
+    CO_ASSIGN_OR_RETURN(const std::optional<Root> root, co_await CheckRoots(/*collected=*/has_log));
     if (!root) co_return report_;
     CO_ASSIGN_OR_RETURN(const std::optional<Cut> cut, co_await CheckCheckpoint(root->checkpoint));
     if (!cut) co_return report_;
@@ -50,26 +50,33 @@ class Verifier {
 
  private:
   // Gives the newest root, if it is sound. What an older one names may rightly be gone.
-  Task<Result<std::optional<Root>>> CheckRoots() {
+  Task<Result<std::optional<Root>>> CheckRoots(bool collected) {
     CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListRoots(store_));
+    const int64_t plausible =
+        (std::ssize(listed) * (collected ? kRootsToAMilestone : 1)) + kMostMissing;
     int64_t count = 1;
     for (const int64_t number : listed) {
-      if (number <= std::ssize(listed) + kMostMissing) count = std::max(count, number);
+      if (number <= plausible) count = std::max(count, number);
+    }
+    std::vector<int64_t> numbers;
+    for (int64_t number = 1; number <= count; ++number) {
+      if (!collected || !MayBeDeleted(number, count)) numbers.push_back(number);
     }
 
     std::optional<Root> newest;
     std::deque<Future<Result<Bytes>>> reads;
-    for (int64_t number = 1; number <= count; ++number, reads.pop_front()) {
-      while (reads.size() < kReadsInFlight && number + std::ssize(reads) <= count) {
-        reads.push_back(store_.Get(RootName(number + std::ssize(reads)), {}));
+    for (size_t i = 0; i < numbers.size(); ++i, reads.pop_front()) {
+      while (reads.size() < kReadsInFlight && i + reads.size() < numbers.size()) {
+        reads.push_back(store_.Get(RootName(numbers[i + reads.size()]), {}));
       }
+      const int64_t number = numbers[i];
       const Result<Bytes> object = co_await reads.front();
       const Result<Root> root =
           object.ok() ? Unseal<Root>(cluster_, RootName(number), *object) : object.error();
       CO_RETURN_IF_ERROR(report_.Note(RootName(number), StatusOf(root)));
       newest = root.ok() ? std::optional(*root) : std::nullopt;
     }
-    report_.roots = count;
+    report_.roots = numbers.size();
     co_return newest;
   }
 

@@ -19,15 +19,26 @@ constexpr std::string_view kPrefix = "roots/";
 
 std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kPrefix, number); }
 
-Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after) {
+Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after, Lane lane) {
   CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await store.List(std::string(kPrefix), RootName(after), Lane::kLog));
+                      co_await store.List(std::string(kPrefix), RootName(after), lane));
   std::vector<int64_t> numbers;
   for (const ObjectInfo& object : objects) {
     const auto number = static_cast<int64_t>(HexField(object.name, kPrefix.size()).value_or(0));
     if (RootName(number) == object.name) numbers.push_back(number);
   }
   co_return numbers;
+}
+
+Task<Status> CollectRoots(Store& store, int64_t newest) {
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers,
+                      co_await ListRoots(store, 0, Lane::kBulk));
+  std::vector<std::string> names;
+  for (const int64_t number : numbers) {
+    if (MayBeDeleted(number, newest)) names.push_back(RootName(number));
+  }
+  if (names.empty()) co_return kOk;
+  co_return co_await store.Delete(std::move(names));
 }
 
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number) {
@@ -48,12 +59,19 @@ Task<Result<Root>> Roots::Newest() {
 
   CO_ASSIGN_OR_RETURN(const std::vector<int64_t> later, co_await ListRoots(store_, found.number));
   if (!later.empty()) {
-    if (later.front() > found.number + 1) {
+    const int64_t next = found.number + 1;
+    const int64_t expected = MayBeDeleted(next, later.back()) ? MilestoneOf(next) : next;
+    if (later.front() > expected) {
       spdlog::warn("the store has lost {}. A later root stands in, but run `varve verify`",
-                   RootName(found.number + 1));
+                   RootName(expected));
     }
-    CO_ASSIGN_OR_RETURN(const Root root, co_await LoadRoot(store_, cluster_, later.back()));
-    Remember(root);
+    // The last may have been deleted since it was listed, but then its milestone is there.
+    Result<Root> last = co_await LoadRoot(store_, cluster_, later.back());
+    if (last.Is(ErrorCode::kNotFound)) {
+      last = co_await LoadRoot(store_, cluster_, MilestoneOf(later.back()));
+    }
+    CO_RETURN_IF_ERROR(last);
+    CO_RETURN_IF_ERROR(co_await AdvanceFrom(*last));
   }
   if (known_.number == 0) {
     co_return MakeError(
@@ -64,15 +82,19 @@ Task<Result<Root>> Roots::Newest() {
   co_return known_;
 }
 
-Task<Result<Root>> Roots::Advance() {
-  // Gallop past the root that we know, then bisect.
-  int64_t present = known_.number;
+Task<Result<Root>> Roots::AdvanceFrom(Root start) {
+  // Gallop, then bisect. A deleted root looks like one that is yet to be written, and a late create
+  // can bring one back. So the search ends only by finding the next milestone missing too (L7).
+  int64_t present = start.number;
   std::optional<int64_t> missing;
-  Result<Root> last = known_;
-  for (int64_t step = 1; missing != present + 1; step *= missing ? 1 : 2) {
-    const int64_t number = present + (missing ? (*missing - present) / 2 : step);
+  Result<Root> last = start;
+  for (int64_t step = 1;;) {
+    const bool ending = missing == present + 1;
+    const int64_t number =
+        ending ? MilestoneOf(present + 1) : present + (missing ? (*missing - present) / 2 : step);
     Result<Root> found = co_await LoadRoot(store_, cluster_, number);
     if (found.Is(ErrorCode::kNotFound)) {
+      if (ending) break;
       missing = number;
       continue;
     }
@@ -80,9 +102,11 @@ Task<Result<Root>> Roots::Advance() {
     if (!found.Is(ErrorCode::kCorrupt)) CO_RETURN_IF_ERROR(found);
     last = std::move(found);
     present = number;
+    if (ending) missing.reset();
+    if (!missing) step = std::max(2 * step, number == MilestoneOf(number) ? kRootsToAMilestone : 0);
   }
   CO_RETURN_IF_ERROR(last);
-  Remember(*last);
+  if (last->number > known_.number) known_ = *last;
   co_return known_;
 }
 
@@ -98,16 +122,11 @@ Task<Result<Root>> Roots::Publish(Root root) {
       REACHED("roots.number_taken");
     } else {
       CO_RETURN_IF_ERROR(created);
-      Remember(root);
     }
-    // Even a number that was free may be a lost root's, with older checkpoints after it.
-    CO_RETURN_IF_ERROR(co_await Advance());
+    // Even a number that was free may be a deleted or lost root's, with others after it.
+    CO_RETURN_IF_ERROR(co_await AdvanceFrom(created.ok() ? root : known_));
   }
   co_return known_;
-}
-
-void Roots::Remember(const Root& root) {
-  if (root.number > known_.number) known_ = root;
 }
 
 }  // namespace varve

@@ -9,8 +9,9 @@
 
 namespace varve {
 
-// Where a node starts reading. Roots are numbered from 1 with no gaps and are never deleted (L4).
-// A store that loses old ones has gaps, which must not hide the newest.
+// Where a node starts reading. Roots are written in order of number, from 1. A milestone is never
+// deleted, and any other root only once the next milestone exists (L4). A store that loses old ones
+// has further gaps, which must not hide the newest.
 struct Root {
   int64_t number = 0;
   CheckpointRef checkpoint;
@@ -24,9 +25,23 @@ struct Root {
 
 std::string RootName(int64_t number);
 
+// Milestones are roots 1, 257, 513 and so on. Every node must agree on this, so it is no tuning.
+inline constexpr int64_t kRootsToAMilestone = 256;
+// The first milestone at or after this root.
+constexpr int64_t MilestoneOf(int64_t number) {
+  return ((number + kRootsToAMilestone - 2) / kRootsToAMilestone * kRootsToAMilestone) + 1;
+}
+constexpr bool MayBeDeleted(int64_t number, int64_t newest) {
+  return number != MilestoneOf(number) && MilestoneOf(number) <= newest;
+}
+
 // The numbers of the store's roots above `after`, in order. A directory store reads every root's
-// name for this, and a cluster writes a million in a year.
-Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after = 0);
+// name for this.
+Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after = 0,
+                                             Lane lane = Lane::kLog);
+
+// Deletes the roots that may go once `newest` is durable.
+Task<Status> CollectRoots(Store& store, int64_t newest);
 
 // Fails with kNotFound, kUnavailable or kCorrupt.
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number);
@@ -43,16 +58,17 @@ class Roots {
   // there is none.
   Task<Result<Root>> Newest();
 
-  // The newest root that comes before a missing one, or root 0. It takes one get if nothing has
+  // The newest root that comes before a lost one, or root 0. It takes two gets if nothing has
   // changed. Decide nothing on it that a higher floor would forbid.
-  Task<Result<Root>> Advance();
+  Task<Result<Root>> Advance() { return AdvanceFrom(known_); }
 
   // Makes `root` the newest, numbering it and raising its floor as needed, unless a root already
   // names that checkpoint or a later one. Returns the root that stands.
   Task<Result<Root>> Publish(Root root);
 
  private:
-  void Remember(const Root& root);
+  // `start` is a root that the store has held.
+  Task<Result<Root>> AdvanceFrom(Root start);
 
   Store& store_;
   ClusterId cluster_;

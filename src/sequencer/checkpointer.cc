@@ -102,7 +102,7 @@ Task<> Checkpointer::CompactLoop() {
     } else {
       Report("a compaction", done.error());
       changed_.Notify();
-      // Each try in a full store leaves a root that is never deleted, so those are spaced further.
+      // Each try in a full store costs a checkpoint and a root, so those are spaced further.
       co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
     }
   }

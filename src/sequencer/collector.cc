@@ -70,6 +70,7 @@ Task<> Collector::RootLoop() {
     }
     PAUSE_POINT("checkpoint.root_written");
     rooted_ = root.checkpoint.id;
+    milestone_ = MilestoneOf(standing->number + 1) - kRootsToAMilestone;
     // A successor's floor may be past this epoch's fence.
     floor_ = std::min(root.floor, standing->floor);
     root_written_.Notify();
@@ -87,9 +88,10 @@ Task<> Collector::SweepLoop() {
                                                         : Instant::max());
       continue;
     }
-    const Status done =
+    Status done =
         co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
                                    floor = floor_] { return Collect(oldest, epoch, floor); });
+    if (done.ok()) done = co_await SweepRoots();
     if (done.ok()) {
       swept = goal;
       reserve_.OnSwept(goal.first);
@@ -98,6 +100,16 @@ Task<> Collector::SweepLoop() {
       co_await Sleep(kRetryPause);
     }
   }
+}
+
+Task<Status> Collector::SweepRoots() {
+  const int64_t milestone = milestone_;
+  if (milestone == swept_milestone_) co_return kOk;
+  Store* store = kept_.front().checkpoint->storage().store;
+  CO_RETURN_IF_ERROR(
+      co_await RunOn(executor_, [store, milestone] { return CollectRoots(*store, milestone); }));
+  swept_milestone_ = milestone;
+  co_return kOk;
 }
 
 bool Collector::Reached(const Committed& committed) const {

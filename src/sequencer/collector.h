@@ -33,6 +33,8 @@ class Collector {
 
   Task<> RootLoop();
   Task<> SweepLoop();
+  // Does nothing until there is a new milestone.
+  Task<Status> SweepRoots();
   // Whether every node has let go of the checkpoints before this one, or has had long enough to.
   bool Reached(const Committed& committed) const;
   // Forgets the checkpoints that no node needs any more, but none that the newest root needs.
@@ -47,6 +49,9 @@ class Collector {
   std::deque<Committed> kept_;
   std::optional<CheckpointId> rooted_;
   Slot floor_;
+  // The newest that is known to be durable, and the one below which roots have been deleted.
+  int64_t milestone_ = 1;
+  int64_t swept_milestone_ = 1;
   // Whether the checkpoints from before this epoch no longer need to be kept for any node.
   bool inherited_retired_ = false;
   Signal added_;

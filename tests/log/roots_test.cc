@@ -1,0 +1,64 @@
+// Searches and writers that meet deleted roots.
+#include "log/roots.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/sandbox.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr ClusterId kCluster{7};
+
+// Root n names checkpoint n.
+class CollectedRoots : public testing::Test {
+ protected:
+  Root PublishUpTo(int64_t number) {
+    while (newest_.number < number) {
+      newest_ = *box_.Run(leader_.Publish({.checkpoint = {{newest_.number + 1}}}));
+    }
+    EXPECT_TRUE(box_.Run(CollectRoots(box_.store(), number)).ok());
+    return newest_;
+  }
+
+  Sandbox box_;
+  Roots leader_{box_.store(), kCluster};
+  Root newest_;
+};
+
+TEST_F(CollectedRoots, LeaveOnlyMilestonesAndWhatFollowsTheLast) {
+  PublishUpTo(515);
+  EXPECT_EQ(*box_.Run(ListRoots(box_.store())), (std::vector<int64_t>{1, 257, 513, 514, 515}));
+}
+
+TEST_F(CollectedRoots, HideNoNewerOneFromASearchThatStartsAnywhere) {
+  const std::vector<int64_t> numbers = {1, 2, 255, 256, 257, 258, 512, 513, 700, 1025, 3000};
+  std::vector<Root> starts = {{}};
+  for (const int64_t number : numbers) {
+    starts.push_back(PublishUpTo(number));
+    for (const Root& start : starts) {
+      Roots searcher(box_.store(), kCluster, start);
+      const uint64_t gets = box_.objects().requests(StoreOp::kGet);
+      EXPECT_EQ(box_.Run(searcher.Advance())->number, number) << "from " << start.number;
+      EXPECT_LE(box_.objects().requests(StoreOp::kGet) - gets, 40U);
+    }
+  }
+}
+
+TEST_F(CollectedRoots, ThatADeposedLeaderBringsBackNeverStand) {
+  const Root old = PublishUpTo(255);
+  Roots deposed(box_.store(), kCluster, old);
+  PublishUpTo(300);
+  const Root late{.checkpoint = {{256}, /*nonce=*/1}};
+  {
+    const SimStore::Trap search(box_.objects(), {StoreOp::kGet}, Fate::kFail);
+    ASSERT_FALSE(box_.Run(deposed.Publish(late)).ok());
+  }
+  ASSERT_TRUE(box_.objects().Read(RootName(256)));
+  EXPECT_EQ(box_.Run(deposed.Publish(late))->number, 300);
+  Roots follower(box_.store(), kCluster, old);
+  EXPECT_EQ(box_.Run(follower.Advance())->number, 300);
+}
+
+}  // namespace
+}  // namespace varve::sim
