@@ -1,8 +1,11 @@
 #include "compaction/merge_step.h"
 
 #include <algorithm>
+#include <deque>
+#include <tuple>
 
 #include "base/hooks.h"
+#include "compaction/stack.h"
 #include "table/merging_cursor.h"
 #include "table/run_cursor.h"
 
@@ -74,6 +77,32 @@ Task<Result<Tables>> WriteOutside(const Storage& storage, Rewriter& rewriter, Sp
   co_return outputs;
 }
 
+bool Precedes(const TableInfo& a, const TableInfo& b) {
+  return std::tie(a.first_key, b.newest_ts) < std::tie(b.first_key, a.newest_ts);
+}
+
+// Gives the tables that must be read. One key's history may be of any length, so its tables above
+// the horizon go to `kept` as they are, and those below are dropped unread. A small newest one is
+// read, or such tables would pile up.
+Tables ToRead(std::span<const TableInfo> inputs, Timestamp horizon, const StorageTuning& tuning,
+              Tables& kept) {
+  Tables read;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    const TableInfo& table = inputs[i];
+    const bool follows = i > 0 && inputs[i - 1].last_key == table.first_key;
+    if (table.first_key == table.last_key && table.oldest_ts > horizon && !table.due &&
+        (follows || !IsSmallTable(table.size, tuning))) {
+      REACHED("compaction.history_kept_whole");
+      kept.push_back(table);
+    } else if (follows && inputs[i - 1].oldest_ts <= horizon && table.blob_bytes == 0) {
+      REACHED("compaction.history_dropped_whole");
+    } else {
+      read.push_back(table);
+    }
+  }
+  return read;
+}
+
 void Replace(Tables& tables, std::ranges::subrange<Tables::iterator> inputs,
              const Tables& outputs) {
   tables.insert(tables.erase(inputs.begin(), inputs.end()), outputs.begin(), outputs.end());
@@ -85,9 +114,17 @@ Task<Status> MergeSlice(const Checkpoint& base, Rewriter& rewriter, Space space,
                         std::span<Run> runs, std::span<const Run> beneath, Slice slice) {
   const Storage& storage = base.storage();
   const std::span<Run> upper = runs.first(runs.size() - 1);
+  const ClusterState& state = base.manifest().cut.state;
+  const Timestamp horizon = space == Space::kRows ? state.horizon : state.token_horizon;
+  Tables kept;
+  std::deque<Tables> read;
+  const auto to_read = [&](std::span<const TableInfo> tables) -> const Tables& {
+    return read.emplace_back(ToRead(tables, horizon, rewriter.tuning(), kept));
+  };
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (Run& run : upper) {
-    cursors.push_back(std::make_unique<BoundedCursor>(storage, Overlapping(run.tables, slice),
+    cursors.push_back(std::make_unique<BoundedCursor>(storage,
+                                                      to_read(Overlapping(run.tables, slice)),
                                                       slice.first_key, KeyAfter(slice.last_key)));
   }
 
@@ -99,13 +136,15 @@ Task<Status> MergeSlice(const Checkpoint& base, Rewriter& rewriter, Space space,
     whole = {std::min(slice.first_key, inputs.front().first_key),
              std::max(slice.last_key, inputs.back().last_key)};
   }
-  cursors.push_back(NewRunCursor(storage, inputs));
+  cursors.push_back(NewRunCursor(storage, to_read(inputs)));
+  std::ranges::sort(kept, Precedes);
   const bool older_beneath = std::ranges::any_of(
       beneath, [&](const Run& run) { return !Overlapping(run.tables, whole).empty(); });
-  CO_ASSIGN_OR_RETURN(
-      const Tables merged,
-      co_await rewriter.Write({space, NewMergingCursor(std::move(cursors)),
-                               RowFilter(space, base.manifest().cut.state, older_beneath)}));
+  CO_ASSIGN_OR_RETURN(Tables merged,
+                      co_await rewriter.Write({space, NewMergingCursor(std::move(cursors)),
+                                               RowFilter(space, state, older_beneath), kept}));
+  merged.insert(merged.end(), kept.begin(), kept.end());
+  std::ranges::sort(merged, Precedes);
   Replace(target, inputs, merged);
 
   for (Run& run : upper) {

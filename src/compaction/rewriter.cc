@@ -12,7 +12,7 @@ constexpr size_t kRowCostBytes = 128;
 }  // namespace
 
 Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
-  RunWriter writer(uploader_, rewrite.space, job_.compressors);
+  RunWriter writer(uploader_, rewrite.space, job_.compressors, rewrite.kept);
   size_t turn_bytes = 0;
   for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
     if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "base/counter.h"
@@ -16,6 +17,8 @@ struct Rewrite {
   Space space = Space::kRows;
   std::unique_ptr<RowCursor> rows;
   RowFilter filter;
+  // As for RunWriter.
+  std::span<const TableInfo> kept;
   // If set, is shown each row that is read, and may fail the job.
   std::function<Status(const RowView&)> on_read;
 };
@@ -33,6 +36,7 @@ class Rewriter {
   // Fails with kUnavailable once the job is cancelled.
   Task<Result<std::vector<TableInfo>>> Write(Rewrite rewrite);
 
+  const StorageTuning& tuning() const { return uploader_.storage().tuning; }
   BlobLedger& ledger() { return ledger_; }
 
   // Waits until all that was written is durable, and counts the tables' bytes.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "compaction/row_sampler.h"
-#include "compaction/stack.h"
 
 namespace varve {
 namespace {
@@ -22,8 +21,8 @@ Extent Extent::Of(const Tree& tree) {
     for (const Run& run : tree.runs(space)) {
       (space == Space::kRows ? extent.row_tables : extent.token_tables) += run.bytes();
       uint64_t largest = 0;
-      for (const Stack& stack : StacksOf(run)) largest = std::max(largest, stack.size);
       for (const TableInfo& table : run.tables) {
+        largest = std::max(largest, table.size);
         extent.manifest += sizeof(TableInfo) + table.first_key.size() + table.last_key.size() +
                            table.samples.size() * sizeof(RowSample);
       }

@@ -26,7 +26,7 @@ struct Extent {
 
   uint64_t row_tables = 0;
   uint64_t token_tables = 0;
-  // The sum of each run's largest table, or stack of them.
+  // The sum of each run's largest table.
   uint64_t largest_tables = 0;
   uint64_t blobs = 0;
   uint64_t largest_blob = 0;

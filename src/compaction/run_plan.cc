@@ -78,7 +78,7 @@ void SinkTables(std::vector<Run>& runs, const StorageTuning& tuning) {
   std::vector<Run> sunk = runs;
   for (size_t i = sunk.size(); i-- > 0;) {
     // Tiny runs are better merged, or their tables would pile up.
-    if (sunk[i].bytes() < tuning.table_bytes / 4) continue;
+    if (IsSmallTable(sunk[i].bytes(), tuning)) continue;
     const std::span<Run> beneath = std::span(sunk).subspan(i + 1);
     std::vector<TableInfo> left;
     for (const Stack& stack : StacksOf(sunk[i])) {

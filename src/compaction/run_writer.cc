@@ -22,43 +22,56 @@ Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
 
 }  // namespace
 
-RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors)
-    : uploader_(uploader), space_(space), compressors_(std::move(compressors)) {
+RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors,
+                     std::span<const TableInfo> kept)
+    : uploader_(uploader), space_(space), compressors_(std::move(compressors)), kept_(kept) {
   if (compressors_.empty()) compressors_.push_back(&Executor::Current());
 }
 
 void RunWriter::Add(const RowView& row, bool due) {
   if (row.key != key_) {
-    Release(/*long_key=*/released_ts_ != Timestamp{});
+    Release();
+    table_ends_ |= std::exchange(long_key_, false);
     key_ = row.key;
-    released_ts_ = {};
+    newer_ts_ = {};
+  }
+  for (; !kept_.empty() && kept_.front().first_key <= key_; kept_ = kept_.subspan(1)) {
+    const TableInfo& kept = kept_.front();
+    if (kept.first_key == key_) MakeKeyLong();
+    if (!EndsBefore(kept, row.key, row.ts)) break;
+    Release();
+    table_ends_ = true;
+    if (kept.first_key == key_) newer_ts_ = kept.oldest_ts;
   }
   held_.push_back({row.ts, row.kind, row.payload.size(), due});
   held_payloads_.append(row.payload);
   const size_t bytes = held_payloads_.size() + (held_.size() * (key_.size() + sizeof(row.ts)));
   if (held_.size() > 1 && bytes >= uploader_.storage().tuning.table_bytes / kLongKeysInTable) {
-    Release(/*long_key=*/true);
+    MakeKeyLong();
   }
+  if (long_key_) Release();
 }
 
-void RunWriter::Release(bool long_key) {
+void RunWriter::MakeKeyLong() { table_ends_ |= !std::exchange(long_key_, true); }
+
+void RunWriter::Release() {
   const Storage& storage = uploader_.storage();
   std::string_view payloads = held_payloads_;
   for (const HeldRow& held : held_) {
-    const bool first = released_ts_ == Timestamp{};
-    const bool full = building_.empty() ||
-                      building_.back().builder.estimated_size() >= storage.tuning.table_bytes;
-    if (first ? full || long_key || long_key_ || TakeSeam(held.kind) : full && long_key) {
+    const bool first = newer_ts_ == Timestamp{};
+    if (std::exchange(table_ends_, false) ||
+        ((first || long_key_) &&
+         building_.back().builder.estimated_size() >= storage.tuning.table_bytes) ||
+        (first && TakeSeam(held.kind))) {
       if (!first) REACHED("compaction.key_spans_tables");
       building_.push_back({TableBuilder(storage, uploader_.NewId())});
-      long_key_ = long_key;
     }
     const RowView row{key_, held.ts, held.kind, payloads.substr(0, held.size)};
     payloads.remove_prefix(held.size);
     building_.back().builder.Add(row);
     building_.back().notes.due |= held.due;
-    if (space_ == Space::kRows) Note(row, released_ts_);
-    released_ts_ = row.ts;
+    if (space_ == Space::kRows) Note(row, newer_ts_);
+    newer_ts_ = row.ts;
   }
   held_.clear();
   held_payloads_.clear();
@@ -122,7 +135,7 @@ Task<Status> RunWriter::Upload(Table& table) {
 }
 
 Task<Result<std::vector<TableInfo>>> RunWriter::Finish() {
-  Release(/*long_key=*/released_ts_ != Timestamp{});
+  Release();
   CO_RETURN_IF_ERROR(co_await Advance(/*open_tables=*/0));
   co_return std::move(tables_);
 }

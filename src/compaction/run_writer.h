@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,8 +16,10 @@ namespace varve {
 // uploads them.
 class RunWriter {
  public:
-  // `compressors` take turns at its blocks. With none, the caller's executor does the work.
-  RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors);
+  // `compressors` take turns at its blocks. With none, the caller's executor does the work. It
+  // leaves gaps in the run for the `kept` tables, which are in order and each hold one key.
+  RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors,
+            std::span<const TableInfo> kept);
 
   // Rows come by key, then newest first. A pointer must be well formed. `due` marks the row's
   // table.
@@ -43,9 +46,10 @@ class RunWriter {
     bool due = false;
   };
 
-  // Puts the rows that are held in tables. A long key has tables to itself, so that it can have
-  // many.
-  void Release(bool long_key);
+  // A long key has tables to itself, so that it can have many.
+  void MakeKeyLong();
+  // Puts the rows that are held in tables.
+  void Release();
   // Whether to end the table early, where a stretch of pointers meets one of other rows. Pointers
   // are rewritten often, to free or move their values, and that is cheap if they lie apart.
   bool TakeSeam(RowKind next);
@@ -57,14 +61,16 @@ class RunWriter {
   Uploader& uploader_;
   Space space_;
   std::vector<Executor*> compressors_;
+  std::span<const TableInfo> kept_;  // Those that no row has passed.
   size_t turn_ = 0;
   std::deque<Table> building_;  // All but the last are full.
   // The newest key's rows are held until it ends, or proves long.
   std::string key_;
   std::vector<HeldRow> held_;
   std::string held_payloads_;
-  Timestamp released_ts_;  // Of the last row of `key_` that is in a table, or zero.
-  bool long_key_ = false;  // Whether the open table is a long key's.
+  Timestamp newer_ts_;  // Of the last row of `key_` that is in a table, or zero.
+  bool long_key_ = false;
+  bool table_ends_ = true;  // Before the next row that is released.
   size_t seams_ = 0;
   std::vector<TableInfo> tables_;
 };

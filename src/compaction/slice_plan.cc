@@ -22,7 +22,7 @@ std::vector<Placed> Place(std::span<Run> merge, const StorageTuning& tuning) {
   std::vector<Placed> tables;
   for (const Run& run : merge) {
     for (const Stack& stack : StacksOf(run)) {
-      tables.push_back({stack, &run != &merge.back(), stack.size < tuning.table_bytes / 4});
+      tables.push_back({stack, &run != &merge.back(), IsSmallTable(stack.size, tuning)});
     }
   }
   std::ranges::sort(tables, {}, &Placed::first_key);

@@ -6,8 +6,13 @@
 #include <vector>
 
 #include "layers/tree.h"
+#include "table/storage.h"
 
 namespace varve {
+
+inline bool IsSmallTable(uint64_t size, const StorageTuning& tuning) {
+  return size < tuning.table_bytes / 4;
+}
 
 // One table, or all the tables of a run that share one key. Plans never part them.
 struct Stack {

@@ -36,6 +36,23 @@ TEST_F(LongHistoryTest, EveryVersionIsFound) {
   }
 }
 
+TEST_F(LongHistoryTest, IsNotRewrittenByMerges) {
+  EXPECT_LT(tree_.table_bytes_written(), tree_.objects().TotalBytes("tables/") * 5 / 4);
+}
+
+TEST_F(LongHistoryTest, IsDroppedUnread) {
+  const std::vector<TableInfo> tables = tree_.Tables();
+  const auto oldest = std::ranges::find_if(tables, [&](const TableInfo& table) {
+    return table.first_key == "hot" && table.oldest_ts == versions_.front();
+  });
+  ASSERT_NE(oldest, tables.end());
+  tree_.objects().FlipBit(ObjectName(ObjectKind::kTable, oldest->id), 100);
+  tree_.state().horizon = tree_.now();
+  ASSERT_TRUE(tree_.Commit(tree_.RunFlush()).ok());
+  while (NeedsCompaction(tree_.checkpoint())) ASSERT_TRUE(tree_.Commit(tree_.RunCompaction()).ok());
+  tree_.ExpectReadsMatch();
+}
+
 TEST_F(LongHistoryTest, IsFreedUpToTheHorizon) {
   tree_.state().horizon = versions_[1900];
   tree_.Cycle();
