@@ -33,10 +33,12 @@ Garbage GarbageIn(std::span<const TableInfo> tables, Timestamp horizon) {
   return garbage;
 }
 
-// What counts as a purge's gain, and how much of it there must be for each byte that is read.
 struct Goal {
+  // Whether dead values count as a gain.
   bool values = false;
-  double least_yield = 0;
+  // The least gain for each byte of the tables that are read, and of the values that they point to.
+  double for_tables = 0;
+  double for_values = 0;
 };
 
 // Tables and blobs are judged apart. Otherwise dead values would bring rows due that have nothing
@@ -60,13 +62,12 @@ std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, Room room) {
 
   std::vector<Goal> goals;
   if (wasted > kWastedShare * store && garbage.values > kLeastDeadShareOfStore * store) {
-    goals.push_back({.values = true, .least_yield = kWastedShare});
+    goals.push_back({.values = true, .for_tables = kWastedShare});
   }
-  if (garbage.rows > kWastedShare * tables) {
-    goals.emplace_back();
-  } else if (quiet) {
-    // Once writes have stopped, no range gets cheaper by waiting.
-    goals.push_back({.least_yield = kWastedShare});
+  if (garbage.rows > kWastedShare * tables) goals.emplace_back();
+  // Once writes have stopped, no range gets cheaper by waiting.
+  if (quiet) {
+    goals.push_back({.values = true, .for_tables = kWastedShare, .for_values = kWastedShare});
   }
   return goals;
 }
@@ -74,8 +75,9 @@ std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, Room room) {
 // The keys after one table's last, in any run, up to the next such key.
 struct Cell {
   std::string_view last_key;
-  // Each table's is taken to lie evenly over its cells.
+  // Each table's are taken to lie evenly over its cells.
   Garbage garbage;
+  double value_bytes = 0;
   // The sizes of the tables that begin here, and of those that come in from the cell before.
   uint64_t beginning_bytes = 0;
   uint64_t entering_bytes = 0;
@@ -97,6 +99,7 @@ std::vector<Cell> CellsOf(std::span<const Run> runs, Timestamp horizon) {
     for (Cell& cell : own) {
       cell.garbage.rows += garbage.rows / static_cast<double>(own.size());
       cell.garbage.values += garbage.values / static_cast<double>(own.size());
+      cell.value_bytes += static_cast<double>(stack.blob_bytes) / static_cast<double>(own.size());
       (&cell == own.data() ? cell.beginning_bytes : cell.entering_bytes) += stack.size;
     }
   }
@@ -110,13 +113,17 @@ std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64
   for (size_t first = 0; first < cells.size(); ++first) {
     uint64_t bytes = cells[first].entering_bytes;
     double gain = 0;
+    double value_bytes = 0;
     for (size_t last = first; last < cells.size(); ++last) {
       bytes += cells[last].beginning_bytes;
       if (bytes > most_bytes) break;
       gain += cells[last].garbage.rows + (goal.values ? cells[last].garbage.values : 0);
+      value_bytes += cells[last].value_bytes;
+      if (gain <= (goal.for_tables * static_cast<double>(bytes)) + (goal.for_values * value_bytes))
+        continue;
       // Each step also costs every node a pickup, which counts as one more table.
       const double score = gain / static_cast<double>(bytes + tuning.table_bytes);
-      if (score <= best_score || gain <= goal.least_yield * static_cast<double>(bytes)) continue;
+      if (score <= best_score) continue;
       best_score = score;
       best = {first == 0 ? "" : KeyAfter(cells[first - 1].last_key),
               std::string(cells[last].last_key)};
