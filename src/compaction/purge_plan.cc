@@ -14,7 +14,8 @@ namespace {
 
 // The share of the tables, and of the whole store, that may be dead.
 constexpr double kWastedShare = 0.2;
-// Beside large values the tables are tiny, so this keeps purges from following every flush.
+// Beside large values the tables are tiny, so this keeps purges from following every flush. A whole
+// table of dead rows is always enough.
 constexpr double kLeastDeadShareOfStore = 0.02;
 
 // What purging would free.
@@ -43,7 +44,8 @@ struct Goal {
 
 // Tables and blobs are judged apart. Otherwise dead values would bring rows due that have nothing
 // to do with them, and live ones would hide any number of dead rows.
-std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, Room room) {
+std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, const StorageTuning& tuning,
+                           Room room) {
   Garbage garbage;
   bool quiet = true;
   for (const Run& run : tree.row_runs) {
@@ -64,7 +66,9 @@ std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, Room room) {
   if (wasted > kWastedShare * store && garbage.values > kLeastDeadShareOfStore * store) {
     goals.push_back({.values = true, .for_tables = kWastedShare});
   }
-  if (garbage.rows > kWastedShare * tables) goals.emplace_back();
+  const double least_rows =
+      std::min(kLeastDeadShareOfStore * store, static_cast<double>(tuning.table_bytes));
+  if (garbage.rows > std::max(kWastedShare * tables, least_rows)) goals.emplace_back();
   // Once writes have stopped, no range gets cheaper by waiting.
   if (quiet) {
     goals.push_back({.values = true, .for_tables = kWastedShare, .for_values = kWastedShare});
@@ -81,27 +85,40 @@ struct Cell {
   // The sizes of the tables that begin here, and of those that come in from the cell before.
   uint64_t beginning_bytes = 0;
   uint64_t entering_bytes = 0;
+  // Whether any of those is above the last run.
+  bool has_upper = false;
 };
 
+void Spread(const Stack& stack, bool upper, Timestamp horizon, std::vector<Cell>& cells) {
+  const auto cell_of = [&](std::string_view key) {
+    return std::ranges::lower_bound(cells, key, {}, &Cell::last_key);
+  };
+  std::span<Cell> own(cell_of(stack.first_key()), cell_of(stack.last_key()) + 1);
+  for (Cell& cell : own) {
+    (&cell == own.data() ? cell.beginning_bytes : cell.entering_bytes) += stack.size;
+    cell.has_upper |= upper;
+  }
+  // What overwrote the last run's rows is above them. A purge of the rest of a table would change
+  // nothing, and be chosen again.
+  if (own.size() > 1 && !own.back().has_upper) own = own.first(own.size() - 1);
+  const Garbage garbage = GarbageIn(stack.tables, horizon);
+  const double share = 1 / static_cast<double>(own.size());
+  for (Cell& cell : own) {
+    cell.garbage.rows += share * garbage.rows;
+    cell.garbage.values += share * garbage.values;
+    cell.value_bytes += share * static_cast<double>(stack.blob_bytes);
+  }
+}
+
 std::vector<Cell> CellsOf(std::span<const Run> runs, Timestamp horizon) {
-  std::vector<Stack> stacks;
-  for (const Run& run : runs) std::ranges::copy(StacksOf(run), std::back_inserter(stacks));
-  std::ranges::sort(stacks, {}, &Stack::last_key);
   std::vector<Cell> cells;
-  for (const Stack& stack : stacks) {
-    if (cells.empty() || cells.back().last_key != stack.last_key()) {
-      cells.push_back({stack.last_key()});
-    }
-    const std::span<Cell> own(
-        std::ranges::lower_bound(cells, std::string_view(stack.first_key()), {}, &Cell::last_key),
-        cells.end());
-    const Garbage garbage = GarbageIn(stack.tables, horizon);
-    for (Cell& cell : own) {
-      cell.garbage.rows += garbage.rows / static_cast<double>(own.size());
-      cell.garbage.values += garbage.values / static_cast<double>(own.size());
-      cell.value_bytes += static_cast<double>(stack.blob_bytes) / static_cast<double>(own.size());
-      (&cell == own.data() ? cell.beginning_bytes : cell.entering_bytes) += stack.size;
-    }
+  for (const Run& run : runs) {
+    for (const TableInfo& table : run.tables) cells.push_back({table.last_key});
+  }
+  std::ranges::sort(cells, {}, &Cell::last_key);
+  cells.erase(std::ranges::unique(cells, {}, &Cell::last_key).begin(), cells.end());
+  for (const Run& run : runs) {
+    for (const Stack& stack : StacksOf(run)) Spread(stack, &run != &runs.back(), horizon, cells);
   }
   return cells;
 }
@@ -116,7 +133,7 @@ std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64
     double value_bytes = 0;
     for (size_t last = first; last < cells.size(); ++last) {
       bytes += cells[last].beginning_bytes;
-      if (bytes > most_bytes) break;
+      if (bytes > most_bytes && last > first) break;
       gain += cells[last].garbage.rows + (goal.values ? cells[last].garbage.values : 0);
       value_bytes += cells[last].value_bytes;
       if (gain <= (goal.for_tables * static_cast<double>(bytes)) + (goal.for_values * value_bytes))
@@ -136,7 +153,7 @@ std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64
 
 std::optional<Purge> NextPurge(const Tree& tree, Timestamp horizon, const StorageTuning& tuning,
                                Room room) {
-  const std::vector<Goal> goals = GoalsFor(tree, horizon, room);
+  const std::vector<Goal> goals = GoalsFor(tree, horizon, tuning, room);
   if (goals.empty()) return std::nullopt;
   const auto is_old = [&](const TableInfo& table) { return table.oldest_ts <= horizon; };
   const auto first = std::ranges::find_if(
