@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from conftest import cluster_starter
-from harness import varve
+from harness import varve, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -94,3 +94,15 @@ def test_store_with_no_cluster_is_a_usage_error(tmp_path):
     result = varve("verify", "--store", tmp_path, check=False)
     assert result.returncode == 2
     assert "empty" in result.stderr
+
+
+def test_deleted_roots_are_not_missed_but_a_lost_milestone_is(store, start_cluster):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    milestone = store / "roots" / f"{257:016x}"
+    while not (store / "roots" / f"{258:016x}").exists():
+        node.call("CHECKPOINT")
+    wait_until(lambda: objects(store, "roots")[1] == milestone, "old roots to be deleted")
+    node.stop()
+    varve("verify", "--store", store)
+    remove(milestone)
+    expect_named(store, [milestone])
