@@ -40,11 +40,11 @@ In a full store the root waits for the nodes instead.
 
 ## What is not solved
 
-Roots are never deleted (L4), heartbeats take 16 KiB a second on a file system, and only a root lets them
+Roots were never deleted (L4), heartbeats take 16 KiB a second on a file system, and only a root lets them
 go. So a full store leaks one block for each half of the log's share: every three minutes at 64 MiB, and
 every 34 minutes from 512 MiB. A store that is not full leaks one for each checkpoint, 11 MiB a day by
 default. Each step of compaction leaves one too: 13 MB of rows, overwritten without a pause in a store of
-64 MiB, left 284 in 147 s. Deleting old roots would end all that, but L5's check would then need a listing.
+64 MiB, left 284 in 147 s. Those figures are now 256 times smaller: see `deleting-roots.md`.
 
 MinIO's bucket quota rests on a background count. With a quota of 64 MiB it took 600 MiB in 15 s, and no
 reserve covers that.

@@ -11,7 +11,7 @@ namespace varve {
 namespace {
 
 // The log's share and that of deletes are each an eighth of the data, up to these. A longer log
-// needs fewer roots, which are never deleted.
+// needs fewer checkpoints.
 constexpr uint64_t kSharesInData = 8;
 constexpr uint64_t kMostLogBytes = 64 * kMiB;
 constexpr uint64_t kMostDeleteBytes = 128 * kMiB;
