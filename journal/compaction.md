@@ -57,15 +57,9 @@ inherits what was known of them. That is how a flush and a compaction can commit
   drops deletes early, a marked row survived, inherited its mark, and purges ran for ever. Two keys with
   one hash could do the same. The newest run now inherits no marks, since nothing is above it.
 
-## Still open
+## Purges
 
-A purge rewrites every table that overlaps another, even when nearly all that is dead is documents in a
-key range of their own. On two real nodes with 1 million rows, 4,000 documents, 10,000 writes a second
-(2% of them documents) and 5 s of retention, flushes wrote 0.56 GB in 90 s and compaction 4.3 GB. Making
-purges wait until a fifth of the whole store is dead did not help that run (5.5 GB, on a machine whose
-load varied). Our guess is that dead values in the load's shared blobs kept it over that mark. The rule
-stays because it spares a store whose documents die in blobs of their own. The cost is bounded by five
-times what is freed. Purging only the key ranges that pay would remove most of it, and has not been built.
+At first a purge rewrote every table that overlapped another. `purging-by-range.md` tells why that ended.
 
 ## Checks
 
