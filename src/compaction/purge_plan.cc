@@ -79,14 +79,14 @@ std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, const StorageTun
 // The keys after one table's last, in any run, up to the next such key.
 struct Cell {
   std::string_view last_key;
-  // Each table's are taken to lie evenly over its cells.
-  Garbage garbage;
-  double value_bytes = 0;
   // The sizes of the tables that begin here, and of those that come in from the cell before.
   uint64_t beginning_bytes = 0;
   uint64_t entering_bytes = 0;
   // Whether any of those is above the last run.
   bool has_upper = false;
+  // Each table's are taken to lie evenly over its cells.
+  Garbage garbage;
+  double value_bytes = 0;
 };
 
 void Spread(const Stack& stack, bool upper, Timestamp horizon, std::vector<Cell>& cells) {
