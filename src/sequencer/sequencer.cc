@@ -288,7 +288,7 @@ void Sequencer::MarkCut(const View& view) {
   }
 }
 
-// Each checkpoint takes room for a manifest and a root, so a full store gets only those that free something.
+// Each checkpoint takes room, so a full store gets only those that free something.
 bool Sequencer::IsWorthCutting(const View& view) const {
   // The first two cuts after the store fills are always made. The second frees the blobs of the
   // writes that were refused when it filled.
