@@ -59,7 +59,10 @@ std::vector<T*> AddressesOf(std::deque<EventLoop>& loops) {
 }  // namespace
 
 NodeProcess::NodeProcess(ServeOptions options)
-    : options_(std::move(options)), compressors_(kCompressors), serving_(options_.threads) {
+    : options_(std::move(options)),
+      compressors_(kCompressors),
+      serving_(options_.threads),
+      ride_(protocol_, serving_.front(), {}) {
   protocol_.Start("protocol");
   sharing_.Start("sharing");
   background_.Start("background");
@@ -123,16 +126,17 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .cluster = identity.id,
                         .read_ahead = read_ahead_.get()};
   protocol_.Call([&] {
-    node_ =
-        std::make_unique<Node>(NodeEnvironment{.storage = storage,
-                                               .transport = transport_.get(),
-                                               .protocol = &protocol_,
-                                               .background = &background_,
-                                               .flush = &flush_,
-                                               .compaction = &compaction_,
-                                               .compressors = AddressesOf<Executor>(compressors_),
-                                               .host_clock = OpenHostClock()},
-                               ports.self, tuning);
+    node_ = std::make_unique<Node>(
+        NodeEnvironment{.storage = storage,
+                        .transport = transport_.get(),
+                        .protocol = &protocol_,
+                        .background = &background_,
+                        .flush = &flush_,
+                        .compaction = &compaction_,
+                        .compressors = AddressesOf<Executor>(compressors_),
+                        .host_clock = OpenHostClock(),
+                        .on_light_work = [this](bool light) { ride_.Allow(light); }},
+        ports.self, tuning);
   });
   ServerOptions server = options_.server;
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {

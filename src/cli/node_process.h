@@ -9,6 +9,7 @@
 #include "cluster/node.h"
 #include "log/identity.h"
 #include "net/event_loop.h"
+#include "net/ride.h"
 #include "net/tcp_transport.h"
 #include "server/server.h"
 #include "table/read_ahead_pool.h"
@@ -52,6 +53,7 @@ class NodeProcess {
   EventLoop compaction_;
   std::deque<EventLoop> compressors_;
   std::deque<EventLoop> serving_;
+  Ride ride_;  // Of a follower's protocol, on a serving thread.
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Cache> cache_;

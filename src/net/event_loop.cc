@@ -12,6 +12,7 @@
 
 #include "base/invariant.h"
 #include "base/prefetch.h"
+#include "net/ride.h"
 
 namespace varve {
 namespace {
@@ -84,7 +85,10 @@ void EventLoop::Start(std::string name, int niceness) {
     pthread_setname_np(pthread_self(), name.c_str());
     std::ignore = nice(niceness);  // Linux gives each thread its own.
     const Enter enter(*this);
-    while (!finished_) Turn();
+    while (!finished_) {
+      Turn();
+      if (ride_taken_ != nullptr && !finished_) ride_taken_->TakeIfAllowed();
+    }
     Discard();
   });
 }
@@ -145,6 +149,11 @@ Timestamp EventLoop::WallTime() const {
 
 void EventLoop::Turn() {
   if (PauseUntilPoll()) Poll();
+  FinishTurn();
+  if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
+}
+
+void EventLoop::FinishTurn() {
   RunTimers();
   RunPosted();
   EndTurn();
@@ -165,15 +174,37 @@ bool EventLoop::PauseUntilPoll() {
 }
 
 void EventLoop::Poll() {
-  const bool sleep = PrepareToSleep();
+  // A paced loop nearly always finds events, and then need not set its alarm.
+  std::span<epoll_event> events =
+      pacer_.pacing() ? Wait(/*sleep=*/false) : std::span<epoll_event>();
+  if (events.empty()) {
+    events = Wait(PrepareToSleep() && (ride_given_ == nullptr || ride_given_->PrepareToSleep()));
+    NoteAwake();
+  }
+  if (events.size() < events_.size()) pacer_.OnPoll(Now());
+  if (ride_given_ != nullptr) {
+    // The rider goes first, so that this turn's requests find what it has learned.
+    const auto rider = std::ranges::find(events, ride_given_,
+                                         [](const epoll_event& event) { return event.data.ptr; });
+    if (rider != events.end()) rider->data.ptr = nullptr;
+    ride_given_->Carry(/*ready=*/rider != events.end());
+  }
+  Serve(events);
+}
+
+std::span<epoll_event> EventLoop::Wait(bool sleep) {
   const int count = epoll_wait(poller_.number(), events_.data(), static_cast<int>(events_.size()),
                                sleep ? -1 : 0);
-  if (sleep) {
-    const std::scoped_lock lock(mutex_);
-    rest_ = Rest::kNone;
-  }
-  unserved_ = std::span(events_).first(std::max(count, 0));
-  if (unserved_.size() < events_.size()) pacer_.OnPoll(Now());
+  return std::span(events_).first(std::max(count, 0));
+}
+
+void EventLoop::NoteAwake() {
+  const std::scoped_lock lock(mutex_);
+  rest_ = Rest::kNone;
+}
+
+void EventLoop::Serve(std::span<epoll_event> events) {
+  unserved_ = events;
   for (const epoll_event& event : unserved_) Prefetch(event.data.ptr, sizeof(Pollable));
   while (!unserved_.empty()) {
     const epoll_event event = unserved_.front();
@@ -240,7 +271,7 @@ void EventLoop::EndTurn() {
 }
 
 void EventLoop::Control(int operation, const Descriptor& descriptor, uint32_t events,
-                        Pollable* target) {
+                        void* target) {
   epoll_event event{.events = events, .data = {.ptr = target}};
   const int result = epoll_ctl(poller_.number(), operation, descriptor.number(), &event);
   INVARIANT(result == 0, SystemMessage());

@@ -23,6 +23,7 @@
 namespace varve {
 
 class EventLoop;
+class Ride;
 
 // Something that waits on a descriptor. It belongs to the thread of the loop that it is attached
 // to, and may be destroyed inside its own callbacks.
@@ -62,7 +63,7 @@ class Pollable : public boost::intrusive::list_base_hook<
 
 // The production executor. Each turn it serves ready descriptors, due timers and posted callbacks,
 // and then sends what they wrote. It runs either on a thread of its own (Start) or on the caller's
-// (Run).
+// (Run). One that has its own thread may at times take its turns on another loop's: see Ride.
 class EventLoop final : public Executor {
  public:
   EventLoop();
@@ -108,6 +109,7 @@ class EventLoop final : public Executor {
 
  private:
   friend class Pollable;
+  friend class Ride;
   using PollableList =
       boost::intrusive::list<Pollable, boost::intrusive::constant_time_size<false>>;
 
@@ -138,11 +140,15 @@ class EventLoop final : public Executor {
   bool PauseUntilPoll();
   void Poll();
   bool PrepareToSleep();
+  void NoteAwake();
+  std::span<epoll_event> Wait(bool sleep);
+  void Serve(std::span<epoll_event> events);
+  void FinishTurn();
   void RunTimers();
   void RunPosted();
   void EndTurn();
   void Discard();
-  void Control(int operation, const Descriptor& descriptor, uint32_t events, Pollable* target);
+  void Control(int operation, const Descriptor& descriptor, uint32_t events, void* target);
 
   Descriptor poller_;
   Descriptor waker_;
@@ -150,6 +156,8 @@ class EventLoop final : public Executor {
   std::thread thread_;
   std::mt19937_64 random_;
   bool finished_ = false;
+  Ride* ride_taken_ = nullptr;
+  Ride* ride_given_ = nullptr;
 
   std::array<epoll_event, 128> events_{};
   std::span<epoll_event> unserved_;

@@ -21,6 +21,7 @@ class Pacer {
   void OnReady(Mark& connection);
   void OnPoll(Instant now);
 
+  bool pacing() const { return pause_ > 0us; }
   // Polling before this would find too little.
   Instant next_poll() const { return polled_at_ + pause_; }
 

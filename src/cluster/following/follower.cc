@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
@@ -37,6 +38,8 @@ void Follower::OnLogMoved() {
 }
 
 Task<> Follower::Run() {
+  const auto& on_light_work = node_.shared.environment.on_light_work;
+  const absl::Cleanup leave_role = [&] { on_light_work(false); };
   const Backoff first_pauses(10ms, 500ms);
   for (Backoff backoff = first_pauses; !elected();) {
     if (std::exchange(log_moved_, false)) {
@@ -46,11 +49,13 @@ Task<> Follower::Run() {
     }
     WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
+      on_light_work(upstream_->established() && !upstream_->withheld());
       // Look again soon, since quicker pushes make the next one overdue sooner.
       co_await wake_.WaitUntil(std::min(poll_time, Now() + 2 * kLongestPollInterval));
       continue;
     }
 
+    on_light_work(false);
     const Instant asked_at = Now();
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/executor.h"
@@ -23,6 +24,10 @@ struct NodeEnvironment {
   // Help with both when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
   HostClock host_clock;  // May be null.
+  // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.
+  // That is light enough to share a thread with clients. Leading and reading the store's log are
+  // not.
+  std::function<void(bool)> on_light_work = [](bool /*light*/) {};
 };
 
 }  // namespace varve
