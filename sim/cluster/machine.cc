@@ -71,14 +71,17 @@ void Machine::Start() {
                         .tuning = options_.storage,
                         .read_ahead = run.read_ahead.get()};
   run.node = std::make_unique<Node>(
-      NodeEnvironment{.storage = storage,
-                      .transport = run.transport.get(),
-                      .protocol = &protocol,
-                      .background = thread(),
-                      .flush = thread(),
-                      .compaction = thread(),
-                      .compressors = {thread(), thread()},
-                      .host_clock = options_.host_clock ? host_clock : HostClock()},
+      NodeEnvironment{
+          .storage = storage,
+          .transport = run.transport.get(),
+          .protocol = &protocol,
+          .background = thread(),
+          .flush = thread(),
+          .compaction = thread(),
+          .compressors = {thread(), thread()},
+          .host_clock = options_.host_clock ? host_clock : HostClock(),
+          .on_light_work = [this,
+                            &run](bool light) { process_->RideOn(light ? run.serving : nullptr); }},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);
   protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr int64_t kMillion = 1'000'000;
 // How long a thread may take to notice work.
 constexpr WorldTime kLongestWake = 20us;
+// How long a busy thread may leave the work of one that rides on it.
+constexpr WorldTime kLongestPause = 400us;
 // Timers further off than this never fire, so that no arithmetic overflows.
 constexpr WorldTime kForever = 24h * 365 * 20;
 
@@ -54,9 +56,10 @@ class Process::Thread : public Executor {
 
   void Wake() {
     if (ready_.empty() || std::exchange(waking_, true)) return;
-    process_.world_.After(WorldTime(Random() % kLongestWake.count()), [this] {
+    const WorldTime longest = riding() ? kLongestPause : kLongestWake;
+    process_.world_.After(WorldTime(Random() % longest.count()), [this] {
       waking_ = false;
-      RunReady();
+      TakeTurn();
     });
   }
 
@@ -81,7 +84,18 @@ class Process::Thread : public Executor {
     if (Now() < when) return Schedule(timer, when);
     ready_.push_back(std::move(timers_[timer]));
     free_timers_.push_back(timer);
+    riding() ? Wake() : TakeTurn();
+  }
+
+  bool riding() const { return process_.carrier_ != nullptr && this == &process_.executor(); }
+
+  void TakeTurn() {
+    const auto carry = [this] {
+      if (process_.carrier_ == this) process_.threads_.front()->RunReady();
+    };
+    carry();
     RunReady();
+    carry();
   }
 
   void RunReady() {

@@ -23,6 +23,9 @@ class Process {
   Executor& executor() const;
   // Threads interleave at random.
   Executor& AddExecutor();
+  // As with a Ride, the first thread now works just before and after each turn of `carrier`, and is
+  // otherwise late by up to a pause of the pacer. Null ends that.
+  void RideOn(const Executor* carrier) { carrier_ = carrier == &executor() ? nullptr : carrier; }
 
   // Like SIGSTOP and SIGCONT. The clocks go on.
   void Pause();
@@ -57,6 +60,7 @@ class Process {
   std::optional<Instant> stopped_at_;  // While the monotonic clock stands still.
   Instant paused_at_;
   Instant long_pause_ended_at_ = kLongAgo;
+  const Executor* carrier_ = nullptr;
   bool paused_ = false;
   bool alive_ = true;
   std::vector<std::unique_ptr<Thread>> threads_;
