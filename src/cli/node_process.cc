@@ -66,9 +66,9 @@ NodeProcess::NodeProcess(ServeOptions options)
   protocol_.Start("protocol");
   sharing_.Start("sharing");
   background_.Start("background");
-  flush_.Start("flush", kFlushNiceness);
-  compaction_.Start("compaction", kCompactionNiceness);
-  for (EventLoop& loop : compressors_) loop.Start("compressor", kFlushNiceness);
+  flush_.Start("flush", kFlushNiceness, &spare_time_);
+  compaction_.Start("compaction", kCompactionNiceness, &spare_time_);
+  for (EventLoop& loop : compressors_) loop.Start("compressor", kFlushNiceness, &spare_time_);
   for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
 }
 

@@ -46,6 +46,7 @@ class NodeProcess {
   Task<Result<Identity>> CheckStore();
 
   const ServeOptions options_;
+  SpareTime spare_time_{{}};
   EventLoop protocol_;
   EventLoop sharing_;  // Runs the links of the shared cache.
   EventLoop background_;

@@ -79,16 +79,18 @@ EventLoop::~EventLoop() {
 
 EventLoop& EventLoop::Current() { return dynamic_cast<EventLoop&>(Executor::Current()); }
 
-void EventLoop::Start(std::string name, int niceness) {
+void EventLoop::Start(std::string name, int niceness, SpareTime* spare_time) {
   finished_ = false;
-  thread_ = std::thread([this, name = std::move(name), niceness] {
+  thread_ = std::thread([this, name = std::move(name), niceness, spare_time] {
     pthread_setname_np(pthread_self(), name.c_str());
     std::ignore = nice(niceness);  // Linux gives each thread its own.
+    if (spare_time != nullptr) spare_time_.emplace(*spare_time);
     const Enter enter(*this);
     while (!finished_) {
       Turn();
       if (ride_taken_ != nullptr && !finished_) ride_taken_->TakeIfAllowed();
     }
+    spare_time_.reset();
     Discard();
   });
 }
@@ -149,6 +151,7 @@ Timestamp EventLoop::WallTime() const {
 
 void EventLoop::Turn() {
   if (PauseUntilPoll()) Poll();
+  if (spare_time_) spare_time_->GiveWay();
   FinishTurn();
   if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
 }
@@ -193,6 +196,7 @@ void EventLoop::Poll() {
 }
 
 std::span<epoll_event> EventLoop::Wait(bool sleep) {
+  if (sleep && spare_time_) spare_time_->StopGivingWay();
   const int count = epoll_wait(poller_.number(), events_.data(), static_cast<int>(events_.size()),
                                sleep ? -1 : 0);
   return std::span(events_).first(std::max(count, 0));

@@ -19,6 +19,7 @@
 #include "base/executor.h"
 #include "net/descriptor.h"
 #include "net/pacer.h"
+#include "net/spare_time.h"
 
 namespace varve {
 
@@ -74,8 +75,9 @@ class EventLoop final : public Executor {
   // The loop that is running the caller.
   static EventLoop& Current();
 
-  // Starts a thread that shows as `name` (up to 15 bytes). A higher `niceness` yields the CPU.
-  void Start(std::string name, int niceness = 0);
+  // Starts a thread that shows as `name` (up to 15 bytes). A higher `niceness` yields the CPU. With
+  // `spare_time`, which must outlive the thread, it gives way to all other threads while it can.
+  void Start(std::string name, int niceness = 0, SpareTime* spare_time = nullptr);
 
   // Runs the loop on this thread until `task` is done. Other work stays queued for the next call.
   template <typename T>
@@ -156,6 +158,7 @@ class EventLoop final : public Executor {
   std::thread thread_;
   std::mt19937_64 random_;
   bool finished_ = false;
+  std::optional<SpareTime::Thread> spare_time_;
   Ride* ride_taken_ = nullptr;
   Ride* ride_given_ = nullptr;
 

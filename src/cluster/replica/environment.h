@@ -16,12 +16,12 @@ struct NodeEnvironment {
   Transport* transport = nullptr;
   // Runs the log, replication and elections, and owns the transport.
   Executor* protocol = nullptr;
-  // Runs pickups, packs blobs, and frees pruned generations.
+  // Runs the heavy work that writes wait for: packing blobs, and sealing large records.
   Executor* background = nullptr;
-  // Run the leader's flushes and sweeps, and its compactions.
+  // Runs pickups and frees what they prune, and the leader's flushes and sweeps.
   Executor* flush = nullptr;
   Executor* compaction = nullptr;
-  // Help with both when writes are heavy. There may be none.
+  // Help with flushes and compactions when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
   HostClock host_clock;  // May be null.
   // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.

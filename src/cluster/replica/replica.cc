@@ -125,8 +125,7 @@ void Replica::ApplyBatch(Batch& batch) {
 }
 
 void Replica::StartGeneration(std::shared_ptr<const Cut> cut) {
-  auto generation =
-      ReleasedOn(*environment_.background, std::make_shared<Generation>(cut->time.ts));
+  auto generation = ReleasedOn(*environment_.flush, std::make_shared<Generation>(cut->time.ts));
   open_generation_ = generation.get();
   view_.generations.push_back(std::move(generation));
   view_.last_cut = std::move(cut);
@@ -154,10 +153,10 @@ Task<> Replica::PickupLoop() {
 }
 
 Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref) {
-  return RunOn(
-      *environment_.background,
-      [storage = environment_.storage, ref, prepared = std::move(prepared_),
-       previous = view_.checkpoint] { return OpenWarm(storage, ref, prepared, previous); });
+  return RunOn(*environment_.flush, [storage = environment_.storage, ref,
+                                     prepared = std::move(prepared_), previous = view_.checkpoint] {
+    return OpenWarm(storage, ref, prepared, previous);
+  });
 }
 
 Task<Status> Replica::LoadNewestRoot() {
@@ -218,7 +217,7 @@ void Replica::Prune(CheckpointPtr checkpoint, size_t covered_generations) {
   if (checkpoint->id() > view_.committed_checkpoint.id) {
     view_.committed_checkpoint = checkpoint->manifest().ref;
   }
-  view_.checkpoint = ReleasedOn(*environment_.background, std::move(checkpoint));
+  view_.checkpoint = ReleasedOn(*environment_.flush, std::move(checkpoint));
   adopted_.emplace_back(view_.checkpoint->id(), view_.checkpoint);
   Publish();
   handlers_.on_layers_changed();
