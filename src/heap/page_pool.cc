@@ -8,10 +8,15 @@
 #include <csignal>
 #include <memory>
 
+#include "base/counter.h"
+
 namespace varve {
 namespace {
 
 using Range = PagePool::Range;
+
+Counter untouched_bytes("heap_untouched_bytes",
+                        "Bytes that the heap handed out untouched, because its spare fell short");
 
 Range MapAnywhere(size_t size) {
   void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -65,16 +70,18 @@ Range PagePool::Take(size_t size, bool zeroed) {
   const Range touched = free_.Take(size);
   if (touched.empty()) missed_bytes_ += size;
   unneeded_bytes_ = std::min(unneeded_bytes_, free_.huge_page_bytes());
-  const bool needs_keeper = touched.empty() || free_.huge_page_bytes() < WantedSpare();
+  const bool runs_low = free_.huge_page_bytes() < WantedSpare();
   lock.unlock();
-  if (needs_keeper) wake_.notify_one();
+  if (runs_low) wake_.notify_one();
   if (!touched.empty()) {
     if (zeroed) std::ranges::fill(touched, std::byte{});
     return touched;
   }
 
+  untouched_bytes.Add(size);
   const Range fresh = Map((size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes);
   if (fresh.empty()) return {};
+  wake_.notify_one();  // Only now is the pool's new size known.
   Give(fresh.first(fresh.size() - size));
   return fresh.last(size);
 }

@@ -48,7 +48,7 @@ TEST(PagePool, AnIdlePoolStaysSmall) {
 }
 
 TEST(PagePool, TheSpareGrowsWithUseUpToALimit) {
-  PagePool pool({});
+  PagePool pool({.patience = 1h});
   for (const auto& [used, spare] : {std::pair{64 * kMiB, 8 * kMiB}, {1024 * kMiB, 32 * kMiB}}) {
     const Range range = pool.Take(used, false);
     EXPECT_TRUE(Eventually([&] { return pool.spare_bytes() == spare; }));
