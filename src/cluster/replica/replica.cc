@@ -51,7 +51,7 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
           *environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
           [this](const Record& record, Instant read_at) { return Apply(record, read_at); },
           environment.storage.cache),
-      gap_finder_(views, *environment.background, environment.storage.tuning) {
+      gap_finder_(views, *environment.flush, environment.storage.tuning) {
   tasks_.Spawn(PickupLoop());
 }
 
