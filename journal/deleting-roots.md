@@ -38,7 +38,9 @@ for it, looking for it first, and trusting a root that one has just created.
 The last of those was in the code. `Publish` remembered its root before it searched on, so if that search failed, a
 second try would have returned a root that had only come back from the dead.
 
-A simulated run seldom reaches a milestone, so two scenarios run 1,100 checkpoints instead.
+A simulated run seldom reaches a milestone, so two scenarios run 1,100 checkpoints instead. We also ran 3,000 seeds
+once with a milestone in every four roots. One failed, 93002022: a pipelined read, whose gets of tables were being held, was
+answered after 4.1 s. We saw no link to roots, but did not find the cause.
 
 ## What is not solved
 
