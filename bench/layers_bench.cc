@@ -45,9 +45,11 @@ class LayersBench {
     MeasureIngest();
     const ViewPtr view = co_await BuildView();
     const Snapshot snapshot = *Snapshot::At(view, view->applied_ts());
-    co_await MeasureReads("read, cached", snapshot, DrawKeys(2'000, 0.01));
-    co_await MeasureReads("read, Zipf 0.99", snapshot, DrawKeys(rows_, 0.99));
-    co_await MeasureReads("read, uniform", snapshot, DrawKeys(rows_, 0.01));
+    for (const size_t group : {1, 8}) {
+      co_await MeasureReads("cached", *view, DrawKeys(2'000, 0.01), group);
+      co_await MeasureReads("Zipf 0.99", *view, DrawKeys(rows_, 0.99), group);
+      co_await MeasureReads("uniform", *view, DrawKeys(rows_, 0.01), group);
+    }
     co_await MeasureScan("scanned row", snapshot, {});
     co_await MeasureScan("scanned row, keys only", snapshot, {.keys_only = true});
     co_await MeasureScan("scanned row, reverse", snapshot, {.reverse = true});
@@ -103,7 +105,7 @@ class LayersBench {
       }
       const BuiltTable table = std::move(builder).Finish();
       const Status created = co_await storage_.store->Create(
-          ObjectName(ObjectKind::kTable, table.info.id), table.bytes, Lane::kClient);
+          ObjectName(ObjectKind::kTable, table.info.id), table.bytes, Lane::kBulk);
       INVARIANT(created.ok(), created.error().message);
       run.tables.push_back(table.info);
     }
@@ -121,23 +123,35 @@ class LayersBench {
 
     const auto generation = std::make_shared<Generation>(ts_);
     Fill(*generation, DrawKeys(rows_, 0.7, rows_ / 100));
-    co_return std::make_shared<View>(
-        View{.checkpoint = std::make_shared<Checkpoint>(storage_, manifest),
-             .generations = {generation},
-             .state = std::make_shared<ClusterState>(),
-             .applied = {ts_}});
+    const auto checkpoint = std::make_shared<Checkpoint>(storage_, manifest);
+    co_await checkpoint->Warm({storage_, {}});
+    co_return std::make_shared<View>(View{.checkpoint = checkpoint,
+                                          .generations = {generation},
+                                          .state = std::make_shared<ClusterState>(),
+                                          .applied = {ts_}});
   }
 
-  // The first half of the keys warms the cache.
-  Task<> MeasureReads(std::string_view what, const Snapshot& snapshot,
-                      std::vector<std::string> keys) {
+  // The first half of the keys warms the cache. A quarter of the reads are of the past.
+  Task<> MeasureReads(std::string_view what, const View& view, std::vector<std::string> keys,
+                      size_t group_size) {
+    std::vector<RowBuffer> buffers(group_size);
     Stopwatch stopwatch;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (i == kReads) stopwatch = {};
-      const Result<Entry> entry = co_await snapshot.Get(keys[i]);
-      INVARIANT(entry->present(), "every key has a row");
+    for (size_t next = 0; next < keys.size();) {
+      if (next == kReads) stopwatch = {};
+      boost::container::static_vector<Search, Search::kGroupSize> searches;
+      Search::Group group;
+      for (RowBuffer& buffer : buffers) {
+        const Timestamp at =
+            view.applied_ts() - Duration(next % 4 == 0 ? random_.Below(50'000'000) : 0);
+        group.push_back(&searches.emplace_back(view, Space::kRows, keys[next++], at, &buffer));
+      }
+      Search::Advance(group);
+      for (Search& search : searches) {
+        if (!search.over()) co_await search.Finish();
+        INVARIANT(search.outcome()->has_value(), "every key has a row");
+      }
     }
-    stopwatch.Report(what, kReads);
+    stopwatch.Report(fmt::format("read, {}, {} at a time", what, group_size), kReads);
   }
 
   Task<> MeasureScan(std::string_view what, const Snapshot& snapshot, RangeQuery query) const {
