@@ -125,6 +125,7 @@ Plan DrawPlan(Random& random, size_t nodes) {
     for (NodeOptions& node : plan.nodes) ShakeFlowControl(random, node.tuning);
     DrawCopyTunings(random, plan);
   }
+  plan.store.resident_share = random.OneOf({0.0, 0.0, 0.5, 1.0});
   return plan;
 }
 

@@ -33,6 +33,11 @@ class StoreWitness::Tap : public Store {
         store_->Get(name, options));
   }
 
+  // It takes no time, and wrong bytes only lead to a get, so it excuses nothing.
+  bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
+    return store_->GetResident(name, offset, out);
+  }
+
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
     return witness_.Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));

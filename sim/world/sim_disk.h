@@ -23,6 +23,14 @@ class SimDisk : public UnitStore {
     return Answer(std::optional(found->second.Slice(wanted.offset, wanted.size)));
   }
 
+  // Every other unit is as if in the page cache.
+  bool ReadResident(const Piece& unit, Span wanted, char* out) override {
+    const auto found = Find(unit);
+    if (stalled_ || found == units_.end() || found->first.hash % 2 == 0) return false;
+    ++reads_;
+    return found->second.view().copy(out, wanted.size, wanted.offset) == wanted.size;
+  }
+
   bool Accepts(const Piece& unit) const override { return unit.size <= budget_; }
 
   void Add(const Piece& unit, Bytes bytes) override {

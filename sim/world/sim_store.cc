@@ -43,6 +43,10 @@ class SimStore::Client : public Store {
         [&store = store_, name, options](Request&) { return store.Get(name, options); });
   }
 
+  bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
+    return store_.GetResident(process_, name, offset, out);
+  }
+
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane /*lane*/) override {
     return store_.Submit<std::vector<ObjectInfo>>(
@@ -67,6 +71,12 @@ SimStore::Trap::Trap(SimStore& store, StoreFilter filter, Fate fate)
   store_.traps_.push_back(this);
 }
 
+bool SimStore::Trap::Catches(const Process& client, StoreOp op, std::string_view name) const {
+  return name.starts_with(filter_.prefix) && filter_.op.value_or(op) == op &&
+         (filter_.process.empty() || filter_.process == client.name()) &&
+         caught_.size() < filter_.limit;
+}
+
 void SimStore::Trap::Release() {
   store_.traps_.remove(this);
   released_.Notify();
@@ -85,12 +95,9 @@ SimStore::Request SimStore::Admit(const Process& client, StoreOp op,
   ++requests_[static_cast<size_t>(op)];
   if (!client.alive() || cut_off_.contains(client.name())) return {&client, Fate::kFail};
   for (Trap* trap : traps_) {
-    const StoreFilter& filter = trap->filter_;
     const auto name = std::ranges::find_if(
-        names, [&](const std::string& each) { return each.starts_with(filter.prefix); });
-    if (name == names.end() || filter.op.value_or(op) != op) continue;
-    if (!filter.process.empty() && filter.process != client.name()) continue;
-    if (trap->caught_.size() == filter.limit) continue;
+        names, [&](const std::string& each) { return trap->Catches(client, op, each); });
+    if (name == names.end()) continue;
     trap->caught_.push_back(*name);
     return {&client, trap->fate_, trap->released_.Wait()};
   }
@@ -171,6 +178,23 @@ Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
       object.bytes.Slice(std::min(options.offset, object.bytes.size()), options.size);
   co_await Travel(part.size());
   co_return part;
+}
+
+// Any other trouble is left for the get that follows. Its own fault is to flip a bit.
+bool SimStore::GetResident(const Process& client, std::string_view name, uint64_t offset,
+                           std::span<char> out) {
+  const auto catches = [&](const Trap* trap) { return trap->Catches(client, StoreOp::kGet, name); };
+  const auto found = objects_.find(name);
+  if (conditions_.resident_share == 0 || stalled_ || cut_off_.contains(client.name()) ||
+      std::ranges::any_of(traps_, catches) || found == objects_.end() ||
+      offset + out.size() > found->second.bytes.size() ||
+      !world_.random().Chance(conditions_.resident_share)) {
+    return false;
+  }
+  ++requests_[static_cast<size_t>(StoreOp::kGet)];
+  found->second.bytes.view().copy(out.data(), out.size(), offset);
+  if (world_.random().Chance(conditions_.fault_rate)) out[world_.random().Below(out.size())] ^= 1;
+  return true;
 }
 
 Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,

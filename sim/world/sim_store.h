@@ -41,6 +41,8 @@ struct StoreConditions {
   // that they get.
   double fault_rate = 0;
   Duration longest_hold = 5s;
+  // The chance that GetResident finds its range in memory, as in a directory's page cache.
+  double resident_share = 0;
   // Creates fail with kUnavailable.
   bool full = false;
 };
@@ -72,6 +74,8 @@ class SimStore {
 
    private:
     friend class SimStore;
+
+    bool Catches(const Process& client, StoreOp op, std::string_view name) const;
 
     SimStore& store_;
     StoreFilter filter_;
@@ -138,6 +142,8 @@ class SimStore {
 
   Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes, Lane lane);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
+  bool GetResident(const Process& client, std::string_view name, uint64_t offset,
+                   std::span<char> out);
   Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const std::string& after);
   Task<Status> Delete(const std::vector<std::string>& names);
 

@@ -43,6 +43,12 @@ class TieredCache : public Cache {
     return flights_.Join(PieceKey(piece), LoadAlone(piece, decoder));
   }
 
+  bool ReadResident(const Piece& piece, char* out) override {
+    const bool read = disk_ ? disk_->ReadResident(piece, out) : FetchResident(store_, piece, out);
+    if (read) misses.Add();
+    return read;
+  }
+
   Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) override {
     if (!disk_) return FetchPiece(store_, piece, lane);
     const bool large_value = piece.kind == ObjectKind::kBlob && lane == Lane::kClient;

@@ -41,6 +41,11 @@ class Cache {
   // Fetches and decodes a piece that Find missed, and keeps it in memory. Identical fetches join.
   virtual Task<Result<Bytes>> Load(Piece piece, PieceDecoder decoder) = 0;
 
+  // Copies a piece's stored bytes to `out`, if the page cache has them for the disk cache or,
+  // without one, for the store. It ends at once. The bytes are unchecked: if they are wrong, call
+  // Load.
+  virtual bool ReadResident(const Piece& piece, char* out) = 0;
+
   // Stored bytes, for scans, compaction and large values. They do not enter memory or evict the hot
   // set, and only a piece of a blob that a client wants enters the disk cache.
   virtual Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) = 0;

@@ -42,6 +42,10 @@ class Backend {
 
   virtual void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) = 0;
   virtual void Get(std::string name, GetOptions options, Reply<Bytes> reply) = 0;
+  virtual bool GetResident(std::string_view /*name*/, uint64_t /*offset*/,
+                           std::span<char> /*out*/) {
+    return false;
+  }
   virtual void List(std::string prefix, std::string after, Lane lane,
                     Reply<std::vector<ObjectInfo>> reply) = 0;
   virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;

@@ -18,8 +18,6 @@ namespace {
 
 constexpr mode_t kFileMode = 0660;
 constexpr mode_t kDirectoryMode = 0770;
-// Copying more than this would hold up the other requests of a serving thread.
-constexpr size_t kMaxResidentRead = 256 * kKiB;
 
 // NOLINTNEXTLINE(*-avoid-c-arrays): one allocation, and not zeroed.
 auto NewBuffer(size_t size) { return std::make_shared_for_overwrite<char[]>(size); }
@@ -30,6 +28,13 @@ Error SystemError(std::string_view action, std::string_view path) {
   const bool full = errno == ENOSPC || errno == EDQUOT;
   return MakeError(full ? ErrorCode::kFull : ErrorCode::kUnavailable, "cannot {} {}: {}", action,
                    path, std::system_category().message(errno));
+}
+
+bool ReadIfResident(int fd, uint64_t offset, std::span<char> out) {
+  const iovec range{out.data(), out.size()};
+  // To preadv2, an offset of -1 means the file's position.
+  return offset <= INT64_MAX &&
+         preadv2(fd, &range, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out);
 }
 
 Result<File> File::OpenDirectory(const std::string& path, bool create) {
@@ -58,14 +63,14 @@ Result<File> File::Open(const std::string& name, int flags) const {
   return MakeError(ErrorCode::kNotFound, "{} is missing", path);
 }
 
-std::optional<File> File::OpenIfCached(const std::string& name) const {
+std::optional<File> File::OpenIfCached(const char* name) const {
   // A time of access would be a write to the journal.
   const open_how how{.flags = O_RDONLY | O_CLOEXEC | O_NOATIME | O_NONBLOCK,
                      .resolve = RESOLVE_CACHED};
-  const auto fd = static_cast<int>(syscall(SYS_openat2, fd_, name.c_str(), &how, sizeof(how)));
+  const auto fd = static_cast<int>(syscall(SYS_openat2, fd_, name, &how, sizeof(how)));
   if (fd < 0) return std::nullopt;
   posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM);
-  return File(fd, name);
+  return File(fd, {});
 }
 
 Status File::MakeDirectory(const std::string& name) const {
@@ -114,19 +119,6 @@ Result<Bytes> File::Read(uint64_t offset, size_t size) const {
     done += count;
   }
   return Bytes(buffer, {buffer.get(), done});
-}
-
-std::optional<Bytes> File::ReadIfResident(uint64_t offset, size_t size) const {
-  // To preadv2, an offset of -1 means the file's position.
-  if (size > kMaxResidentRead || offset > INT64_MAX) return std::nullopt;
-  auto buffer = NewBuffer(size);
-  const iovec range{buffer.get(), size};
-  if (preadv2(fd_, &range, 1, static_cast<off_t>(offset), RWF_NOWAIT) !=
-      static_cast<ssize_t>(size)) {
-    return std::nullopt;
-  }
-  const std::string_view view(buffer.get(), size);
-  return Bytes(std::move(buffer), view);
 }
 
 Status File::Write(uint64_t offset, std::string_view bytes) const {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -10,11 +11,25 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/types.h"
 
 namespace varve {
 
 // The error for a system call that has just failed: kFull or kUnavailable, with errno's words.
 Error SystemError(std::string_view action, std::string_view path);
+
+// Never blocks: reads the whole range if it is in the page cache.
+bool ReadIfResident(int fd, uint64_t offset, std::span<char> out);
+
+// New bytes, if they are few and `read` fills them. Copying more would hold up the other requests
+// of a serving thread.
+template <std::predicate<std::span<char>> Read>
+std::optional<Bytes> FillIfResident(uint64_t size, Read read) {
+  if (size > 256 * kKiB) return std::nullopt;
+  bool filled = false;
+  Bytes bytes = Bytes::Fill(size, [&](char* out) { filled = read(std::span(out, size)); });
+  return filled ? std::optional(std::move(bytes)) : std::nullopt;
+}
 
 // An open file or directory. Calls may block unless they say otherwise, and any thread may make
 // them. What it creates is private to the owner and the group.
@@ -36,7 +51,8 @@ class File {
   // unless the flags would create it.
   Result<File> Open(const std::string& name, int flags) const;
   // Never blocks: opens a file for reads at random places, if the kernel has its name in memory.
-  std::optional<File> OpenIfCached(const std::string& name) const;
+  // The result has no path.
+  std::optional<File> OpenIfCached(const char* name) const;
   // Succeeds if it exists. Not durable until this directory is synced.
   Status MakeDirectory(const std::string& name) const;
   // In no order, and without the names that start with a dot. Call once.
@@ -46,8 +62,6 @@ class File {
   bool Deleted() const;
   // Short if the file ends within the range.
   Result<Bytes> Read(uint64_t offset, size_t size) const;
-  // Never blocks: gives the whole range if it is small and in the page cache.
-  std::optional<Bytes> ReadIfResident(uint64_t offset, size_t size) const;
   Status Write(uint64_t offset, std::string_view bytes) const;
   Status Sync() const;
 

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include <fmt/compile.h>
+
 namespace varve {
 
 std::string_view ObjectPrefix(ObjectKind kind) {
@@ -9,7 +11,13 @@ std::string_view ObjectPrefix(ObjectKind kind) {
 }
 
 std::string ObjectName(ObjectKind kind, ObjectId id) {
-  return fmt::format("{}{:016x}-{:016x}", ObjectPrefix(kind), id.ticket, id.nonce);
+  NameBuffer buffer;
+  return std::string(ObjectName(kind, id, buffer));
+}
+
+std::string_view ObjectName(ObjectKind kind, ObjectId id, NameBuffer& buffer) {
+  return {buffer.data(), fmt::format_to(buffer.data(), FMT_COMPILE("{}{:016x}-{:016x}"),
+                                        ObjectPrefix(kind), id.ticket.value, id.nonce)};
 }
 
 std::optional<ObjectId> ParseObjectName(ObjectKind kind, std::string_view name) {

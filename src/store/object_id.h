@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,6 +30,9 @@ struct ObjectId {
 std::string_view ObjectPrefix(ObjectKind kind);
 // Names sort by ticket.
 std::string ObjectName(ObjectKind kind, ObjectId id);
+// The same, without allocating.
+using NameBuffer = std::array<char, 128>;
+std::string_view ObjectName(ObjectKind kind, ObjectId id, NameBuffer& buffer);
 std::optional<ObjectId> ParseObjectName(ObjectKind kind, std::string_view name);
 
 // The 16 hexadecimal digits at `offset` in an object's name.

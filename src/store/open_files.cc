@@ -4,6 +4,9 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <mutex>
+
+#include "base/envelope.h"
 
 namespace varve {
 namespace {
@@ -20,60 +23,80 @@ size_t MaxOpenFiles() {
 
 OpenFiles::OpenFiles() : files_per_shard_(std::max<size_t>(MaxOpenFiles() / kShards, 1)) {}
 
-std::shared_ptr<const File> OpenFiles::Find(const std::string& name) {
-  Shard& shard = ShardOf(name);
-  const std::lock_guard lock(shard.mutex);
-  const auto found = shard.files.find(name);
-  if (found == shard.files.end()) return nullptr;
-  found->second.last_use = ++shard.uses;
-  return found->second.file;
+OpenFiles::Key OpenFiles::KeyOf(std::string_view name) {
+  return {Checksum(name, 0), Checksum(name, 1)};
 }
 
-std::optional<Bytes> OpenFiles::ReadIfResident(const std::string& name, uint64_t offset,
-                                               size_t size) {
-  const std::shared_ptr<const File> file = Find(name);
-  return file ? file->ReadIfResident(offset, size) : std::nullopt;
+const OpenFiles::Entry* OpenFiles::Shard::Find(const Key& key) {
+  const auto found = files.find(key);
+  if (found == files.end()) return nullptr;
+  std::atomic_ref(found->second.last_use).store(++uses, std::memory_order_relaxed);
+  return &found->second;
+}
+
+void OpenFiles::Shard::Add(const Key& key, const std::shared_ptr<const File>& file) {
+  files.try_emplace(key, Entry{file, file->fd(), ++uses});
+}
+
+// Closing a deleted file can take long. So this borrows the file under the lock, and is never its
+// last owner, and the others close files after they have released the lock.
+bool OpenFiles::ReadIfResident(std::string_view name, uint64_t offset, std::span<char> out) {
+  const Key key = KeyOf(name);
+  Shard& shard = ShardOf(key);
+  const std::shared_lock lock(shard.mutex);
+  const Entry* entry = shard.Find(key);
+  return entry != nullptr && varve::ReadIfResident(entry->fd, offset, out);
 }
 
 Result<std::shared_ptr<const File>> OpenFiles::Open(const File& directory,
                                                     const std::string& name) {
-  if (auto file = Find(name)) return file;
+  const Key key = KeyOf(name);
+  Shard& shard = ShardOf(key);
+  if (const std::shared_lock lock(shard.mutex); const Entry* entry = shard.Find(key)) {
+    return entry->file;
+  }
   ASSIGN_OR_RETURN(File opened, directory.Open(name, O_RDONLY));
   posix_fadvise(opened.fd(), 0, 0, POSIX_FADV_RANDOM);
+  // Noting the time of a read can wait for the journal. Only the file's owner may turn that off.
+  fcntl(opened.fd(), F_SETFL, O_NOATIME);
   auto file = std::make_shared<const File>(std::move(opened));
 
-  // Closing a deleted file can take long, so here and below it happens after the lock is released.
   Files::node_type evicted;
-  Shard& shard = ShardOf(name);
   const std::lock_guard lock(shard.mutex);
   if (shard.files.size() >= files_per_shard_) {
     const auto last_use = [](const Files::value_type& named) { return named.second.last_use; };
     evicted = shard.files.extract(std::ranges::min_element(shard.files, {}, last_use));
   }
-  shard.files.try_emplace(name, Entry{file, ++shard.uses});
+  shard.Add(key, file);
   return file;
 }
 
-void OpenFiles::Forget(const std::string& name) {
+void OpenFiles::KeepIfRoom(std::string_view name, File file) {
+  const Key key = KeyOf(name);
+  Shard& shard = ShardOf(key);
+  const std::unique_lock lock(shard.mutex, std::try_to_lock);
+  if (!lock || shard.files.size() >= files_per_shard_ || shard.files.contains(key)) return;
+  shard.Add(key, std::make_shared<const File>(std::move(file)));
+}
+
+void OpenFiles::Forget(const Key& key) {
   Files::node_type forgotten;
-  Shard& shard = ShardOf(name);
+  Shard& shard = ShardOf(key);
   const std::lock_guard lock(shard.mutex);
-  forgotten = shard.files.extract(name);
+  forgotten = shard.files.extract(key);
 }
 
 void OpenFiles::CloseDeleted() {
   for (Shard& shard : shards_) {
-    std::unique_lock lock(shard.mutex);
-    const Files files = shard.files;
+    std::vector<std::pair<Key, std::shared_ptr<const File>>> files;
+    std::shared_lock lock(shard.mutex);
+    files.reserve(shard.files.size());
+    for (const auto& [key, entry] : shard.files) files.emplace_back(key, entry.file);
     lock.unlock();
-    for (const auto& [name, entry] : files) {
-      if (entry.file->Deleted()) Forget(name);
+    for (const auto& [key, file] : files) {
+      if (file->Deleted()) Forget(key);
     }
   }
-}
-
-OpenFiles::Shard& OpenFiles::ShardOf(const std::string& name) {
-  return shards_[std::hash<std::string>()(name) % kShards];
 }
 
 }  // namespace varve

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
-#include <mutex>
+#include <shared_mutex>
+#include <span>
 #include <string>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -19,28 +22,39 @@ class OpenFiles {
 
   // Opens the file for reads at random places, unless it is open already.
   Result<std::shared_ptr<const File>> Open(const File& directory, const std::string& name);
-  // Never blocks: gives the range if the file is open and File::ReadIfResident gives it.
-  std::optional<Bytes> ReadIfResident(const std::string& name, uint64_t offset, size_t size);
-  void Forget(const std::string& name);
+  // Never blocks: takes the file if it is not open already, and no other must be closed for it.
+  void KeepIfRoom(std::string_view name, File file);
+  // Never blocks: reads the whole range if the file is open and the range is in the page cache.
+  bool ReadIfResident(std::string_view name, uint64_t offset, std::span<char> out);
+  void Forget(std::string_view name) { Forget(KeyOf(name)); }
   // Closes the files that any node has deleted, which gives their space back.
   void CloseDeleted();
 
  private:
   static constexpr size_t kShards = 32;
 
+  // 128 bits of a name's hash. With these and the descriptor in the map, a read follows no pointer.
+  using Key = std::pair<uint64_t, uint64_t>;
   struct Entry {
     std::shared_ptr<const File> file;
-    uint64_t last_use = 0;
+    int fd = -1;
+    uint64_t last_use = 0;  // Readers, who share the lock, write it atomically.
   };
-  using Files = absl::flat_hash_map<std::string, Entry>;
+  using Files = absl::flat_hash_map<Key, Entry>;
   struct alignas(64) Shard {
-    std::mutex mutex;
+    // Needs the lock, shared or not. Counts as a use.
+    const Entry* Find(const Key& key);
+    // Needs the lock.
+    void Add(const Key& key, const std::shared_ptr<const File>& file);
+
+    std::shared_mutex mutex;
+    std::atomic<uint64_t> uses = 0;
     Files files;
-    uint64_t uses = 0;
   };
 
-  std::shared_ptr<const File> Find(const std::string& name);
-  Shard& ShardOf(const std::string& name);
+  static Key KeyOf(std::string_view name);
+  Shard& ShardOf(const Key& key) { return shards_[key.first % kShards]; }
+  void Forget(const Key& key);
 
   size_t files_per_shard_;
   std::array<Shard, kShards> shards_;

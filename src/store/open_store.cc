@@ -36,6 +36,13 @@ class BackedStore : public Store {
     return Send<Bytes>(&Backend::Get, std::move(name), options);
   }
 
+  bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
+    if (timer_ || !backend_->GetResident(name, offset, out)) return false;
+    gets.Add();
+    store_read_bytes.Add(out.size());
+    return true;
+  }
+
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
     lists.Add();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,13 @@ class Store {
   // Fails with kNotFound. The result is short, or empty, if the object ends within the range.
   // If the future is dropped while the get waits its turn, it may never be sent.
   virtual Future<Result<Bytes>> Get(std::string name, GetOptions options) = 0;
+
+  // A get of a table or a blob that ends at once and allocates nothing, if the whole range is in
+  // this machine's memory. False says nothing about the object: Get does.
+  virtual bool GetResident(std::string_view /*name*/, uint64_t /*offset*/,
+                           std::span<char> /*out*/) {
+    return false;
+  }
 
   // The objects at any depth under `prefix` (empty, or ending in "/") whose names sort after
   // `after`, in order. Objects created or deleted meanwhile may or may not appear.

@@ -117,8 +117,9 @@ TEST_F(DiskCacheTest, PageCacheIsReadWithoutAWorkerThoughTheFileIsNotOpen) {
   Fill(8);
   Restart();
   const auto file = File::OpenDirectory(directory_ / "cache/units", false)
-                        ->OpenIfCached(Files().front().filename());
-  if (!file || !file->ReadIfResident(0, 1)) GTEST_SKIP() << "this file system cannot";
+                        ->OpenIfCached(Files().front().filename().c_str());
+  std::array<char, 1> byte{};
+  if (!file || !ReadIfResident(file->fd(), 0, byte)) GTEST_SKIP() << "this file system cannot";
   const uint64_t waits = CounterTotal("cache_disk_waits");
   EXPECT_EQ(LoadUnits(0, 8), 0);
   EXPECT_EQ(CounterTotal("cache_disk_waits"), waits);

@@ -39,6 +39,16 @@ Task<Result<Bytes>> UnitTier::Read(Piece piece) {
   co_return Joined(found, piece.size);
 }
 
+bool UnitTier::ReadResident(const Piece& piece, char* out) {
+  for (uint64_t done = 0; done < piece.size;) {
+    const auto [unit, wanted] = TablePartAt(piece, piece.offset + done, table_unit_bytes_);
+    if (!units_->ReadResident(unit, wanted, out + done)) return false;
+    done += wanted.size;
+  }
+  disk_hits.Add();
+  return true;
+}
+
 // The reader waits only for its own bytes. A copy of the unit follows.
 Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   const bool table = part.unit.kind == ObjectKind::kTable;

@@ -19,6 +19,8 @@ class UnitTier {
 
   // Fills the disks, and counts as a use of them.
   Task<Result<Bytes>> Read(Piece piece);
+  // For a piece that lies within a table.
+  bool ReadResident(const Piece& piece, char* out);
   // Uses what the disks hold, and leaves them as they were.
   Task<Result<Bytes>> Peek(Piece piece, Lane lane);
   // Drops the piece's units here, and at the peer that they may have come from.

@@ -69,17 +69,27 @@ bool DiskCache::Contains(const Piece& unit) const {
   return entries_.contains(PieceKey(unit));
 }
 
+std::optional<Bytes> DiskCache::FindUnwritten(const Piece& unit, bool reward) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(PieceKey(unit));
+  if (found == entries_.end()) return std::nullopt;
+  if (reward) found->second.Use();
+  return found->second.unwritten;
+}
+
+bool DiskCache::ReadResident(const Piece& unit, Span wanted, char* out) {
+  const std::optional<Bytes> unwritten = FindUnwritten(unit, true);
+  if (!unwritten) return false;
+  if (unwritten->empty()) return directory_.ReadUnchecked(unit, wanted, out);
+  return unwritten->view().copy(out, wanted.size, wanted.offset) == wanted.size;
+}
+
 Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, bool reward) {
   using Answer = Future<std::optional<Bytes>>;
-  std::unique_lock lock(mutex_);
-  const auto found = entries_.find(PieceKey(unit));
-  if (found == entries_.end()) return Answer::Ready(std::nullopt);
-  if (reward) found->second.Use();
-  const Bytes unwritten = found->second.unwritten;
-  lock.unlock();
-
-  if (!unwritten.empty()) {
-    return Answer::Ready(Bytes::Copy(unwritten.view().substr(wanted.offset, wanted.size)));
+  const std::optional<Bytes> unwritten = FindUnwritten(unit, reward);
+  if (!unwritten) return Answer::Ready(std::nullopt);
+  if (!unwritten->empty()) {
+    return Answer::Ready(Bytes::Copy(unwritten->view().substr(wanted.offset, wanted.size)));
   }
   if (auto bytes = directory_.ReadIfResident(unit, wanted)) return Answer::Ready(std::move(bytes));
   waits.Add();

@@ -23,6 +23,7 @@ class DiskCache : public UnitStore {
 
   bool Contains(const Piece& unit) const override;
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override;
+  bool ReadResident(const Piece& unit, Span wanted, char* out) override;
   bool Accepts(const Piece& unit) const override;
   void Add(const Piece& unit, Bytes bytes) override;
   Future<Done> Written() override;
@@ -40,6 +41,8 @@ class DiskCache : public UnitStore {
   DiskCache(ClusterId cluster, const CacheOptions& options);
 
   uint64_t Charge(const Piece& unit) const;
+  // Nothing if it lacks the unit. Otherwise its bytes until they are on the disk, and then none.
+  std::optional<Bytes> FindUnwritten(const Piece& unit, bool reward);
   // These two need the lock.
   Entry* Insert(const Piece& unit);
   void EvictDownTo(uint64_t charge);

@@ -58,14 +58,35 @@ std::optional<Bytes> UnitDirectory::Read(const Piece& unit, Span wanted) {
 std::optional<Bytes> UnitDirectory::ReadIfResident(const Piece& unit, Span wanted) {
   const std::string name = UnitName(cluster_, unit);
   const Span span = PagesOf(unit, wanted);
-  const std::shared_lock no_removal(removing_, std::try_to_lock);
-  if (!no_removal) return std::nullopt;
-  std::optional<Bytes> pages = open_files_.ReadIfResident(name, span.offset, span.size);
-  // A large cache has far more files than may be kept open.
-  if (const std::optional<File> file = pages ? std::nullopt : directory()->OpenIfCached(name)) {
-    pages = file->ReadIfResident(span.offset, span.size);
-  }
+  const std::optional<Bytes> pages = FillIfResident(
+      span.size, [&](std::span<char> out) { return ReadFileIfResident(name, span.offset, out); });
   return pages ? FromPages(name, pages->view(), wanted) : std::nullopt;
+}
+
+bool UnitDirectory::ReadUnchecked(const Piece& unit, Span wanted, char* out) {
+  NameBuffer name;
+  std::array<char, 32 * kKiB> buffer;  // NOLINT(*-member-init)
+  const Span extent = ExtentOf(wanted);
+  if (extent.size > buffer.size() ||
+      !ReadFileIfResident(UnitName(cluster_, unit, name), extent.offset,
+                          {buffer.data(), extent.size})) {
+    return false;
+  }
+  FromExtent({buffer.data(), extent.size}, wanted, out);
+  return true;
+}
+
+bool UnitDirectory::ReadFileIfResident(std::string_view name, uint64_t offset,
+                                       std::span<char> out) {
+  if (open_files_.ReadIfResident(name, offset, out)) return true;
+  // A large cache has far more files than may be kept open.
+  const std::shared_lock no_removal(removing_, std::try_to_lock);
+  if (!no_removal) return false;
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage)
+  std::optional<File> file = directory()->OpenIfCached(name.data());
+  if (!file || !varve::ReadIfResident(file->fd(), offset, out)) return false;
+  open_files_.KeepIfRoom(name, *std::move(file));
+  return true;
 }
 
 Status UnitDirectory::Write(const Piece& unit, std::string_view bytes) {
@@ -81,8 +102,8 @@ void UnitDirectory::Remove(const Piece& unit) {
   // must not block have done with it.
   const Result<File> held = directory()->Open(name, O_PATH);
   unlinkat(directory()->fd(), name.c_str(), 0);
-  open_files_.Forget(name);
   const std::lock_guard readers_done(removing_);
+  open_files_.Forget(name);
 }
 
 std::shared_ptr<const File> UnitDirectory::directory() const {

@@ -32,12 +32,16 @@ class UnitDirectory {
   std::optional<Bytes> Read(const Piece& unit, Span wanted);
   // Never blocks: also gives nothing unless the kernel has the file and the range in memory.
   std::optional<Bytes> ReadIfResident(const Piece& unit, Span wanted);
+  // The same for a few bytes, into `out`. It reads no more than those, and so cannot check them.
+  bool ReadUnchecked(const Piece& unit, Span wanted, char* out);
 
   Status Write(const Piece& unit, std::string_view bytes);
   void Remove(const Piece& unit);
   void CloseDeleted() { open_files_.CloseDeleted(); }
 
  private:
+  // A zero byte must follow the name.
+  bool ReadFileIfResident(std::string_view name, uint64_t offset, std::span<char> out);
   // Null until Claim has succeeded.
   std::shared_ptr<const File> directory() const;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include <fmt/compile.h>
+
 #include "base/envelope.h"
 
 namespace varve {
@@ -17,9 +19,17 @@ uint64_t PagesFor(uint64_t bytes) { return (bytes + kPayloadBytes - 1) / kPayloa
 }  // namespace
 
 std::string UnitName(ClusterId cluster, const Piece& unit) {
-  return fmt::format("{:016x}-{:016x}-{:016x}-{:016x}-{:016x}.{}{}", cluster.value,
-                     unit.object.ticket, unit.object.nonce, unit.offset, unit.size,
-                     unit.kind == ObjectKind::kTable ? "table" : "blob", kUnitSuffix);
+  NameBuffer buffer;
+  return std::string(UnitName(cluster, unit, buffer));
+}
+
+std::string_view UnitName(ClusterId cluster, const Piece& unit, NameBuffer& buffer) {
+  char* end =
+      fmt::format_to(buffer.data(), FMT_COMPILE("{:016x}-{:016x}-{:016x}-{:016x}-{:016x}.{}{}"),
+                     cluster.value, unit.object.ticket.value, unit.object.nonce, unit.offset,
+                     unit.size, unit.kind == ObjectKind::kTable ? "table" : "blob", kUnitSuffix);
+  *end = '\0';
+  return {buffer.data(), end};
 }
 
 std::optional<Piece> ParseUnitName(ClusterId cluster, std::string_view name) {
@@ -66,6 +76,20 @@ std::optional<Bytes> FromPages(std::string_view name, std::string_view pages, Sp
     pages.remove_prefix(kChecksumBytes + payload.size());
   }
   return Bytes(std::move(bytes));
+}
+
+Span ExtentOf(Span wanted) {
+  const uint64_t end = wanted.offset + wanted.size;
+  const uint64_t begin = wanted.offset + (PagesFor(wanted.offset + 1) * kChecksumBytes);
+  return {begin, end + (PagesFor(end) * kChecksumBytes) - begin};
+}
+
+void FromExtent(std::string_view extent, Span wanted, char* out) {
+  size_t page_left = kPayloadBytes - (wanted.offset % kPayloadBytes);
+  for (size_t next = 0; next < extent.size(); page_left = kPayloadBytes) {
+    out += extent.copy(out, page_left, next);
+    next += page_left + kChecksumBytes;
+  }
 }
 
 }  // namespace varve

@@ -45,7 +45,7 @@ const Bytes* MemoryCache::Reader::Find(const PieceKey& key) {
 }
 
 void MemoryCache::Reader::Prefetch(const PieceKey& key, int hop) const {
-  const Link& chain = cache_.chains_[cache_.ChainOf(key)];
+  const Link& chain = cache_.chains_[cache_.ChainOf(key)].first;
   if (hop == 0) {
     varve::Prefetch(&chain, sizeof(chain));
   } else if (const Entry* first = chain) {
@@ -65,13 +65,13 @@ MemoryCache::MemoryCache(size_t budget_bytes)
   const size_t shards = std::clamp<size_t>(budget_bytes / kMinShardBytes, 1, kMaxShards);
   const size_t pieces = budget_bytes / shards / kTypicalPieceBytes;
   shard_budget_ = (budget_bytes - budget_bytes / kEvictedShare) / shards -
-                  pieces * (sizeof(uint32_t) + kChainsPerPiece * sizeof(Link));
+                  pieces * (sizeof(uint32_t) + kChainsPerPiece * sizeof(Chain));
   for (size_t i = 0; i < shards; ++i) shards_.push_back(std::make_unique<Shard>(pieces));
 }
 
 MemoryCache::~MemoryCache() {
-  for (const Link& chain : chains_) {
-    for (Entry* entry = chain; entry != nullptr;) delete std::exchange(entry, entry->next);
+  for (const Chain& chain : chains_) {
+    for (Entry* entry = chain.first; entry != nullptr;) delete std::exchange(entry, entry->next);
   }
 }
 
@@ -83,21 +83,44 @@ std::optional<Bytes> MemoryCache::Find(const PieceKey& key) {
 
 void MemoryCache::Add(const PieceKey& key, const Bytes& bytes, size_t buffer_bytes) {
   const size_t charge = Allocated(buffer_bytes) + kEntryBytes;
-  if (charge > shard_budget_ / 2) return;
+  const size_t room = ShardRoom();
+  if (charge > room / 2) return;
 
   Shard& shard = *shards_[ChainOf(key) % shards_.size()];
   const std::lock_guard lock(shard.mutex);
   if (EntryOf(key) != nullptr) return;
-  while (shard.policy.charge() + charge > shard_budget_) EvictOne(shard);
-  Link& chain = chains_[ChainOf(key)];
+  EvictDownTo(shard, room - charge);
+  Link& chain = chains_[ChainOf(key)].first;
   auto* entry = new Entry(key, bytes, chain);
   shard.policy.Add(*entry, key.hash, charge);
   chain = entry;
   FreeEvicted(shard);
 }
 
+bool MemoryCache::MissedBefore(const PieceKey& key) {
+  std::atomic<uint64_t>& last_miss = chains_[ChainOf(key)].last_miss;
+  if (last_miss.load(std::memory_order_relaxed) == key.hash) return true;
+  last_miss.store(key.hash, std::memory_order_relaxed);
+  return false;
+}
+
+std::shared_ptr<const void> MemoryCache::SetAside(size_t bytes) {
+  const size_t most = budget_bytes() / 4 * 3;
+  const size_t charge = Allocated(std::min(bytes, most));
+  for (size_t aside = *aside_bytes_;;) {
+    if (aside + charge > most) return nullptr;
+    if (aside_bytes_->compare_exchange_weak(aside, aside + charge)) break;
+  }
+  for (const auto& shard : shards_) {
+    const std::lock_guard lock(shard->mutex);
+    EvictDownTo(*shard, ShardRoom());
+    FreeEvicted(*shard);
+  }
+  return {aside_bytes_.get(), [aside = aside_bytes_, charge](const void*) { *aside -= charge; }};
+}
+
 size_t MemoryCache::bytes() const {
-  size_t total = 0;
+  size_t total = *aside_bytes_;
   for (const auto& shard : shards_) {
     const std::lock_guard lock(shard->mutex);
     total += shard->policy.charge();
@@ -113,15 +136,19 @@ size_t MemoryCache::ThreadGate() {
 }
 
 MemoryCache::Entry* MemoryCache::EntryOf(const PieceKey& key) const {
-  Entry* entry = chains_[ChainOf(key)];
+  Entry* entry = chains_[ChainOf(key)].first;
   while (entry != nullptr && entry->key != key) entry = entry->next;
   return entry;
+}
+
+void MemoryCache::EvictDownTo(Shard& shard, size_t charge) {
+  while (shard.policy.charge() > charge) EvictOne(shard);
 }
 
 // The entry keeps its own link, so a reader that is on it can go on down the chain.
 void MemoryCache::EvictOne(Shard& shard) {
   auto& entry = static_cast<Entry&>(shard.policy.Evict());
-  Link* link = &chains_[ChainOf(entry.key)];
+  Link* link = &chains_[ChainOf(entry.key)].first;
   while (*link != &entry) link = &link->load()->next;
   *link = entry.next.load();
   shard.evicted_charge += entry.charge();

@@ -50,7 +50,15 @@ class MemoryCache {
   std::optional<Bytes> Find(const PieceKey& key);
   // `buffer_bytes` is the size of the allocation that `bytes` keeps alive.
   void Add(const PieceKey& key, const Bytes& bytes, size_t buffer_bytes);
+  // Whether the last miss near this key's place was of this key. It notes this one.
+  bool MissedBefore(const PieceKey& key);
 
+  // Takes bytes out of the budget for as long as the result lives, which may be longer than the
+  // cache, and evicts to make room. Null if that would leave less than a quarter for pieces.
+  std::shared_ptr<const void> SetAside(size_t bytes);
+
+  size_t budget_bytes() const { return shard_budget_ * shards_.size(); }
+  // With what is set aside.
   size_t bytes() const;
 
  private:
@@ -66,6 +74,11 @@ class MemoryCache {
     Link next;
     const PieceKey key;
     const Bytes bytes;
+  };
+
+  struct Chain {
+    Link first;
+    std::atomic<uint64_t> last_miss;  // Its hash.
   };
 
   struct alignas(64) Shard {
@@ -85,11 +98,14 @@ class MemoryCache {
 
   size_t ChainOf(const PieceKey& key) const { return key.Place(chains_.size()); }
   Entry* EntryOf(const PieceKey& key) const;
+  size_t ShardRoom() const { return shard_budget_ - (*aside_bytes_ / shards_.size()); }
+  void EvictDownTo(Shard& shard, size_t charge);
   void EvictOne(Shard& shard);
   void FreeEvicted(Shard& shard);
 
   size_t shard_budget_;
-  std::vector<Link> chains_;  // They own their entries.
+  const std::shared_ptr<std::atomic<size_t>> aside_bytes_ = std::make_shared<std::atomic<size_t>>();
+  std::vector<Chain> chains_;  // They own their entries.
   std::vector<std::unique_ptr<Shard>> shards_;
   std::array<Gate, kGates> gates_;
 };

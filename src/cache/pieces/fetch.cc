@@ -27,4 +27,12 @@ Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
   co_return stored;
 }
 
+bool FetchResident(Store& store, const Piece& piece, char* out) {
+  NameBuffer name;
+  const bool fetched = store.GetResident(ObjectName(piece.kind, piece.object, name), piece.offset,
+                                         {out, piece.size});
+  if (fetched) fetched_bytes.Add(piece.size);
+  return fetched;
+}
+
 }  // namespace varve

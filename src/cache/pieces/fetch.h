@@ -8,5 +8,7 @@ namespace varve {
 
 // A piece's stored bytes, straight from the store. Fails with kCorrupt if the object is too short.
 Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane);
+// The same, into `out`, if Store::GetResident has them.
+bool FetchResident(Store& store, const Piece& piece, char* out);
 
 }  // namespace varve

@@ -68,6 +68,10 @@ class UnitGuard : public UnitStore {
     return Watched(reads_, disk_->Read(unit, wanted, reward));
   }
 
+  bool ReadResident(const Piece& unit, Span wanted, char* out) override {
+    return !reads_->late() && disk_->ReadResident(unit, wanted, out);
+  }
+
   bool Accepts(const Piece& unit) const override { return !late() && disk_->Accepts(unit); }
 
   void Add(const Piece& unit, Bytes bytes) override {

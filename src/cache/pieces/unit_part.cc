@@ -16,12 +16,17 @@ std::vector<UnitPart> PartsOf(const Piece& piece, uint64_t table_unit_bytes) {
   std::vector<UnitPart> parts;
   const uint64_t end = piece.offset + piece.size;
   for (uint64_t next = piece.offset; next < end; next += parts.back().wanted.size) {
-    Piece unit = piece;
-    unit.offset = next / table_unit_bytes * table_unit_bytes;
-    unit.size = std::min(table_unit_bytes, piece.object_size - unit.offset);
-    parts.push_back({unit, {next - unit.offset, std::min(unit.offset + unit.size, end) - next}});
+    parts.push_back(TablePartAt(piece, next, table_unit_bytes));
   }
   return parts;
+}
+
+UnitPart TablePartAt(const Piece& piece, uint64_t offset, uint64_t table_unit_bytes) {
+  Piece unit = piece;
+  unit.offset = offset / table_unit_bytes * table_unit_bytes;
+  unit.size = std::min(table_unit_bytes, piece.object_size - unit.offset);
+  const uint64_t end = std::min(unit.offset + unit.size, piece.offset + piece.size);
+  return {unit, {offset - unit.offset, end - offset}};
 }
 
 Bytes Joined(const std::vector<Bytes>& parts, uint64_t size) {

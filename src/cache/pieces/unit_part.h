@@ -21,6 +21,9 @@ struct UnitPart {
 // cannot be cached has no parts.
 std::vector<UnitPart> PartsOf(const Piece& piece, uint64_t table_unit_bytes);
 
+// The one of those parts that begins at this byte of a table.
+UnitPart TablePartAt(const Piece& piece, uint64_t offset, uint64_t table_unit_bytes);
+
 // The parts' bytes, one after another.
 Bytes Joined(const std::vector<Bytes>& parts, uint64_t size);
 

@@ -26,6 +26,9 @@ class UnitStore {
   virtual bool Contains(const Piece& unit) const = 0;
   // Nothing on a miss. With `reward`, the unit counts as used.
   virtual Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) = 0;
+  // Copies the bytes to `out` at once, if they are in memory, and counts as a use. They are
+  // unchecked, so it is for pieces that have checksums of their own.
+  virtual bool ReadResident(const Piece& unit, Span wanted, char* out) = 0;
 
   // Whether Add would take the unit just now.
   virtual bool Accepts(const Piece& unit) const = 0;

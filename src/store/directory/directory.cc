@@ -126,7 +126,8 @@ Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options)
 
 std::optional<Bytes> Directory::GetIfResident(const std::string& name, const GetOptions& options) {
   if (options.durable) return std::nullopt;
-  return open_files_.ReadIfResident(name, options.offset, options.size);
+  return FillIfResident(
+      options.size, [&](std::span<char> out) { return GetIfResident(name, options.offset, out); });
 }
 
 Result<std::shared_ptr<const File>> Directory::OpenObject(const std::string& name) {

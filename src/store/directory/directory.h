@@ -25,6 +25,9 @@ class Directory {
   Result<Bytes> Get(const std::string& name, const GetOptions& options);
   // Never blocks: gives a range of a table or a blob that is open and in the page cache.
   std::optional<Bytes> GetIfResident(const std::string& name, const GetOptions& options);
+  bool GetIfResident(std::string_view name, uint64_t offset, std::span<char> out) {
+    return open_files_.ReadIfResident(name, offset, out);
+  }
   Result<std::vector<ObjectInfo>> List(const std::string& prefix, const std::string& after) const;
   Status Delete(const std::vector<std::string>& names);
 

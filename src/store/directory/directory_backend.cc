@@ -29,6 +29,10 @@ class DirectoryBackend : public Backend {
         [this, name = std::move(name), options] { return directory_.Get(name, options); });
   }
 
+  bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
+    return directory_.GetIfResident(name, offset, out);
+  }
+
   void List(std::string prefix, std::string after, Lane lane,
             Reply<std::vector<ObjectInfo>> reply) override {
     Run(lane, std::move(reply), [this, prefix = std::move(prefix), after = std::move(after)] {
