@@ -67,4 +67,13 @@ Task<Status> SaveManifest(Storage storage, const Manifest& manifest) {
                                    Lane::kBulk, kSavePatience);
 }
 
+Checkpoint::Checkpoint(Storage storage, Manifest manifest)
+    : storage_(storage), manifest_(std::move(manifest)) {
+  for (const Space space : {Space::kRows, Space::kTokens}) {
+    for (const Run& run : manifest_.tree.runs(space)) {
+      runs_[static_cast<size_t>(space)].emplace_back(run.tables);
+    }
+  }
+}
+
 }  // namespace varve

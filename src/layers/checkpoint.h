@@ -1,11 +1,15 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/task.h"
 #include "layers/manifest.h"
+#include "table/open_run.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -14,25 +18,35 @@ namespace varve {
 Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref);
 Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
 
-// A manifest, open for reading through the cache. Immutable, and shared by all threads.
+// A manifest, open for reading through the cache. All threads share it, and what it
+// answers never changes.
 class Checkpoint {
  public:
-  Checkpoint(Storage storage, Manifest manifest)
-      : storage_(storage), manifest_(std::move(manifest)) {}
+  Checkpoint(Storage storage, Manifest manifest);
 
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
   // this checkpoint's new tables. Failures are left for readers to meet.
   Task<> Warm(const Checkpoint& previous) const;
+  // Loads the hash indexes that it lacks, newest first, as far as half the memory cache holds them.
+  // It stops at a failure, or once a later checkpoint has been warmed. Lookups use the trees
+  // meanwhile. Call it and Warm on one executor.
+  Task<Status> LoadHashIndexes() const;
   std::vector<Piece> WholeTables() const;
 
   const Storage& storage() const { return storage_; }
   const Manifest& manifest() const { return manifest_; }
+  std::span<const OpenRun> runs(Space space) const { return runs_[static_cast<size_t>(space)]; }
   CheckpointId id() const { return manifest_.ref.id; }
   Timestamp cut_ts() const { return manifest_.cut.time.ts; }
 
  private:
+  std::vector<const OpenTable*> TablesToIndex() const;
+  void InheritHashIndexes(const Checkpoint& previous) const;
+
   Storage storage_;
   Manifest manifest_;
+  std::array<std::vector<OpenRun>, 2> runs_;  // By space.
+  mutable std::atomic<bool> succeeded_ = false;
 };
 
 using CheckpointPtr = std::shared_ptr<const Checkpoint>;

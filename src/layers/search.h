@@ -26,8 +26,9 @@ class Search {
          RowBuffer* buffer = nullptr)
       : view_(view), space_(space), lookup_(key, at), buffer_(buffer) {}
 
-  // Takes one node's searches as far as memory allows. They go in step, and each prefetches what
-  // it needs next while the others work.
+  // Takes one node's searches as far as they can go without waiting: through ingest, the memory
+  // cache and the kernel's page cache. They go in step, and each prefetches what it needs next
+  // while the others work. It allocates only to keep a block that is in demand.
   static void Advance(const Group& searches);
   // Takes this one to its end, and loads the blocks that are not in memory.
   Task<> Finish();
@@ -37,14 +38,29 @@ class Search {
   Outcome& outcome() { return outcome_.value(); }  // NOLINT(bugprone-unchecked-optional-access)
 
  private:
+  enum class Stage : uint8_t {
+    kNew,
+    kIngestDone,
+    kDescending,
+    kMissed,   // The wanted block is not in the memory cache.
+    kWaiting,  // Only a load can get it.
+    kEnded,
+  };
+
+  // Searches of more runs than this choose their tables in several goes.
+  static constexpr size_t kTablesAhead = 6;
+
   static void PrefetchIngest(const Group& searches);
+  static void DescendInMemory(const Group& searches);
   static bool DescendOneLevel(const Group& searches, MemoryCache::Reader& memory);
 
-  Cache& cache() const { return *view_.checkpoint->storage().cache; }
-  bool descending() const { return lookup_.wanted() && !stopped_; }
+  const Storage& storage() const { return view_.checkpoint->storage(); }
   void SearchIngest();
-  void EnterNextRun();
-  void Feed(std::string_view block);
+  void ChooseTables();
+  void EnterNextTable();
+  void ReadResident();
+  void Feed(const Block& block, std::span<char> scratch = {});
+  void End(Outcome outcome);
   void Take(const RowView& row);
   void CopyRow();
 
@@ -52,9 +68,10 @@ class Search {
   Space space_;
   Lookup lookup_;
   RowBuffer* buffer_;
-  bool begun_ = false;
-  bool stopped_ = false;  // The wanted block is not in memory.
+  Stage stage_ = Stage::kNew;
   size_t next_run_ = 0;
+  // Chosen from the runs before that, and not yet searched. The newest is last.
+  boost::container::static_vector<const OpenTable*, kTablesAhead> tables_;
   std::string_view block_;      // The wanted one.
   std::optional<RowView> row_;  // Found, and not yet copied.
   std::optional<Outcome> outcome_;

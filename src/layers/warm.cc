@@ -3,11 +3,15 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "cache/memory/memory_cache.h"
 #include "layers/checkpoint.h"
 #include "table/block.h"
+#include "table/hash_index_reader.h"
 
 namespace varve {
 namespace {
@@ -48,6 +52,39 @@ Task<Status> WarmDisk(Cache& cache, std::vector<Piece> tables) {
   co_return kOk;
 }
 
+template <typename Work>
+Task<Status> InParallel(Work work) {
+  TaskScope scope;
+  std::vector<Future<Status>> workers;
+  while (workers.size() < kParallelTables) workers.push_back(Start(scope, work()));
+  for (const Future<Status>& worker : workers) CO_RETURN_IF_ERROR(co_await worker);
+  co_return kOk;
+}
+
+// Takes tables from the front of `tables`, which other tasks share, until `stop`.
+Task<Status> IndexTables(const Storage& storage, std::span<const OpenTable* const>& tables,
+                         const std::atomic<bool>& stop) {
+  while (!tables.empty() && !stop) {
+    const OpenTable& table = *std::exchange(tables, tables.subspan(1)).front();
+    if (table.index() != nullptr) continue;
+    Result<HashIndex> index = co_await LoadHashIndex(storage, table.info());
+    if (index.Is(ErrorCode::kCorrupt)) {
+      spdlog::warn("a table is read without its hash index: {}", index.error());
+      index = HashIndex();
+    }
+    CO_RETURN_IF_ERROR(index);
+    table.SetIndex(*std::move(index));
+    co_await Yield();
+  }
+  co_return kOk;
+}
+
+Task<Status> IndexAll(const Storage& storage, std::vector<const OpenTable*> tables,
+                      const std::atomic<bool>& stop) {
+  std::span<const OpenTable* const> left = tables;
+  co_return co_await InParallel([&] { return IndexTables(storage, left, stop); });
+}
+
 class Warmer {
  public:
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
@@ -57,14 +94,10 @@ class Warmer {
         tables_(tables),
         budget_bytes_(std::max<uint64_t>(cache.memory_bytes() / 4, kLeastBudgetBytes)) {}
 
-  // Roots and index blocks go to memory, since every read passes through them, even of a key that
-  // is elsewhere.
+  // Roots and index blocks go to memory, for ranges, long histories, and tables whose hash index is
+  // not loaded.
   Task<Status> WarmIndexes() {
-    TaskScope scope;
-    std::vector<Future<Status>> workers;
-    while (workers.size() < kParallelTables) workers.push_back(Start(scope, Work()));
-    for (const Future<Status>& worker : workers) CO_RETURN_IF_ERROR(co_await worker);
-    co_return kOk;
+    return InParallel([this] { return Work(); });
   }
 
  private:
@@ -103,12 +136,48 @@ class Warmer {
 
 std::vector<Piece> Checkpoint::WholeTables() const { return Whole(NewTables(manifest_.tree, {})); }
 
+// A read asks the newest runs first, and most often to no avail, so they gain the most.
+std::vector<const OpenTable*> Checkpoint::TablesToIndex() const {
+  std::vector<const OpenTable*> tables;
+  uint64_t keys_left = storage_.cache->memory().budget_bytes() / 2 / HashIndex::kBytesPerKey;
+  for (const std::vector<OpenRun>& runs : runs_) {
+    for (const OpenRun& run : runs) {
+      for (const OpenTable& table : run.tables()) {
+        const TableInfo& info = table.info();
+        if (info.rows > keys_left || !HashIndex::Pays(info.rows, info.size)) continue;
+        keys_left -= info.rows;
+        tables.push_back(&table);
+      }
+    }
+  }
+  return tables;
+}
+
+void Checkpoint::InheritHashIndexes(const Checkpoint& previous) const {
+  absl::flat_hash_map<ObjectId, const HashIndex*> loaded;
+  for (const OpenTable* table : previous.TablesToIndex()) loaded[table->info().id] = table->index();
+  for (const OpenTable* table : TablesToIndex()) {
+    if (const HashIndex* index = loaded[table->info().id]) table->SetIndex(*index);
+  }
+  previous.succeeded_ = true;
+}
+
+Task<Status> Checkpoint::LoadHashIndexes() const {
+  return IndexAll(storage_, TablesToIndex(), succeeded_);
+}
+
 Task<> Checkpoint::Warm(const Checkpoint& previous) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
   // The disk comes first. A read of an index block that is not there yet would hurry the copies.
   std::ignore = co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
+  InheritHashIndexes(previous);
+  const Instant deadline = Now() + kTimeForMemory;
+  const absl::flat_hash_set<const TableInfo*> is_new(tables.begin(), tables.end());
+  std::vector<const OpenTable*> to_index = TablesToIndex();
+  std::erase_if(to_index, [&](const OpenTable* table) { return !is_new.contains(&table->info()); });
+  std::ignore = co_await Within(deadline, IndexAll(storage_, std::move(to_index), succeeded_));
   Warmer warmer(*storage_.cache, tables);
-  std::ignore = co_await Within(Now() + kTimeForMemory, warmer.WarmIndexes());
+  if (Now() < deadline) std::ignore = co_await Within(deadline, warmer.WarmIndexes());
 }
 
 }  // namespace varve

@@ -25,19 +25,6 @@ bool TakeBytes(std::string_view& in, uint64_t size, std::string_view& taken) {
   return true;
 }
 
-// The first number below `count` for which `is_before` is false, or `count`.
-template <typename Predicate>
-size_t PartitionPoint(size_t count, Predicate is_before) {
-  size_t first = 0;
-  while (count > 0) {
-    const size_t half = count / 2;
-    const bool before = is_before(first + half);
-    first += before ? half + 1 : 0;
-    count = before ? count - half - 1 : half;
-  }
-  return first;
-}
-
 }  // namespace
 
 bool Block::Column::Parse(const BlockHeader::Column& header, std::string_view& in, size_t count) {
@@ -84,16 +71,7 @@ bool Block::IsWellFormed() const {
 }
 
 Result<Block> Block::Check(ClusterId cluster, const Piece& piece, std::string_view stored) {
-  if (stored.size() <= kBlockChecksumBytes ||
-      boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(stored.data())) !=
-          BlockChecksum(cluster, piece.object, piece.offset, stored)) {
-    return DamagedBlock(piece, "fails its checksum");
-  }
-  if (const auto version = static_cast<uint8_t>(stored[kBlockChecksumBytes]);
-      version != kFormatVersion) {
-    return DamagedBlock(piece, fmt::format("has format version {}, and this release reads {}",
-                                           version, kFormatVersion));
-  }
+  RETURN_IF_ERROR(CheckSeal(cluster, piece, stored));
   Block block;
   if (!block.Parse(stored) || !block.IsWellFormed()) return DamagedBlock(piece, "is malformed");
   return block;
@@ -101,11 +79,15 @@ Result<Block> Block::Check(ClusterId cluster, const Piece& piece, std::string_vi
 
 Result<Bytes> Block::Decode(ClusterId cluster, const Piece& piece, const Bytes& stored) {
   ASSIGN_OR_RETURN(const Block block, Check(cluster, piece, stored.view()));
-  const size_t head_size = stored.size() - block.tail_.size();
-  const size_t size = head_size + block.tail_size_;
+  return block.Decoded(piece, stored.view());
+}
+
+Result<Bytes> Block::Decoded(const Piece& piece, std::string_view stored) const {
+  const size_t head_size = stored.size() - tail_.size();
+  const size_t size = head_size + tail_size_;
   auto decoded = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
-  std::copy_n(stored.data(), head_size, decoded.get());
-  RETURN_IF_ERROR(block.InflateTo(piece, decoded.get() + head_size));
+  stored.copy(decoded.get(), head_size);
+  RETURN_IF_ERROR(InflateTo(piece, decoded.get() + head_size));
   const std::string_view view(decoded.get(), size);
   return Bytes(std::move(decoded), view);
 }
@@ -122,6 +104,19 @@ Status Block::Inflate(const Piece& piece, std::string& buffer) {
   if (buffer.size() < tail_size_) buffer.resize(tail_size_);
   RETURN_IF_ERROR(InflateTo(piece, buffer.data()));
   tail_ = std::string_view(buffer).substr(0, tail_size_);
+  return kOk;
+}
+
+Status Block::InflateThrough(const Piece& piece, size_t entry, std::span<char> scratch) {
+  if (tail_.size() == tail_size_) return kOk;
+  INVARIANT(tail_size_ <= scratch.size(), "the scratch holds the tail");
+  const auto end = static_cast<int>(offset(entry + 1));
+  if (offset(entry) < offset(entry + 1) &&
+      LZ4_decompress_safe_partial(tail_.data(), scratch.data(), static_cast<int>(tail_.size()), end,
+                                  static_cast<int>(tail_size_)) < end) {
+    return DamagedBlock(piece, "does not decompress");
+  }
+  tail_ = {scratch.data(), tail_size_};
   return kOk;
 }
 
@@ -173,6 +168,20 @@ uint64_t BlockChecksum(ClusterId cluster, ObjectId table, uint64_t offset, std::
   const uint64_t seed =
       Checksum({reinterpret_cast<const char*>(place.data()), sizeof(place)}, cluster.value);
   return Checksum(block.substr(kBlockChecksumBytes), seed);
+}
+
+Status CheckSeal(ClusterId cluster, const Piece& piece, std::string_view stored) {
+  if (stored.size() <= kBlockChecksumBytes ||
+      boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(stored.data())) !=
+          BlockChecksum(cluster, piece.object, piece.offset, stored)) {
+    return DamagedBlock(piece, "fails its checksum");
+  }
+  if (const auto version = static_cast<uint8_t>(stored[kBlockChecksumBytes]);
+      version != kFormatVersion) {
+    return DamagedBlock(piece, fmt::format("has format version {}, and this release reads {}",
+                                           version, kFormatVersion));
+  }
+  return kOk;
 }
 
 Result<Piece> ChildPiece(const TableInfo& table, const Block& parent, size_t entry) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,19 @@ inline constexpr size_t kBlockChecksumBytes = 8;
 
 // Enough of a data block to hold its header and entries, unless its rows are very small.
 inline constexpr size_t kUsualHeadBytes = 192;
+
+// The first number below `count` for which `is_before` is false, or `count`.
+template <typename Predicate>
+size_t PartitionPoint(size_t count, Predicate is_before) {
+  size_t first = 0;
+  while (count > 0) {
+    const size_t half = count / 2;
+    const bool before = is_before(first + half);
+    first += before ? half + 1 : 0;
+    count = before ? count - half - 1 : half;
+  }
+  return first;
+}
 
 // How a block begins. It locates all the rest, so opening a block touches little memory.
 struct BlockHeader {
@@ -53,13 +67,19 @@ class Block {
   static Result<Block> Check(ClusterId cluster, const Piece& piece, std::string_view stored);
   // A PieceDecoder: checks a stored block and decompresses its tail.
   static Result<Bytes> Decode(ClusterId cluster, const Piece& piece, const Bytes& stored);
+  // The rest of Decode, for a block that Check has just made from `stored`.
+  Result<Bytes> Decoded(const Piece& piece, std::string_view stored) const;
   // Takes what Decode gave.
   static Block Of(std::string_view decoded);
 
   // Decompresses the tail, if need be, into `buffer`. Fails with kCorrupt.
   Status Inflate(const Piece& piece, std::string& buffer);
+  // The same for a data block, as far as the end of this entry's payload. Unless there is nothing
+  // to decompress, `scratch` must hold tail_size() bytes.
+  Status InflateThrough(const Piece& piece, size_t entry, std::span<char> scratch);
 
   size_t count() const { return count_; }
+  size_t tail_size() const { return tail_size_; }
   std::string_view tail() const { return tail_; }
 
   // Brings the entries into the processor's cache, ahead of a search.
@@ -133,6 +153,10 @@ class Block {
 // The checksum of a block at `offset` in a table. It covers all but the block's first 8 bytes,
 // which hold it.
 uint64_t BlockChecksum(ClusterId cluster, ObjectId table, uint64_t offset, std::string_view block);
+
+// Checks the checksum and the version with which a block or a hash index begins. Fails with
+// kCorrupt.
+Status CheckSeal(ClusterId cluster, const Piece& piece, std::string_view stored);
 
 inline Piece TablePiece(const TableInfo& table, uint64_t begin, uint64_t end) {
   return {ObjectKind::kTable, table.id, table.size, begin, end - begin};

@@ -55,7 +55,7 @@ uint64_t TableBuilder::estimated_size() const {
                                                         static_cast<double>(placed_raw_bytes_);
   const auto drafts = static_cast<uint64_t>(shrinkage * static_cast<double>(unplaced_raw_bytes_));
   return out_.size() + drafts + data_.head_bytes() + payloads_.size() + index_.head_bytes() +
-         indexes_bytes_ + summary_.bytes();
+         indexes_bytes_ + summary_.bytes() + hash_index_.estimated_size();
 }
 
 void TableBuilder::CompressDrafts() {
@@ -81,6 +81,7 @@ BuiltTable TableBuilder::Finish() && {
     Append(index.block);
     root.Add(index.last_key, index.last_ts, kNoKind, out_.size());
   }
+  if (const std::string hashes = hash_index_.Finish(); !hashes.empty()) Append(hashes);
   const std::string root_block = root.Finish(RootTail(summary.size()));
   Append(root_block);
   info_.root_size = root_block.size();
@@ -103,6 +104,7 @@ void TableBuilder::Place(const DraftBlock& compressed) {
   placed_raw_bytes_ += compressed.raw_size;
 
   const BlockBuilder& entries = compressed.entries;
+  hash_index_.AddBlock(entries, out_.size());
   for (size_t entry = 0; entry < entries.count(); ++entry) {
     const uint64_t hash = KeyHash(entries.Key(entry));
     if (key_hashes_.empty() || key_hashes_.back() != hash) key_hashes_.push_back(hash);

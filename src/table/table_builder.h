@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "table/block_builder.h"
+#include "table/hash_index.h"
 #include "table/row.h"
 #include "table/storage.h"
 #include "table/summary.h"
@@ -81,6 +82,7 @@ class TableBuilder {
   std::vector<PendingIndex> indexes_;
   size_t indexes_bytes_ = 0;
   SummaryBuilder summary_;
+  HashIndexBuilder hash_index_{info_.id};
 };
 
 }  // namespace varve

@@ -2,6 +2,7 @@
 #include "base/envelope.h"
 #include "table/blob.h"
 #include "table/block.h"
+#include "table/hash_index_reader.h"
 #include "tests/fuzz/target.h"
 #include "tests/layers/test_layers.h"
 
@@ -41,7 +42,7 @@ bool ReadAll(TestLayers& layers, Manifest manifest) {
   View made = *layers.MakeView({});
   made.applied.ts = Timestamp{20};
   made.checkpoint = std::make_shared<Checkpoint>(layers.storage(), std::move(manifest));
-  const auto view = std::make_shared<const View>(std::move(made));
+  const auto view = std::make_shared<const View>(made);
   bool sound = true;
   for (const char* key : {"k1", "k2", "k3"}) {
     sound &= layers.Get(view, Timestamp{5}, key).ok();
@@ -59,11 +60,24 @@ bool ReadAll(TestLayers& layers, Manifest manifest) {
       sound &= layers.box().Run(ReadSections(layers.storage(), table)).ok();
     }
     if (!rows.ok()) continue;
+    for (const TableInfo& table : run.tables) {
+      sound &= layers.box().Run(VerifyHashIndex(layers.storage(), table)).ok();
+    }
     // As compaction would, which insists on their order.
     TableBuilder rewritten(layers.storage(), kId);
     for (const TestRow& row : *rows) rewritten.Add(row.view());
   }
   layers.box().Run(view->checkpoint->Warm(*view->checkpoint));
+
+  // Again by the hash indexes, and with blocks that are read in passing.
+  layers.ResetCache(kMiB);
+  layers.objects().conditions().resident_share = 1;
+  made.checkpoint = std::make_shared<Checkpoint>(layers.storage(), view->checkpoint->manifest());
+  sound &= layers.box().Run(made.checkpoint->LoadHashIndexes()).ok();
+  const auto indexed = std::make_shared<const View>(made);
+  for (const char* key : {"k1", "k2", "k3"}) {
+    for (const int64_t ts : {5, 20}) sound &= layers.Get(indexed, Timestamp{ts}, key).ok();
+  }
   return sound;
 }
 

@@ -3,6 +3,7 @@
 
 #include "table/block.h"
 #include "table/filter.h"
+#include "table/hash_index_reader.h"
 #include "table/lookup.h"
 #include "tests/table/test_storage.h"
 
@@ -30,17 +31,33 @@ class SmallTable : public testing::Test {
     return test.Drain(*NewRunCursor(test.storage(), run, {.reverse = reverse}, {.lane = lane}));
   }
 
-  Result<std::optional<Version>> Find(std::string_view key) {
+  Result<HashIndex> LoadIndex() {
+    return test.box().Run(LoadHashIndex(test.storage(), run.front()));
+  }
+  Status VerifyIndex() { return test.box().Run(VerifyHashIndex(test.storage(), run.front())); }
+
+  // By the hash index if that loads, unless told to go by the tree.
+  Result<std::optional<Version>> Find(std::string_view key, bool by_tree = false) {
+    const OpenRun open(run);
+    if (Result<HashIndex> index = LoadIndex(); index.ok() && !by_tree) {
+      open.tables().front().SetIndex(*std::move(index));
+    }
     Lookup lookup(key, Timestamp::Max());
-    for (lookup.Start(run); lookup.wanted();) {
+    for (lookup.Start(open.tables().front()); lookup.wants_block();) {
       ASSIGN_OR_RETURN(const Bytes block,
-                       test.box().Run(test.storage().cache->Load(*lookup.wanted(), Block::Decode)));
-      RETURN_IF_ERROR(lookup.Feed(block.view()));
+                       test.box().Run(test.storage().cache->Load(lookup.wanted(), Block::Decode)));
+      RETURN_IF_ERROR(lookup.Feed(Block::Of(block.view())));
       if (const auto& row = lookup.found()) {
         return Version{row->ts, row->kind, block.Share(row->payload)};
       }
     }
     return std::nullopt;
+  }
+
+  Piece HashIndexPiece() {
+    const Piece root = RootPiece(run.front());
+    const std::string_view bytes = std::string_view(stored).substr(root.offset);
+    return *HashIndex::Locate(run.front(), *Block::Check(test.storage().cluster, root, bytes));
   }
 
   // Every block's place.
@@ -71,7 +88,9 @@ class SmallTable : public testing::Test {
   std::string stored;
 };
 
-TEST_F(SmallTable, DamageToAnyByteFailsAScanAndNeverMisleadsALookup) {
+TEST_F(SmallTable, DamageToAnyByteFailsItsReaderAndNeverMisleadsALookup) {
+  const Piece hashes = HashIndexPiece();
+  ASSERT_GT(hashes.size, 0);
   for (size_t offset = 0; offset < stored.size(); ++offset) {
     SCOPED_TRACE(offset);
     std::string damaged = stored;
@@ -79,14 +98,44 @@ TEST_F(SmallTable, DamageToAnyByteFailsAScanAndNeverMisleadsALookup) {
     Replace(damaged);
 
     const Result<TestRows> scanned = Scan(offset % 2 == 0);
-    ASSERT_TRUE(scanned.Is(ErrorCode::kCorrupt));
-    EXPECT_THAT(scanned.error().message, HasSubstr(name));
+    if (offset >= hashes.offset && offset < hashes.offset + hashes.size) {
+      ASSERT_EQ(Sorted(*scanned), rows);
+      ASSERT_TRUE(LoadIndex().Is(ErrorCode::kCorrupt));
+      ASSERT_TRUE(VerifyIndex().Is(ErrorCode::kCorrupt));
+    } else {
+      ASSERT_TRUE(scanned.Is(ErrorCode::kCorrupt));
+      EXPECT_THAT(scanned.error().message, HasSubstr(name));
+    }
     for (const TestRow& row : rows) {
-      const auto found = Find(row.key);
-      ASSERT_TRUE(found.Is(ErrorCode::kCorrupt) ||
-                  (*found && (*found)->payload.view() == row.payload));
+      for (const bool by_tree : {false, true}) {
+        const auto found = Find(row.key, by_tree);
+        ASSERT_TRUE(found.Is(ErrorCode::kCorrupt) ||
+                    (*found && (*found)->payload.view() == row.payload));
+      }
     }
   }
+}
+
+TEST_F(SmallTable, VerifyRefusesEveryHashIndexThatMisleadsUnderAValidChecksum) {
+  ASSERT_TRUE(VerifyIndex().ok());
+  const Piece hashes = HashIndexPiece();
+  int misleading = 0;
+  for (size_t bit = 8 * kBlockChecksumBytes; bit < 8 * hashes.size; ++bit) {
+    SCOPED_TRACE(bit);
+    std::string forged = stored;
+    char& byte = forged[hashes.offset + (bit / 8)];
+    byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+    Resign(forged, hashes);
+    Replace(forged);
+
+    const bool right = std::ranges::all_of(rows, [&](const TestRow& row) {
+      const auto found = Find(row.key);
+      return found.ok() && *found && (*found)->payload.view() == row.payload;
+    });
+    ASSERT_TRUE(right || VerifyIndex().Is(ErrorCode::kCorrupt));
+    misleading += right ? 0 : 1;
+  }
+  EXPECT_GT(misleading, 0);
 }
 
 TEST_F(SmallTable, CutShortIsCorruptAndMissingIsNotFound) {
@@ -145,7 +194,7 @@ TEST_F(SmallTable, NonsenseUnderValidChecksumsGivesAnErrorOrSortedRows) {
     const Result<TestRows> scanned = Scan(reverse, random.OneOf({Lane::kBulk, Lane::kClient}));
     refused += scanned.ok() ? 0 : 1;
     ASSERT_TRUE(scanned.Is(ErrorCode::kCorrupt) || *scanned == Sorted(*scanned, reverse));
-    const auto found = Find(random.Pick(rows).key);
+    const auto found = Find(random.Pick(rows).key, trial % 2 == 0);
     ASSERT_TRUE(found.ok() || found.Is(ErrorCode::kCorrupt));
   }
   EXPECT_GT(refused, 0);
