@@ -5,6 +5,7 @@
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
 #include "table/blob_format.h"
+#include "table/hash_index_reader.h"
 #include "table/run_cursor.h"
 #include "table/summary.h"
 
@@ -68,7 +69,7 @@ Task<Status> TreeVerifier::CheckTable(const TableInfo& table) {
     co_return MakeError(ErrorCode::kCorrupt, "the summary of {} does not match its rows",
                         ObjectName(ObjectKind::kTable, table.id));
   }
-  if (rows == table.rows) co_return kOk;
+  if (rows == table.rows) co_return co_await VerifyHashIndex(storage_, table);
   co_return MakeError(ErrorCode::kCorrupt, "{} has {} rows, not {}",
                       ObjectName(ObjectKind::kTable, table.id), rows, table.rows);
 }

@@ -25,6 +25,11 @@ std::shared_ptr<T> ReleasedOn(Executor& executor, std::shared_ptr<T> object) {
           }};
 }
 
+Task<> LoadHashIndexes(CheckpointPtr checkpoint) {
+  // After a failure, the next pickup tries again.
+  std::ignore = co_await checkpoint->LoadHashIndexes();
+}
+
 // `prepared` and `previous` may be null.
 Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
                                      CheckpointPtr previous) {
@@ -35,6 +40,7 @@ Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, Checkpo
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());
   if (previous) co_await checkpoint->Warm(*previous);
+  Executor::Current().tasks().Spawn(LoadHashIndexes(checkpoint));
   co_return checkpoint;
 }
 
