@@ -140,7 +140,8 @@ Inputs TableSeeds() { return {TableSeed(1), TableSeed(128), TableSeed(4 * kKiB)}
 
 struct BlobRead {
   Bytes pointer;
-  ValueRange part;
+  uint64_t offset = 0;
+  uint64_t size = UINT64_MAX;
   uint16_t cut_short_by = 0;
 };
 
@@ -169,8 +170,8 @@ bool RunBlob(const std::string& input) {
   const Bytes blob = std::move(builder).Finish();
   layers.objects().Write(ObjectName(ObjectKind::kBlob, kId),
                          blob.Slice(0, blob.size() - read->cut_short_by));
-  const Result<Bytes> value = layers.box().Run(
-      ReadBlobValue(layers.storage(), *pointer, read->part.offset, read->part.size));
+  const Result<Bytes> value =
+      layers.box().Run(ReadBlobValue(layers.storage(), *pointer, read->offset, read->size));
   INVARIANT(!value.ok() || SampleValue().find(value->view()) != std::string::npos,
             "only bytes that were stored are returned");
   return value.ok();
@@ -178,7 +179,7 @@ bool RunBlob(const std::string& input) {
 
 Inputs BlobSeeds() {
   const Bytes pointer = Encode(NewBlob({}).Add(SampleValue()));
-  return {Text(BlobRead{pointer}), Text(BlobRead{pointer, {kBlobChunkBytes - 1, 2}})};
+  return {Text(BlobRead{pointer}), Text(BlobRead{pointer, kBlobChunkBytes - 1, 2})};
 }
 
 }  // namespace
