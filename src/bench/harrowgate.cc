@@ -27,6 +27,16 @@ size_t ThreadsFor(const Scenario& scenario, double share, double per_thread) {
   return std::ceil(per_s / static_cast<double>(scenario.share.count) / per_thread);
 }
 
+// Beside its own nodes the generator keeps to a share of the cores. A thread that waits for a core
+// is later than one that is always busy, which only sends larger batches.
+size_t RowThreads(const Scenario& scenario, bool own_cluster) {
+  constexpr double kShareOfCores = 0.4;
+  if (scenario.threads > 0 && scenario.document_share < 1) return scenario.threads;
+  const size_t wanted = ThreadsFor(scenario, 1 - scenario.document_share, kRowRequestsPerThread);
+  const size_t most = std::ceil(kShareOfCores * static_cast<double>(UsableCores()));
+  return own_cluster ? std::min(wanted, most) : wanted;
+}
+
 Task<Result<Duration>> FetchSetting(client::Client& client, std::string name) {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", name}));
   client::ReplyReader reader(reply.view());
@@ -88,10 +98,7 @@ class Run {
         rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share, evidence_),
         documents_({Dataset::Kind::kDocuments, scenario.documents, scenario.seed}, scenario.share,
                    evidence_),
-        row_threads_(
-            scenario.threads > 0 && scenario.document_share < 1
-                ? scenario.threads
-                : ThreadsFor(scenario, 1 - scenario.document_share, kRowRequestsPerThread)),
+        row_threads_(RowThreads(scenario, target_.own != nullptr)),
         document_threads_(
             ThreadsFor(scenario, scenario.document_share, kDocumentRequestsPerThread)),
         crew_(row_threads_ + document_threads_ + scenario.scans + 1) {}

@@ -155,7 +155,7 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
   group.add_option("--seed", scenario.seed, "Decides all values; random by default")
       ->type_name("N");
   AddNumber(group, "--threads", scenario.threads, 1, 256, "The generator's threads for rows")
-      ->default_str("by the rate");
+      ->default_str("by the rate and the cores");
 }
 
 void AddUnevenOptions(CLI::App& group, Scenario& scenario) {
