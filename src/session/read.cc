@@ -74,6 +74,9 @@ void Read::BeginSearches(size_t first_key) {
 Status Read::ChargeForKeys() {
   size_t bytes = keys.size() * ReadBudget::kRowBytes;
   for (const std::string_view key : keys) bytes += key.size();
+  // A buffer holds the whole of a value, however little of it was asked for.
+  if (std::get<OfKeys>(query).part != ValueRange{})
+    bytes += searches_.size() * RowBuffer::kMostKeptBytes;
   return room_->Charge(bytes);
 }
 
@@ -168,6 +171,11 @@ void Read::DropResult() {
   other = {};
   own_room_.reset();
   room_ = nullptr;
+}
+
+void Read::DropBuffers() {
+  buffers_ = std::vector<RowBuffer>();
+  searches_ = std::vector<Search>();
 }
 
 }  // namespace varve

@@ -73,6 +73,8 @@ class Read : public boost::intrusive::list_base_hook<> {
   // Ends the try, and drops its View.
   void Close();
   void DropResult();
+  // For a read that may wait long, during which nothing is charged for them.
+  void DropBuffers();
 
   const Snapshot& snapshot() const { return *snapshot_; }  // NOLINT(*-unchecked-optional-access)
 

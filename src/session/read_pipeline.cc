@@ -105,6 +105,8 @@ Task<Status> ReadPipeline::RunAlone(Read& read, Instant arrived) {
 }
 
 bool ReadPipeline::LetsWriteGo() {
+  // Reads that are about to start again may wait long for memory, and need new timestamps then.
+  if (to_try_again_ != nullptr) return false;
   for (const Read& read : reads_ | std::views::reverse) {
     if (read.overtaken_ || read.stage_ != Stage::kUnopened) break;
     const When when = read.when;
@@ -160,6 +162,7 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
   const size_t allowed = std::max<size_t>(allowed_, turn_ || room_is_taken_ || callers_bytes_);
   const size_t most = awaiting_room_ ? 0 : std::min({allowed, width_, kMostOpen});
   for (size_t opened = 0; next_ != reads_.end() && open_ < most; ++opened) {
+    if (to_try_again_ != nullptr) break;
     if (opened == kOpenedPerTurn) return gateway_.Visit(*this);
     if (!OpenNext(group, view, now)) break;
   }
@@ -233,7 +236,7 @@ Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Inst
   if (read.kept_ts_) request.when = When::At(*read.kept_ts_);
   // An age counts from after the reads and writes before it.
   if (request.when.kind == When::Kind::kAgo && request.aged_ts == Timestamp::Max()) {
-    request.arrived = now;
+    request.queued += Elapsed(std::exchange(request.arrived, now), now);
   }
   Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
   if (ts.ok() && read.tripped_ && view->checkpoint->id() <= read.tripped_->first) ts = NotYet();
@@ -334,12 +337,14 @@ void ReadPipeline::TryAgainFrom(Read& read) {
       later.kept_ts_ = later.found.ts;
     }
     later.DropResult();
+    later.DropBuffers();
     later.stage_ = Stage::kUnopened;
     later.request_.aged_ts = Timestamp::Max();
     --open_;
   }
   parked_.Cancel();
   parked_view_.reset();
+  progressed_ = true;
   if (!lacked_room) return;
   width_ = std::max<size_t>(open_, 1);
   if (open_ == 0) turn_.reset();

@@ -65,8 +65,8 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
         // A clock that has moved on by more than the read has waited shows that the earlier one was
         // behind, as after a freeze.
         const Timestamp aged = *clock - request.when.ago;
-        ts = request.aged_ts =
-            std::clamp(request.aged_ts, aged - Elapsed(request.arrived, now), aged);
+        request.aged_ts = std::clamp(request.aged_ts, aged - Elapsed(request.arrived, now), aged);
+        ts = std::clamp(view.applied_ts(), request.aged_ts - request.queued, request.aged_ts);
         break;
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);

@@ -33,6 +33,9 @@ struct ReadRequest {
   // The timestamp that an earlier View made of `when.ago`. Each later View's clock is further on,
   // and may stay ahead of its log, so a read that followed them could wait for ever.
   Timestamp aged_ts = Timestamp::Max();
+  // How long before `arrived` it really came, if it had to follow other requests. An age may count
+  // from any moment since, so that pipelined reads do not each wait for the log in turn.
+  Duration queued{};
 };
 
 // Short enough to need no allocation: most LATEST reads meet it once.

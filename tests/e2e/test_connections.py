@@ -294,11 +294,9 @@ def test_a_write_held_up_for_long_behind_unread_replies_is_refused(start_node, c
     node = start_node()
     node.call("SET", "large", bytes(4 << 20))
     wire = connect(node)
-    # The write would overtake the reads, but nothing overtakes the PING.
-    wire.send(frame("GET", "large") * 16 + frame("PING") + frame("PUT", "stale", 1, "TOKEN", "t"))
+    wire.send(frame("GET", "large") * 16 + frame("PUT", "stale", 1, "TOKEN", "t"))
     time.sleep(50)  # The wait itself is what is tested. A longer one would outlast the token.
     assert [len(wire.read()) for _ in range(16)] == [4 << 20] * 16
-    assert wire.read() == "PONG"
     assert wire.read().word == "LAGGING"
     assert wire.pipeline(("SET", "fresh", 1), ("GET", "stale")) == ["OK", None]
 

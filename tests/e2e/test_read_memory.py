@@ -95,6 +95,36 @@ def test_a_crowd_of_large_reads_is_served_within_the_budget(start_node, connect,
     wait_until(lambda: node.info().get("varve_read_bytes", 0) == 0)
 
 
+@pytest.mark.parametrize("command", ["MGET", "EXISTS"])
+def test_deep_pipelines_behind_a_slow_read_stay_within_the_budget(start_cluster, connect, command):
+    cluster = start_cluster(nodes=1, cache_disk=0)
+    keys = "abcdefghijklmnop"
+    db = connect(cluster.nodes[0])
+    db.pipeline(("SET", "slow", bytes(9000)), *(("SET", key, bytes(2000)) for key in keys))
+    expected = [bytes(9000)] + [db(command, *keys)] * 64
+    node = cluster.add_node(client_buffers="64MiB", store_delay="300ms")
+    wires = [connect(node) for _ in range(CLIENTS)]
+    before = peak_mib(node)
+    for wire in wires:
+        wire.send(frame("GET", "slow") + frame(command, *keys) * 64)
+    for wire in wires:
+        assert [wire.read() for _ in expected] == expected
+    assert peak_mib(node) - before <= 64 + 32  # The buffers, and the allocator's waste.
+
+
+def test_deep_pipelines_whose_replies_go_unread_stay_within_the_budget(start_node, connect):
+    node = start_node(client_buffers="64MiB")
+    keys = "abcdefghijklmnop"
+    connect(node).pipeline(*(("SET", key, bytes(1500)) for key in keys))
+    before = peak_mib(node)
+    for _ in range(CLIENTS):
+        wire = connect(node)
+        wire.send(frame("MGET", *keys) * 64)
+        assert [wire.read() for _ in range(64)] == [[bytes(1500)] * 16] * 64
+        wire.send(frame("MGET", *keys) * 400)
+    assert peak_mib(node) - before <= 64 + 32
+
+
 @pytest.fixture
 def blocked(start_node, connect):
     """A node on which large reads must wait, and the connection whose unread reply causes that."""

@@ -20,3 +20,13 @@ def test_they_hold_up_no_read_that_there_is_room_for(start_cluster, connect):
 
     db.socket.settimeout(4)
     assert db("GET", "document") == document
+
+
+def test_a_later_write_does_not_cost_them_their_reads(start_cluster, connect):
+    node = start_cluster(nodes=1, retention="1s", checkpoint_interval="1s").nodes[0]
+    db = connect(node)
+    written = db("PUT", "large", bytes(4 * MIB))
+    db.send(frame("GET", "large") * 16 + frame("SET", "large", "later"))
+    wait_until(lambda: node.info()["varve_horizon_ts"] > written + 1_000_000)
+    assert [db.read() == bytes(4 * MIB) for _ in range(16)] == [True] * 16
+    assert db.read() == "OK"

@@ -64,6 +64,15 @@ TEST_F(PipelinedReads, DoNotHoldUpOrSeeALaterWrite) {
   EXPECT_EQ(read.get(), Large('c'));
 }
 
+TEST_F(PipelinedReads, ByAgeWaitForTheLogOnlyOnce) {
+  const WorldTime began = cluster_.world().now();
+  std::vector<Pending<std::string>> reads;
+  reads.reserve(100);
+  for (int i = 0; i < 100; ++i) reads.push_back(client_.GetAsync("hot", When::Ago(0s)));
+  for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), "0");
+  EXPECT_LT(cluster_.world().now() - began, 1s);
+}
+
 // Its first read finds its table gone, and is tried again after the pickup.
 class PipelineOnAStrandedNode : public testing::Test {
  protected:

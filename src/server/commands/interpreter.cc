@@ -24,8 +24,6 @@ Error StaleWrite() {
                    kLongPause / 1s, kTransferTimeout / 1s);
 }
 
-size_t BytesOf(const ReadCall& read) { return sizeof(read) + read.request.bytes(); }
-
 }  // namespace
 
 Interpreter::~Interpreter() {
@@ -219,7 +217,10 @@ void Interpreter::BeginRead(const Reader& reader, Request& request) {
   const Call call = MakeCall(read.request);
   read.when = call.when;
   read.status = reader.plan(call, read);
-  bytes_in_flight_ += BytesOf(read);
+  // Behind other reads, the buffers that it has from the pool may lie idle for long.
+  read.counted_bytes =
+      sizeof(read) + read.request.bytes() + (reads().empty() ? 0 : read.kept_bytes());
+  bytes_in_flight_ += read.counted_bytes;
   client_.session.Begin(read);
 }
 
@@ -245,7 +246,7 @@ Task<> Interpreter::AnswerReadSlowly(const ReadCall& read) {
 void Interpreter::PopRead() {
   std::unique_ptr<ReadCall> read(&static_cast<ReadCall&>(reads().Pop()));
   ++reads_answered_;
-  bytes_in_flight_ -= BytesOf(*read);
+  bytes_in_flight_ -= read->counted_bytes;
   pool_.Give(std::move(read));
 }
 

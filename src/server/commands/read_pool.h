@@ -11,6 +11,7 @@ namespace varve::resp {
 struct ReadCall : Read {
   const Reader* reader = nullptr;
   Request request;
+  size_t counted_bytes = 0;  // Toward its connection's memory.
 };
 
 // One thread's finished reads, kept with their buffers for its next ones.
