@@ -71,6 +71,16 @@ void Read::BeginSearches(size_t first_key) {
   }
 }
 
+Search& Read::SearchFor(size_t key) {
+  if (key > 0 && key % Search::kGroupSize == 0) {
+    BeginSearches(key);
+    Search::Group group;
+    for (Search& search : searches_) group.push_back(&search);
+    Search::Advance(group);
+  }
+  return searches_[key % Search::kGroupSize];
+}
+
 Status Read::ChargeForKeys() {
   size_t bytes = keys.size() * ReadBudget::kRowBytes;
   for (const std::string_view key : keys) bytes += key.size();
@@ -128,13 +138,7 @@ Task<Status> Read::FetchKeys(ValueRange part, bool may_fetch) {
       CO_RETURN_IF_ERROR(CheckSize(snapshot()));
       continue;
     }
-    if (next > 0 && next % Search::kGroupSize == 0) {
-      BeginSearches(next);
-      Search::Group group;
-      for (Search& search : searches_) group.push_back(&search);
-      Search::Advance(group);
-    }
-    Search& search = searches_[next % Search::kGroupSize];
+    Search& search = SearchFor(next);
     Entry& entry = found.entries[next++];
     if (Snapshot::IsAtHand(search)) {
       entry = snapshot().TakeEntry(search, part);

@@ -69,6 +69,8 @@ class Read : public boost::intrusive::list_base_hook<> {
   Task<Status> Fetch(bool may_fetch);
   Task<Status> FetchKeys(ValueRange part, bool may_fetch);
   void BeginSearches(size_t first_key);
+  // Call it for each key in order. The search has gone as far as memory allows.
+  Search& SearchFor(size_t key);
   Status ChargeForKeys();
   // Ends the try, and drops its View.
   void Close();

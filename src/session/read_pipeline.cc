@@ -383,10 +383,11 @@ void ReadPipeline::CheckTime(Instant now) {
   // The store is not to blame if catching up left it little of the time.
   const Duration behind = Elapsed(turn.began, turn.opened.value_or(deadline));
   Error error = TimedOut();
-  if (!turn.opened || (behind > kRequestTimeout / 2 && now >= turn.began + kRequestTimeout)) {
+  if (read.tripped_) {
+    if (!running) error = read.tripped_->second;
+  } else if (!turn.opened ||
+             (behind > kRequestTimeout / 2 && now >= turn.began + kRequestTimeout)) {
     error = Lagging(behind, *gateway_.TakeView());
-  } else if (!running && read.tripped_) {
-    error = read.tripped_->second;
   }
   if (!running) {
     ++next_;

@@ -113,6 +113,15 @@ TEST_F(PipelineOnAStrandedNode, NeverReadsEarlierThanTheReadBefore) {
   EXPECT_THAT((std::array{old.get(), hot.get()}), Each("second"));
 }
 
+TEST_F(PipelineOnAStrandedNode, NamesTheMissingObjectThoughItFirstHadToCatchUp) {
+  cluster_.Block(cluster_.leader(), node_);
+  cluster_.RunFor(100ms);
+  auto old = client_.GetAsync("old");
+  cluster_.RunFor(2s);
+  cluster_.Heal();
+  EXPECT_EQ(old.get(), "UNAVAILABLE");
+}
+
 TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
   auto old = client_.GetAsync("old");
   ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
