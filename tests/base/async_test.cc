@@ -1,6 +1,5 @@
 #include "base/async.h"
 
-#include <array>
 #include <deque>
 
 #include <absl/cleanup/cleanup.h>
@@ -37,6 +36,15 @@ TEST_F(AsyncTest, TaskThatMissesItsDeadlineIsCancelled) {
   executor_.RunAll();
   EXPECT_TRUE(result.Take().Is(ErrorCode::kUnavailable));
   EXPECT_TRUE(unwound);
+}
+
+TEST_F(AsyncTest, DeadlineMayMoveLater) {
+  bool unwound = false;
+  Instant deadline = Now() + 1s;
+  auto result = Start(scope_, Within([&deadline] { return deadline; }, After(2s, 7, unwound)));
+  deadline += 2s;
+  executor_.RunAll();
+  EXPECT_EQ(*result.Take(), 7);
 }
 
 Task<int> Await(Future<int> future) { co_return co_await future; }
