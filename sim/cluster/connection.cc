@@ -3,6 +3,8 @@
 #include <deque>
 #include <vector>
 
+#include "sim/world/random.h"
+
 namespace varve::sim {
 namespace {
 
@@ -27,7 +29,8 @@ struct Connection::Socket {
 };
 
 struct Connection::Server {
-  Server(Gateway& gateway, ReadBudget& budget) : session(gateway, budget, [this] { Answer(); }) {}
+  Server(Gateway& gateway, ReadBudget& budget, double hold_rate)
+      : session(gateway, budget, [this] { Answer(); }), hold_rate(hold_rate) {}
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server() {
@@ -39,21 +42,33 @@ struct Connection::Server {
     for (; session.reads().finished() != nullptr; reads.pop_front()) {
       reads.front().second->promise.Set(session.reads().Pop().status);
       session.reservation().Release();
+      if (hold_rate > 0 && hold.empty()) hold.Spawn(MaybeHoldReads());
     }
     progress.Notify();
   }
 
+  // It is too short to count against the time limit, or to need an excuse.
+  Task<> MaybeHoldReads() {
+    Random random(Executor::Current().Random());
+    if (!random.Chance(hold_rate)) co_return;
+    session.reads().Allow(0);
+    co_await Sleep(random.Spread(10us, 100ms));
+    session.reads().Allow(random.OneOf<size_t>({1, ReadPipeline::kMostOpen}));
+  }
+
   Session session;
+  double hold_rate;
   std::deque<std::pair<std::shared_ptr<Read>, std::unique_ptr<Reply<Status>>>> reads;
   Signal progress;
+  TaskScope hold;
   TaskScope tasks;
 };
 
-Connection::Connection(Machine& machine) : machine_(machine) {
+Connection::Connection(Machine& machine, double hold_rate) : machine_(machine) {
   if (!machine.serving()) return;
   auto socket = std::make_shared<Socket>();
   socket_ = socket;
-  machine.Serve(std::bind_front(&Connection::Serve, socket));
+  machine.Serve(std::bind_front(&Connection::Serve, socket, hold_rate));
 }
 
 Connection::~Connection() {
@@ -72,6 +87,7 @@ void Connection::Send(Request request) {
 Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
+  // NOLINTNEXTLINE(*-avoid-capturing-lambda-coroutines): a request outlives its task.
   Send([command = std::move(command), reply = std::move(reply), &machine = machine_,
         sent = machine_.process().Now()](Server& server) mutable -> Task<> {
     Session& session = server.session;
@@ -87,6 +103,7 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
 Future<Status> Connection::Begin(std::shared_ptr<Read> read) {
   auto reply = std::make_unique<Reply<Status>>();
   Future<Status> future = reply->promise.future();
+  // NOLINTNEXTLINE(*-avoid-capturing-lambda-coroutines): the same.
   Send([read = std::move(read), reply = std::move(reply)](Server& server) mutable -> Task<> {
     server.reads.emplace_back(read, std::move(reply));
     server.session.Begin(*read);
@@ -101,8 +118,9 @@ Task<> Connection::RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)>
   server.session.reservation().Release();
 }
 
-Task<> Connection::Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget) {
-  Server server(gateway, budget);
+Task<> Connection::Serve(std::shared_ptr<Socket> socket, double hold_rate, Gateway& gateway,
+                         ReadBudget& budget) {
+  Server server(gateway, budget, hold_rate);
   server.tasks.Spawn(ServeRequests(*socket, server));
   co_await socket->hung_up.future();
 }

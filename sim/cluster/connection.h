@@ -13,7 +13,9 @@ namespace varve::sim {
 // connection hangs up.
 class Connection {
  public:
-  explicit Connection(Machine& machine);
+  // After this share of the reads' replies, the server holds back the next reads for a moment, as
+  // it does for a client that is slow to take replies, or when memory is tight.
+  explicit Connection(Machine& machine, double hold_rate = 0);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
@@ -50,7 +52,8 @@ class Connection {
     Promise<Answer> promise;
   };
 
-  static Task<> Serve(std::shared_ptr<Socket> socket, Gateway& gateway, ReadBudget& budget);
+  static Task<> Serve(std::shared_ptr<Socket> socket, double hold_rate, Gateway& gateway,
+                      ReadBudget& budget);
   static Task<> ServeRequests(Socket& socket, Server& server);
   static Task<> RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)> call);
   template <typename Awaitable, typename Answer>

@@ -16,10 +16,11 @@ bool IsVerdict(const Operation& operation) {
     return operation.As<CommitCall>() != nullptr;
   }
   return operation.Is(ErrorCode::kFuture) || operation.Is(ErrorCode::kTooOld) ||
-         operation.Is(ErrorCode::kNoPin);
+         operation.Is(ErrorCode::kNoPin) || operation.Unplaced(ErrorCode::kTooOld);
 }
 
 bool Matches(const ErrorRule& rule, const Operation& operation) {
+  if (rule.fails_places && operation.Unplaced(rule.code)) return true;
   return operation.Is(rule.code) &&
          rule.asker != (operation.writes() ? Asker::kReader : Asker::kWriter) &&
          operation.error->message.find(rule.text) != std::string::npos;
@@ -36,11 +37,14 @@ class ErrorChecker {
     if (operation.As<StepDownCall>() != nullptr && operation.Is(ErrorCode::kInvalid)) {
       return CheckHandover(operation);
     }
+    if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
     const ErrorRule* closest = nullptr;
     for (const ErrorRule& rule : rules_) {
       if (!Matches(rule, operation)) continue;
+      // A place is a write, which shares no patience.
+      const WorldTime from = operation.Unplaced(rule.code) ? operation.sent : began;
       if (const auto excuse =
-              FindExcuse(rule, operation.node, began, operation.answered, Ahead(operation))) {
+              FindExcuse(rule, operation.node, from, operation.answered, Ahead(operation))) {
         ++tally_.rules.at(&rule - rules_.data()).errors.at(static_cast<size_t>(*excuse));
         return;
       }
@@ -126,6 +130,19 @@ class ErrorChecker {
     return std::ranges::max(rule.excuses, {}, [&](Excuse excuse) {
       return Length(excuses_.During(node, {excuse}, from, to));
     });
+  }
+
+  // The rules ask only that some table or blob was garbled.
+  void CheckDamage(const Operation& operation, WorldTime began) {
+    const std::string& message = operation.error->message;
+    const auto names = [&](std::string_view text) { return message.find(text) != message.npos; };
+    if (!names("tables/") && !names("blobs/")) return;
+    const bool garbled = std::ranges::any_of(history_.troubles, [&](const Trouble& trouble) {
+      return trouble.harm == Harm::kGarbled && names(trouble.subject) &&
+             (operation.writes() || trouble.node == operation.node) &&
+             trouble.from <= operation.answered && trouble.to >= began;
+    });
+    history_.Expect(garbled, operation, "CORRUPT names an object that was garbled");
   }
 
   // A handover fails only if no node that was asked for is fit to take over, or another is under

@@ -65,8 +65,8 @@ std::optional<Timestamp> RefusedTimestamp(const History& history, const Operatio
   const When when = operation.when().value_or(When::Latest());
   if (when.kind == When::Kind::kAgo) return Timestamp{};
   if (when.kind == When::Kind::kAt) return when.ts;
-  // A digest is a scan, so it can outlast the retention.
-  if (operation.As<HashCall>() == nullptr) return std::nullopt;
+  // A digest is a scan, so it can outlast the retention. So can a read that a write has overtaken.
+  if (operation.As<HashCall>() == nullptr && operation.Is(ErrorCode::kTooOld)) return std::nullopt;
   return truth.Floor(history.FreshAsOf(operation) -
                      (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
 }
@@ -103,7 +103,7 @@ void CheckHorizon(History& history, const Truth& truth) {
     if (setting != nullptr && setting->name == "retention" && !operation.refused()) {
       changes.push_back(&operation);
     }
-    if (!operation.Is(ErrorCode::kTooOld)) continue;
+    if (!operation.Is(ErrorCode::kTooOld) && !operation.Unplaced(ErrorCode::kTooOld)) continue;
     const std::optional<Timestamp> refused = RefusedTimestamp(history, operation, truth);
     history.Expect(refused.has_value(), operation, "only a request for the past can be too old");
     if (refused) history.horizons.push_back({operation.answered, *refused + 1us});

@@ -5,6 +5,8 @@
 namespace varve::sim {
 namespace {
 
+constexpr double kHoldRate = 0.03;
+
 // A read that overlaps others, and tells its operation of its waits for memory.
 class RecordedRead final : public Read {
  public:
@@ -85,7 +87,7 @@ void Client::MoveTo(Machine& machine) {
   machine_ = &machine;
   connection_id_.reset();
   connected_at_ = stage_.world().now();
-  connections_.push_back(std::make_unique<Connection>(machine));
+  connections_.push_back(std::make_unique<Connection>(machine, kHoldRate));
 }
 
 void Client::HangUp() {

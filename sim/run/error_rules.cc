@@ -45,6 +45,11 @@ ErrorRule PastDeadline(std::string_view text, List excuses) {
   return rule;
 }
 
+ErrorRule OrPlace(ErrorRule rule) {
+  rule.fails_places = true;
+  return rule;
+}
+
 }  // namespace
 
 std::vector<ErrorRule> ErrorRules(const Plan& plan) {
@@ -58,11 +63,14 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List upload = {kFrozen, kDataSlow, kDataFailed};
   const List write =
       lag + upload + List{kWriteHeld, kFetching, kAskingPeers, kLeaderIngestFull, kLeaderFetching};
+  const auto unsent = [&](Code code, std::string_view text) {
+    return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};
+  };
   return {
       {Code::kUnknown, "connection was lost", kAny, {kDown, kHungUp}},
-      {Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout},
-      {Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag},
-      {Code::kNoLeader, "could not reach a leader", kWriter, write, kJudgeTimeout, 0s, {}, passed},
+      OrPlace({Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout}),
+      OrPlace({Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag}),
+      OrPlace(unsent(Code::kNoLeader, "could not reach a leader")),
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
       {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
       // The pause may have begun before the write came.
@@ -71,23 +79,17 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kLagging, "not been current", kReader, read, kMaxLag - kLongestHeartbeat, kMaxLag},
       // Also for a read that caught up, but too late to fetch what it needed.
       {Code::kLagging, "could not catch up", kReader, read + fetch, kRequestTimeout},
-      // V6: a read that has waited for a newer checkpoint must be fresh again, in the time left.
-      {Code::kLagging, "could not catch up", kReader, read + fetch + List{kOutdated},
-       kRequestTimeout, 0s, lag},
       {Code::kLagging, "waited in vain", kReader, read, kRequestTimeout},
-      // Its place between two writes is a commit. Or it lost that place, waiting for the store.
-      {Code::kLagging, "between the writes", kReader,
-       write + fetch + List{kQueueFull, kLeaderQueueFull, kUnsureOfTime, kStoreFull, kOutdated}},
       // F10: a node that may have been frozen refuses the writes that it holds, with no wait.
-      {Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}},
-      {Code::kLagging, "long pause", kWriter, {kUnsureOfTime}},
+      OrPlace({Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}}),
+      OrPlace({Code::kLagging, "long pause", kWriter, {kUnsureOfTime}}),
       {Code::kOverloaded, "no room now", kReader, {kFrozen, kReadHeld}, kTransferTimeout},
-      {Code::kOverloaded, "node's queue", kWriter, {kQueueFull}},
-      {Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}},
+      OrPlace({Code::kOverloaded, "node's queue", kWriter, {kQueueFull}}),
+      OrPlace({Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}}),
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
-      {Code::kOverloaded, "too busy", kWriter, write, kJudgeTimeout, 0s, {}, passed},
-      PastDeadline("could not take", write),
-      PastDeadline("too late", write),
+      OrPlace(unsent(Code::kOverloaded, "too busy")),
+      OrPlace(PastDeadline("could not take", write)),
+      OrPlace(PastDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       // A wait for a newer checkpoint can leave no time to read from it.
@@ -113,7 +115,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},
       {Code::kFull, "", kWriter, {kStoreFull}},
-      {Code::kCorrupt, "log/", kAny, {kLogGarbled}},
+      OrPlace({Code::kCorrupt, "log/", kAny, {kLogGarbled}}),
       {Code::kCorrupt, "roots/", kAny, {kLogGarbled}},
       {Code::kCorrupt, "tables/", kReader, {kDataGarbled}},
       {Code::kCorrupt, "blobs/", kReader, {kDataGarbled}},

@@ -107,6 +107,8 @@ struct ErrorRule {
   Duration foresight{};
   // The time for which these held counts twice.
   std::vector<Excuse> doubled;
+  // The empty commit that places a read between two writes can fail in this way too.
+  bool fails_places = false;
 };
 
 // An error is a violation unless some rule both matches it and excuses it.

@@ -89,6 +89,12 @@ std::optional<When> Operation::when() const {
       call);
 }
 
+bool Operation::Unplaced(ErrorCode cause) const {
+  return error && error->code == ErrorCode::kLagging &&
+         error->message.find(fmt::format("after this read ({})", ErrorWord(cause))) !=
+             std::string::npos;
+}
+
 std::optional<Timestamp> Operation::ts() const {
   if (!ok()) return std::nullopt;
   return std::visit(

@@ -94,6 +94,9 @@ struct Operation {
   // For a write: it took no effect, and never will.
   bool refused() const { return error && error->code != ErrorCode::kUnknown; }
 
+  // Whether it is a read that found no place between two writes, because of this error.
+  bool Unplaced(ErrorCode cause) const;
+
   // Whether the leader must judge it.
   bool writes() const {
     return As<CommitCall>() != nullptr || As<AdminCall>() != nullptr ||

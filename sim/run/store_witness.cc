@@ -22,9 +22,10 @@ class StoreWitness::Tap : public Store {
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
-    witness_.NoteRecord(node_, name, bytes);
+    Candidacy* candidacy = witness_.NoteRecord(node_, name, bytes);
     if (name.starts_with("manifests/")) witness_.history_.manifests.emplace(name, witness_.now());
-    return witness_.Follow({node_, name, witness_.now()}, store_->Create(name, bytes, lane));
+    return witness_.Follow({node_, name, witness_.now(), {}, {}, candidacy},
+                           store_->Create(name, bytes, lane));
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
@@ -79,7 +80,7 @@ Future<Result<T>> StoreWitness::Follow(Request request, Future<Result<T>> answer
 
 template <typename T>
 Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answer) {
-  const auto& [node, name, sent, object, options] = request;
+  const auto& [node, name, sent, object, options, candidacy] = request;
   // The run may end first.
   const auto slow = history_.troubles.insert(history_.troubles.end(),
                                              {Harm::kStoreSlow, node, name, sent, kForever});
@@ -88,6 +89,9 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
   if (now() - sent <= plan_.store.most_latency + kTransferSlack) history_.troubles.erase(slow);
   if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
     Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
+  }
+  if (candidacy != nullptr && (result.ok() || deployment_.store().Read(name))) {
+    candidacy->records.push_back(sent);
   }
   if constexpr (std::is_same_v<T, Bytes>) {
     if (result.ok()) NoteBytes(request, *result);
@@ -108,10 +112,10 @@ void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
   }
 }
 
-void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
-                              const Bytes& object) {
+Candidacy* StoreWitness::NoteRecord(const std::string& node, const std::string& name,
+                                    const Bytes& object) {
   const std::optional<LogPosition> position = ParseRecordName(name);
-  if (!position) return;
+  if (!position) return nullptr;
   const Result<Record> record = UnsealRecord(deployment_.cluster_id(), *position, object);
   // Nobody writes in the folder of an epoch whose fence lost.
   history_.candidacies[position->epoch.nonce].won = true;
@@ -119,7 +123,6 @@ void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
   candidacy.node = node;
   candidacy.epoch = record->next().epoch.number;
   candidacy.lease = std::max(candidacy.lease, record->lease);
-  candidacy.records.push_back(now());
   const LogPosition next = record->next();
   sent_.try_emplace({next.epoch.nonce, next.slot}, now(), record->handover.has_value());
   if (record->fence() != nullptr) {
@@ -133,6 +136,7 @@ void StoreWitness::NoteRecord(const std::string& node, const std::string& name,
     history_.troubles.push_back(
         {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency + lull});
   }
+  return &candidacy;
 }
 
 void StoreWitness::Open(Trouble trouble) {

@@ -32,6 +32,8 @@ class StoreWitness {
     // For a get: the object as it was then, and the part asked for.
     std::optional<Bytes> object;
     GetOptions options;
+    // For the create of a record: whose it is.
+    Candidacy* candidacy = nullptr;
   };
 
   template <typename T>
@@ -39,7 +41,8 @@ class StoreWitness {
   template <typename T>
   Task<Result<T>> NoteAnswer(Request request, Future<Result<T>> answer);
   void NoteBytes(const Request& get, const Bytes& bytes);
-  void NoteRecord(const std::string& node, const std::string& name, const Bytes& object);
+  // Null unless the object is a record.
+  Candidacy* NoteRecord(const std::string& node, const std::string& name, const Bytes& object);
   // Notes a trouble that Close may cut short.
   void Open(Trouble trouble);
   void Close(const std::string& node, const std::string& subject);

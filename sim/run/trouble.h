@@ -69,7 +69,7 @@ struct Candidacy {
   std::string node;
   // When it sent its fence.
   std::vector<WorldTime> tries;
-  // When it sent each of its records.
+  // When it sent each of its records that reached the store.
   std::vector<WorldTime> records;
   bool won = false;
   // When the record before its fence was first sent, and whether that was a handover.
