@@ -106,3 +106,13 @@ def test_deleted_roots_are_not_missed_but_a_lost_milestone_is(store, start_clust
     varve("verify", "--store", store)
     remove(milestone)
     expect_named(store, [milestone])
+
+
+def test_damaged_hash_index_is_named_though_no_read_needs_it(store):
+    table = max(objects(store, "tables"), key=lambda path: path.stat().st_size)
+    data = bytearray(table.read_bytes())
+    # The root is short, and the index of 1,000 keys lies just before it.
+    data[-1000] ^= 1
+    table.unlink()
+    table.write_bytes(data)
+    expect_named(store, [table])
