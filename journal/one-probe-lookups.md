@@ -44,7 +44,7 @@ bytes, and not from the manifest's strings.
 - **An index is held whole, outside the eviction policy,** and charged to the cache's budget. As an ordinary piece it
   would thrash in halves of a megabyte once the indexes outgrew the cache. In pages it would cost three misses, not one.
   Neither was built.
-- **Rows under 32 stored bytes get none.** For 400,000 rows of 13 bytes the index made the table two fifths larger,
+- **Rows under 32 stored bytes get none.** For 400,000 rows of 14 bytes the index made the table a third larger,
   which a test of warming caught. Pointers to documents take 19 bytes, so 80 million keys need the 230 MB that
   40 million do.
 
@@ -112,7 +112,7 @@ late too. Its worst seconds were not those of a pickup, and their cause was not 
 | Design | Why |
 | --- | --- |
 | Mapping the tables (`read-path-trials.patch`) | It would save most of `preadv2`'s 1.7 µs, and nothing else can. But a file that is cut short is a signal, and a page may leave memory between any test and its use. Locking 24 GB would cure only the second. |
-| A checksum and compression for each row | Reading 320 bytes saves only 0.5 µs of 1.6, and rows compress little alone. Not built. |
+| A checksum and compression for each row | Reading 320 bytes saves only 0.5 µs of 1.6, and rows would probably compress little alone. Not built. |
 | Caching rows | See `row-cache.md`. Even keeping no block at all adds only 0.7 µs, so a better cache has little to win. |
 | A binary fuse filter that stores the block's number | About 3.4 bytes a key and not 5, but three cache lines for each run. Not built. |
 
