@@ -1,5 +1,6 @@
 #include "layers/gap_finder.h"
 
+#include <ranges>
 #include <utility>
 
 #include "base/hooks.h"
@@ -59,7 +60,7 @@ void GapFinder::NoteRows(std::span<const RowView> rows) {
 void GapFinder::NoteCheckpoint() {
   tables_.clear();
   const ViewPtr view = views_.Load();
-  for (const Run& run : view->checkpoint->manifest().tree.row_runs) {
+  for (const Run& run : view->checkpoint->manifest().tree.row_runs | std::views::reverse) {
     for (const TableInfo& table : run.tables) {
       if (table.deletes >= sample_gap_) tables_.push_back(table);
     }

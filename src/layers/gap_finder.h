@@ -43,7 +43,7 @@ class GapFinder {
   std::deque<Sample> samples_;  // Oldest first.
   uint64_t deletes_ = 0;
   Sample last_delete_;
-  // The tables of the noted checkpoint that are still to be sampled.
+  // The tables of the noted checkpoint that are still to be sampled, newest last.
   std::vector<TableInfo> tables_;
   Signal noted_;
   TaskScope tasks_;

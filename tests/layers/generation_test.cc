@@ -129,6 +129,16 @@ void ExpectRowsUpTo(const Generation& generation, int64_t applied, sim::Random& 
   }
 }
 
+// The keys that arrive while it skips must not hide one that had arrived.
+void ExpectSkipToArrival(const Generation& generation, int64_t applied) {
+  const TestRow row = RowAt(std::min(applied, kKeys));
+  const Period period{row.ts - 1us, row.ts};
+  const auto cursor = generation.NewCursor(Space::kRows, {.reverse = applied % 2 == 0});
+  while (!cursor->done() && cursor->row().ts != row.ts) cursor->SkipOutside(period);
+  ASSERT_FALSE(cursor->done());
+  ASSERT_EQ(TestRow::Of(cursor->row()), row);
+}
+
 TEST(Generation, ReadersSeeEveryAppliedRowWhileTheWriterAdds) {
   constexpr int64_t kRows = 3 * kKeys;
   Generation generation({});
@@ -142,6 +152,7 @@ TEST(Generation, ReadersSeeEveryAppliedRowWhileTheWriterAdds) {
       for (int64_t seen = 0; seen < kRows && !HasFailure();) {
         seen = applied.load(std::memory_order_acquire);
         ExpectRowsUpTo(generation, seen, random);
+        if (random.Chance(0.1)) ExpectSkipToArrival(generation, seen);
         EXPECT_GT(generation.bytes(), 0);
       }
     });
