@@ -82,6 +82,7 @@ class Read : public boost::intrusive::list_base_hook<> {
 
   Stage stage_ = Stage::kUnopened;
   uint64_t number_ = 0;
+  uint64_t writes_before_ = 0;
   ReadRequest request_;
   // A later write of its connection has been submitted, which it must not see. So it reads at
   // `kept_ts_`, or where `place_` says.

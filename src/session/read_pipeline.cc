@@ -59,6 +59,7 @@ ReadPipeline::ReadPipeline(Gateway& gateway, ReadBudget& budget, ReadBudget::Res
 
 void ReadPipeline::Add(Read& read, Instant arrived) {
   read.number_ = ++added_;
+  read.writes_before_ = writes_.taken();
   read.request_ = {read.when, arrived, gateway_.shared().started_at};
   if (read.when.kind == When::Kind::kLatest) newest_latest_ = arrived;
   reads_.push_back(read);
@@ -80,6 +81,7 @@ Read& ReadPipeline::Pop() {
   read.own_room_.reset();
   reads_.pop_front();
   turn_.reset();
+  unplaced_since_.reset();
   room_is_taken_ = awaiting_room_ = false;
   if (empty()) {
     width_ = kMostOpen;
@@ -134,7 +136,9 @@ void ReadPipeline::Overtake() {
     if (!place) place = std::make_shared<Read::Place>();
     read.place_ = place;
   }
-  if (place) tasks_.Spawn(AwaitPlace(writes_.Submit(Commit{}), place));
+  if (!place) return;
+  tasks_.Spawn(AwaitPlace(writes_.Submit(Commit{}), place));
+  gateway_.Visit(*this);
 }
 
 Task<> ReadPipeline::AwaitPlace(Future<Result<Receipt>> verdict,
@@ -152,6 +156,7 @@ void ReadPipeline::GiveUpPlace(const Error& cause) {
 }
 
 void ReadPipeline::Allow(size_t reads) {
+  if (reads == 0) unplaced_since_.reset();
   if (std::exchange(allowed_, reads) < reads && next_ != reads_.end()) gateway_.Visit(*this);
 }
 
@@ -175,7 +180,8 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
 void ReadPipeline::OnSearched() {
   if (empty()) return;
   if (finished() == nullptr) CheckTime(Now());
-  if (awaiting_view_ || (turn_ && finished() == nullptr)) gateway_.Watch(*this, awaiting_view_);
+  const bool timed = (turn_ || first().place_) && finished() == nullptr;
+  if (awaiting_view_ || timed) gateway_.Watch(*this, awaiting_view_);
   if (callers_bytes_) {
     if (caller_ && finished() != nullptr) caller_->Set({});
   } else if (std::exchange(progressed_, false) || finished() != nullptr) {
@@ -347,13 +353,14 @@ void ReadPipeline::TryAgainFrom(Read& read) {
   progressed_ = true;
   if (!lacked_room) return;
   width_ = std::max<size_t>(open_, 1);
-  if (open_ == 0) turn_.reset();
   if (ran_ahead) REACHED("read.ran_too_far_ahead");
   if (!ran_ahead) read.task_.Spawn(AwaitRoom(read));
 }
 
 Task<> ReadPipeline::AwaitRoom(Read& read) {
   awaiting_room_ = true;
+  turn_.reset();
+  unplaced_since_.reset();
   read.OnWaitForRoom(false);
   read.status = co_await room_.Wait();
   read.OnWaitForRoom(read.status.ok());
@@ -363,10 +370,14 @@ Task<> ReadPipeline::AwaitRoom(Read& read) {
 
 void ReadPipeline::CheckTime(Instant now) {
   Read& read = first();
+  if (read.place_ && !unplaced_since_ && allowed_ > 0 && !awaiting_room_ &&
+      writes_.answered() >= read.writes_before_) {
+    unplaced_since_ = now;
+  }
   const bool running = read.stage_ == Stage::kRunning;
   if ((!running && !awaiting_view_) || to_try_again_ == &read) return;
   if (!turn_) {
-    turn_ = {now, patience_.For(ReadPatience::kCatchUp, now),
+    turn_ = {unplaced_since_.value_or(now), patience_.For(ReadPatience::kCatchUp, now),
              patience_.For(ReadPatience::kFetch, now)};
     if (running || read.tripped_) turn_->opened = now;
   }

@@ -130,6 +130,8 @@ class ReadPipeline final : public Gateway::Customer {
   Instant newest_latest_ = kLongAgo;  // When the newest LATEST read arrived,
   Instant probed_for_ = kLongAgo;     // and the newest for which a probe was asked.
   std::optional<Turn> turn_;
+  // Since when the first read has waited for nothing but its place. That is part of its time.
+  std::optional<Instant> unplaced_since_;
   Read* to_try_again_ = nullptr;  // The earliest such.
 
   bool progressed_ = false;

@@ -40,7 +40,8 @@ Task<> WritePipeline::Drain() {
 
 Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until) {
   const Instant now = Now();
-  const absl::Cleanup answered = [this, place = unanswered_.Add(now, awaited_until)] {
+  ++taken_;
+  const absl::Cleanup leave = [this, place = unanswered_.Add(now, awaited_until)] {
     unanswered_.Remove(place);
     if (idle()) drained_.Notify();
   };

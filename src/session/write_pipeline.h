@@ -28,6 +28,9 @@ class WritePipeline {
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
 
   bool idle() const { return unanswered_.size() == 0; }
+  // How many commands have been taken on, and how many of those have their answers.
+  uint64_t taken() const { return taken_; }
+  uint64_t answered() const { return taken_ - unanswered_.size(); }
   // Waits until every command has its answer.
   Task<> Drain();
 
@@ -53,6 +56,7 @@ class WritePipeline {
   Gateway& gateway_;
   ReadBudget& budget_;
   uint64_t session_;
+  uint64_t taken_ = 0;
   std::list<Turn> turns_;
   std::optional<Instant> arrived_;
   Instant last_deadline_ = kLongAgo;

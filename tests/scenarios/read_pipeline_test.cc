@@ -64,6 +64,26 @@ TEST_F(PipelinedReads, DoNotHoldUpOrSeeALaterWrite) {
   EXPECT_EQ(read.get(), Large('c'));
 }
 
+TEST_F(PipelinedReads, CountTheWaitForAPlaceBetweenWritesTowardTheirTime) {
+  TestNode& leader = cluster_.leader();
+  const SimStore::Trap fetches(cluster_.store(), Fetches(), Fate::kHold);
+  SimStore::Trap records(cluster_.store(), {StoreOp::kCreate, "log/", leader.name()}, Fate::kHold);
+  auto before = client_.SubmitAsync(Write(OpKind::kPut, "hot", "1"));
+  cluster_.RunFor(50ms);
+  cluster_.Block(node_, leader);
+  auto read = client_.GetAsync("cold");
+  std::ignore = client_.SubmitAsync(Write(OpKind::kPut, "hot", "2"));
+  cluster_.RunFor(10ms);
+  records.Release();
+  ASSERT_TRUE(before.get().ok());
+
+  cluster_.RunFor(1s);
+  cluster_.Heal();
+  cluster_.RunFor(3s);
+  ASSERT_TRUE(read.ready());
+  EXPECT_EQ(read.get(), "UNAVAILABLE");
+}
+
 TEST_F(PipelinedReads, ByAgeWaitForTheLogOnlyOnce) {
   const WorldTime began = cluster_.world().now();
   std::vector<Pending<std::string>> reads;
