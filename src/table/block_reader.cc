@@ -73,9 +73,7 @@ WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
   // The first read is the caller's estimate of all that it needs, so later ones start smaller.
   uint64_t wish = fetched_bytes_ == 0 || estimate == 0 ? estimate : fetched_bytes_ / 2;
   if (in_long_scan()) {
-    const uint64_t block_bytes = storage_.tuning.block_bytes;
-    wish = std::clamp(estimate, kLeastScanWindowBlocks * block_bytes,
-                      kMostScanWindowBlocks * block_bytes);
+    wish = ScanWindowBytes();
     read.least_lead_bytes = std::max(estimate, wish);
   }
   const uint64_t room = options_.reverse ? End(piece_) - std::min(limit, piece_.offset)
@@ -84,13 +82,27 @@ WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
   return read;
 }
 
-// A stream goes on from one table to the next, and so keeps its lead.
+// Unless the scan has already begun on this table, a stream goes on from the last with its lead.
 WindowStream& BlockReader::ChooseStream() {
-  if (stream_ == nullptr) {
-    stream_ = options_.scan == nullptr ? &own_stream_
-                                       : &options_.scan->StreamOf(piece_.object, options_.blocks);
+  if (options_.scan == nullptr) {
+    stream_ = &own_stream_;
+  } else if (WindowStream* begun = options_.scan->Find(piece_.object, options_.blocks)) {
+    stream_ = begun;
+  } else if (stream_ == nullptr) {
+    stream_ = &options_.scan->AddStream(options_.blocks);
   }
   return *stream_;
+}
+
+Task<> BlockReader::Approach(const TableInfo& next) {
+  if (!in_long_scan() || stream_ == nullptr || stream_->lead_bytes() == 0) co_return;
+  co_await options_.scan->Approach(storage_, *stream_, next, ScanWindowBytes());
+}
+
+uint64_t BlockReader::ScanWindowBytes() const {
+  const uint64_t block_bytes = storage_.tuning.block_bytes;
+  return std::clamp<uint64_t>(options_.read_ahead_bytes, kLeastScanWindowBlocks * block_bytes,
+                              kMostScanWindowBlocks * block_bytes);
 }
 
 // A window is held twice over while the cache joins its parts, or the next one arrives.

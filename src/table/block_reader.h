@@ -38,6 +38,9 @@ class BlockReader {
   // Moves to the block that MoveTo last refused. It reads ahead no further than byte `limit`.
   Task<Status> Fetch(uint64_t limit);
 
+  // A hint, after each Fetch, of the table that is wanted after this one.
+  Task<> Approach(const TableInfo& next);
+
   // A hint, at each move, of the blocks that come next, nearest first. Where they are in memory, it
   // has each in the processor's cache by its turn.
   void Expect(std::span<const Piece> pieces) const;
@@ -48,6 +51,7 @@ class BlockReader {
  private:
   bool in_long_scan() const { return options_.scan != nullptr && options_.scan->resumed(); }
   WindowStream::Options PlanRead(uint64_t limit) const;
+  uint64_t ScanWindowBytes() const;
   WindowStream& ChooseStream();
   Status ChargeForWindow(uint64_t bytes);
   Status TakeFromWindow();

@@ -1,6 +1,9 @@
 #include "table/read_ahead.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
+#include "table/block.h"
 
 namespace varve {
 
@@ -20,20 +23,64 @@ void ReadAhead::HandOn(const Storage& storage, std::string_view key,
   scan->streams_.remove_if([&](Stream& stream) {
     return !std::exchange(stream.in_use, false) || !stream.windows.Settle(*storage.read_ahead);
   });
+  scan->next_tables_.remove_if([](NextTable& next) { return !std::exchange(next.in_use, false); });
   if (!scan->resumed_ && scan->streams_.empty() && scan->values_.lead_bytes() == 0) return;
   const bool reverse = scan->reverse_;
   storage.read_ahead->Park(key, reverse, std::move(scan));
 }
 
 void ReadAhead::NoteInUse(ObjectId table) {
+  KeepStreamsOf(table);
+  for (NextTable& next : next_tables_) {
+    if (next.after != table) continue;
+    next.in_use = true;
+    KeepStreamsOf(next.root.piece().object);
+  }
+}
+
+void ReadAhead::KeepStreamsOf(ObjectId table) {
   for (Stream& stream : streams_) stream.in_use |= stream.windows.table() == table;
 }
 
-WindowStream& ReadAhead::StreamOf(ObjectId table, Blocks blocks) {
+WindowStream* ReadAhead::Find(ObjectId table, Blocks blocks) {
   for (Stream& stream : streams_) {
-    if (stream.windows.table() == table && stream.blocks == blocks) return stream.windows;
+    if (stream.windows.table() == table && stream.blocks == blocks) return &stream.windows;
   }
+  return nullptr;
+}
+
+WindowStream& ReadAhead::AddStream(Blocks blocks) {
   return streams_.emplace_back(WindowStream(reverse_), blocks).windows;
+}
+
+Task<> ReadAhead::Approach(const Storage& storage, const WindowStream& data, const TableInfo& next,
+                           uint64_t window_bytes) {
+  const Piece piece = RootPiece(next);
+  auto opening = std::ranges::find_if(
+      next_tables_, [&](const NextTable& known) { return known.root.piece().object == next.id; });
+  if (opening == next_tables_.end()) {
+    opening = next_tables_.emplace(opening, data.table(), piece,
+                                   storage.cache->Load(piece, Block::Decode));
+  }
+  if (!data.exhausted() || !opening->root.ready() || std::exchange(opening->primed, true))
+    co_return;
+  const Result<Bytes> decoded = co_await opening->root.Wait();
+  if (!decoded.ok()) co_return;  // The cursor tries again when it gets there.
+
+  REACHED("scan.next_table_primed");
+  const Block root = Block::Of(decoded->view());
+  const uint64_t index_end = std::min(root.offset(root.count()), next.size);
+  const uint64_t index_begin = std::min(root.offset(0), index_end);
+  const auto prime = [&](Blocks blocks, uint64_t begin, uint64_t end, uint64_t lead_bytes) {
+    if (Find(next.id, blocks) != nullptr) return;
+    AddStream(blocks).Prime(storage, TablePiece(next, begin, end), lead_bytes, window_bytes);
+  };
+  prime(Blocks::kData, 0, index_begin, data.lead_bytes());
+  // A scan that has the index in memory will not ask for it.
+  const size_t first = reverse_ ? root.count() - 1 : 0;
+  if (!storage.cache->Find(TablePiece(next, root.offset(first), root.offset(first + 1)))) {
+    prime(Blocks::kIndex, index_begin, index_end, window_bytes);
+  }
 }
 
 }  // namespace varve

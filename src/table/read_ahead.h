@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "table/table_info.h"
 #include "table/value_stream.h"
 #include "table/window_stream.h"
 
@@ -31,8 +32,13 @@ class ReadAhead {
 
   // Keeps the streams of this table for the next page.
   void NoteInUse(ObjectId table);
-  // The stream that is reading these blocks, or else a new one.
-  WindowStream& StreamOf(ObjectId table, Blocks blocks);
+  // The stream that is reading these blocks, if there is one.
+  WindowStream* Find(ObjectId table, Blocks blocks);
+  WindowStream& AddStream(Blocks blocks);
+  // Opens the table that follows the one that `data` is reading, a step at each call, so that its
+  // root, index and first rows are not three waits in a row.
+  Task<> Approach(const Storage& storage, const WindowStream& data, const TableInfo& next,
+                  uint64_t window_bytes);
   ValueStream& values() { return values_; }
 
  private:
@@ -42,9 +48,22 @@ class ReadAhead {
     bool in_use = true;
   };
 
+  struct NextTable {
+    NextTable(ObjectId table_before, const Piece& piece, Task<Result<Bytes>> load)
+        : after(table_before), root(piece, std::move(load)) {}
+
+    ObjectId after;
+    PendingRead root;
+    bool primed = false;
+    bool in_use = true;
+  };
+
+  void KeepStreamsOf(ObjectId table);
+
   bool reverse_;
   bool resumed_ = false;
   std::list<Stream> streams_;
+  std::list<NextTable> next_tables_;
   ValueStream values_;
 };
 

@@ -30,6 +30,8 @@ class RunCursor final : public RowCursor {
   const TableInfo& table() const { return *table_; }
   const Block& block(size_t level) const { return readers_[level].block(); }
 
+  const TableInfo* NextTable() const;
+  bool IsPastStop(const TableInfo& table) const;
   void LeaveTable();
   void Step(Timestamp ts);
   bool StepBack();
@@ -114,6 +116,8 @@ Task<Status> RunCursor::Load() {
       LeaveTable();
     } else if (!fetched.ok()) {
       co_return fetched;
+    } else if (const TableInfo* next = NextTable(); next != nullptr && missing_level_ == kData) {
+      co_await reader.Approach(*next);
     }
     Seek();
   }
@@ -245,6 +249,18 @@ void RunCursor::SeekBackward() {
   }
 }
 
+// The table after this one, if it may have rows to give.
+const TableInfo* RunCursor::NextTable() const {
+  if (tables_.size() < 2) return nullptr;
+  const TableInfo& next = tables_[reverse_ ? tables_.size() - 2 : 1];
+  return IsPastStop(next) || next.oldest_ts > options_.at ? nullptr : &next;
+}
+
+bool RunCursor::IsPastStop(const TableInfo& table) const {
+  const std::optional<std::string>& stop = options_.stop_key;
+  return stop && (reverse_ ? table.last_key < *stop : table.first_key > *stop);
+}
+
 void RunCursor::LeaveTable() {
   tables_ = tables_.subspan(reverse_ ? 0 : 1, tables_.size() - 1);
   entries_ = {};
@@ -252,10 +268,9 @@ void RunCursor::LeaveTable() {
 
 // Leaves the tables that have nothing to give. False, and done, if none is left.
 bool RunCursor::ChooseTable() {
-  const std::optional<std::string>& stop = options_.stop_key;
   for (; !tables_.empty(); LeaveTable()) {
     table_ = reverse_ ? &tables_.back() : &tables_.front();
-    if (stop && (reverse_ ? table().last_key < *stop : table().first_key > *stop)) break;
+    if (IsPastStop(table())) break;
     if (!reverse_ && EndsBefore(table(), key_, ts_)) continue;
     // Of the tables that share a key, the first is wanted first in either direction.
     if (reverse_ && tables_.size() > 1 && table_[-1].last_key == table().last_key) {

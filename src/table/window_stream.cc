@@ -34,6 +34,17 @@ bool WindowStream::HasPassed(const Piece& block) const {
          Begin(block) < Begin(slots_.front().read.piece());
 }
 
+void WindowStream::Prime(const Storage& storage, const Piece& region, uint64_t lead_bytes,
+                         uint64_t window_bytes) {
+  const uint64_t end = region.offset + region.size;
+  Piece start = region;
+  start.offset = reverse_ ? end : region.offset;
+  start.size = 0;
+  MoveTo(start, 0);
+  lead_bytes_ = lead_bytes;
+  Request(storage, start, {.window_bytes = window_bytes, .limit = reverse_ ? region.offset : end});
+}
+
 Task<Result<Window>> WindowStream::Read(const Storage& storage, Piece block, Options options) {
   MoveTo(block, options.window_bytes);
   const bool begun_earlier = !slots_.empty();
@@ -57,8 +68,15 @@ void WindowStream::MoveTo(const Piece& block, uint64_t near_bytes) {
     lead_bytes_ = 0;  // The cursor leaps over what is read ahead.
   }
   table_ = block.object;
-  while (!slots_.empty() && End(slots_.front().read.piece()) <= Begin(block)) slots_.pop_front();
-  if (slots_.empty()) requested_to_ = Begin(block);
+  if (slots_.empty() || Begin(block) > requested_to_) {
+    slots_.clear();
+    requested_to_ = Begin(block);
+  }
+  // A page that goes backward begins with a seek of the last page's key, in the block before.
+  const uint64_t kept_bytes = reverse_ ? 2 * block.size : 0;
+  while (!slots_.empty() && End(slots_.front().read.piece()) + kept_bytes <= Begin(block)) {
+    slots_.pop_front();
+  }
 }
 
 void WindowStream::Request(const Storage& storage, const Piece& block, const Options& options) {
@@ -73,12 +91,13 @@ void WindowStream::Request(const Storage& storage, const Piece& block, const Opt
     piece.size = end - requested_to_;
     piece.offset = reverse_ ? block.object_size - end : requested_to_;
     ReadAheadPool::Room room = needed ? nullptr : storage.read_ahead->Take(piece.size);
-    if (!needed && !room) return;
+    if (!needed && !room) break;
     slots_.emplace_back(piece, storage.cache->ReadStored(piece, options.lane), std::move(room));
     requested_to_ = end;
     // Such a read was done on this thread, and more of them would make a long turn.
-    if (!needed && slots_.back().read.ready()) return;
+    if (!needed && slots_.back().read.ready()) break;
   }
+  exhausted_ = requested_to_ >= stop;
 }
 
 Task<Result<Window>> WindowStream::Gather(const StorageTuning& tuning, Piece block,
@@ -86,6 +105,7 @@ Task<Result<Window>> WindowStream::Gather(const StorageTuning& tuning, Piece blo
   std::vector<Window> windows;
   for (Slot& slot : slots_) {
     if (Begin(slot.read.piece()) >= End(block)) break;
+    if (End(slot.read.piece()) <= Begin(block)) continue;
     const bool waits = !slot.read.ready();
     CO_ASSIGN_OR_RETURN(Bytes bytes, co_await slot.read.Wait());
     windows.push_back({slot.read.piece(), std::move(bytes)});

@@ -34,8 +34,15 @@ class WindowStream {
   // The table that it last read.
   ObjectId table() const { return table_; }
   bool HasPassed(const Piece& block) const;
+  uint64_t lead_bytes() const { return lead_bytes_; }
+  // Whether it has asked for all that may be wanted from this table.
+  bool exhausted() const { return exhausted_; }
 
-  // A window that covers `block`, unchecked. The windows before it are dropped.
+  // Begins on the first `lead_bytes` of `region`, before any of it is needed.
+  void Prime(const Storage& storage, const Piece& region, uint64_t lead_bytes,
+             uint64_t window_bytes);
+
+  // A window that covers `block`, unchecked. Those well before it are dropped.
   Task<Result<Window>> Read(const Storage& storage, Piece block, Options options);
 
   // Takes room in `pool` for all that it holds. False if there is none.
@@ -62,6 +69,7 @@ class WindowStream {
   ObjectId table_;
   uint64_t requested_to_ = 0;
   uint64_t lead_bytes_ = 0;
+  bool exhausted_ = false;
   std::list<Slot> slots_;
 };
 

@@ -120,6 +120,23 @@ TEST_P(ReadAheadTest, LongScanHasItsNextPagesAtHand) {
   }
 }
 
+TEST_P(ReadAheadTest, SteadyScanWaitsForNothingFromOneTableToTheNext) {
+  test_.storage().tuning.table_bytes = 1 * kMiB;
+  const TestRows rows = Rows(25'000, 300);
+  const ViewPtr view = test_.MakeView({rows});
+  Scan scan;
+  TakePages(view, scan, 20);
+  size_t pages_that_waited = 0;
+  while (!scan.done && !HasFailure()) {
+    test_.box().RunFor(10ms);
+    const Instant asked = Now();
+    TakePages(view, scan, 1);
+    pages_that_waited += Now() - asked > 10ms;
+  }
+  EXPECT_EQ(pages_that_waited, 0);
+  EXPECT_TRUE(scan.rows == Sorted(rows, GetParam()));
+}
+
 TEST_P(ReadAheadTest, LonePageReadsNothingAhead) {
   for (const size_t value_bytes : {300, 10'000}) {
     const ViewPtr view = test_.MakeView({Rows(4'000'000 / value_bytes, value_bytes)});
