@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kPageRows = 20'000;
 // Sizes are unknown until fetched, so each request is sized by the last reply.
 constexpr size_t kFetchBytes = 4 * kMiB;
-constexpr size_t kMostKeysPerFetch = 2'048;
+constexpr size_t kMostKeysPerFetch = 256;
+constexpr size_t kFetchesAtOnce = 8;
 
 }  // namespace
 
@@ -22,7 +23,10 @@ ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts, const Checkpoin
       last_ts_(last.cut_ts()),
       writer_(writer),
       keys_only_(!last.manifest().tree.row_runs.empty()),
-      old_rows_(NewStateCursor(last, last_ts_, /*keys_only=*/true)) {}
+      old_rows_(NewStateCursor(last, last_ts_, /*keys_only=*/true)),
+      fetches_(kFetchesAtOnce) {
+  while (fetchers_.size() < kFetchesAtOnce) fetchers_.push_back(client.Another());
+}
 
 Task<Result<CopyCounts>> ChangeCopier::Copy() {
   client::ProgressBar progress("backup", "rows", 0);
@@ -35,7 +39,7 @@ Task<Result<CopyCounts>> ChangeCopier::Copy() {
         co_await (keys_only_ ? CopyChanges(std::move(page)) : CopyWhole(std::move(page))));
   }
   CO_RETURN_IF_ERROR(co_await Reach(std::nullopt));
-  CO_RETURN_IF_ERROR(co_await WriteChanges());
+  CO_RETURN_IF_ERROR(co_await WriteChanges(/*all=*/true));
   co_return counts_;
 }
 
@@ -90,48 +94,65 @@ Status ChangeCopier::CheckIsNew(const client::Row& row) const {
                    last_ts_, row.version, Quoted(row.key));
 }
 
-Task<Status> ChangeCopier::WriteChanges() {
-  while (!changes_.empty()) {
-    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await TakeChanges());
-    CO_RETURN_IF_ERROR(co_await writer_.Add(std::move(batch)));
+Task<Status> ChangeCopier::WriteChanges(bool all) {
+  while (!changes_.empty() || (all && !fetches_.empty())) {
+    if (changes_.empty() || fetches_.due()) {
+      CO_RETURN_IF_ERROR(co_await Write(co_await fetches_.Next()));
+    } else {
+      fetches_.Add(Fetch(fetchers_[turn_++ % kFetchesAtOnce], TakeChanges()));
+    }
   }
   co_return kOk;
 }
 
-// As many as one request fetches the values of, which may be none.
-Task<Result<RowBatch>> ChangeCopier::TakeChanges() {
-  client::Request request = {"GETAT", fmt::to_string(ts_.value)};
-  size_t changes = 0;
-  size_t values = 0;
-  for (; changes < changes_.size() && values < keys_per_fetch_; ++changes) {
-    if (changes_[changes].deleted) continue;
-    request.push_back(changes_[changes].key);
-    ++values;
+// As many as one request fetches the values of.
+std::vector<ChangeCopier::Change> ChangeCopier::TakeChanges() {
+  std::vector<Change> taken;
+  for (size_t values = 0; !changes_.empty() && values < keys_per_fetch_; changes_.pop_front()) {
+    if (!taken.emplace_back(std::move(changes_.front())).deleted) ++values;
   }
-  if (values == 0) co_return TakeFetched({}, changes, values);
-
-  Result<Bytes> reply = co_await client_.Call(std::move(request));
-  if (reply.Is(ErrorCode::kInvalid) && values > 1) {  // More than one reply may hold.
-    keys_per_fetch_ = 1;
-    co_return RowBatch();
-  }
-  CO_RETURN_IF_ERROR(reply);
-  keys_per_fetch_ = std::clamp(values * kFetchBytes / reply->size(), size_t{1},
-                               std::min(2 * keys_per_fetch_, kMostKeysPerFetch));
-  co_return TakeFetched(*std::move(reply), changes, values);
+  return taken;
 }
 
-Result<RowBatch> ChangeCopier::TakeFetched(Bytes reply, size_t changes, size_t values) {
+Task<ChangeCopier::Fetched> ChangeCopier::Fetch(client::Client& client,
+                                                std::vector<Change> changes) {
+  client::Request request = {"GETAT", fmt::to_string(ts_.value)};
+  for (const Change& change : changes) {
+    if (!change.deleted) request.push_back(change.key);
+  }
+  const size_t values = request.size() - 2;
+  if (values == 0) co_return Fetched{std::move(changes), Bytes()};
+  Result<Bytes> reply = co_await client.Call(std::move(request));
+  const size_t fitting = reply.ok() ? values * kFetchBytes / reply->size() : 1;
+  keys_per_fetch_ =
+      std::clamp(fitting, size_t{1}, std::min(2 * keys_per_fetch_, kMostKeysPerFetch));
+  co_return Fetched{std::move(changes), std::move(reply)};
+}
+
+Task<Status> ChangeCopier::Write(Fetched fetched) {
+  if (fetched.reply.Is(ErrorCode::kInvalid) && fetched.changes.size() > 1) {
+    // They are more than one reply may hold.
+    for (const Change& change : fetched.changes) {
+      CO_RETURN_IF_ERROR(co_await Write(co_await Fetch(client_, {change})));
+    }
+    co_return kOk;
+  }
+  CO_ASSIGN_OR_RETURN(Bytes reply, std::move(fetched.reply));
+  CO_ASSIGN_OR_RETURN(RowBatch batch, ToRows(fetched.changes, std::move(reply)));
+  co_return co_await writer_.Add(std::move(batch));
+}
+
+Result<RowBatch> ChangeCopier::ToRows(std::span<const Change> changes, Bytes reply) {
   RowBatch batch;
   client::ReplyReader reader(batch.Keep(std::move(reply)));
-  if (values > 0) {
+  if (const auto values = std::ranges::count(changes, false, &Change::deleted); values > 0) {
     reader.ExpectArray(2);
     reader.Integer();
     reader.ExpectArray(values);
   }
-  for (; changes > 0; --changes, changes_.pop_front()) {
-    const std::string_view key = batch.Copy(changes_.front().key);
-    if (changes_.front().deleted) {
+  for (const Change& change : changes) {
+    const std::string_view key = batch.Copy(change.key);
+    if (change.deleted) {
       batch.rows.push_back({key, ts_, RowKind::kDelete});
     } else {
       reader.ExpectArray(2);

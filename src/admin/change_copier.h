@@ -2,8 +2,11 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "admin/overlap.h"
 #include "admin/tree_writer.h"
 #include "client/scan.h"
 #include "table/row_cursor.h"
@@ -33,6 +36,12 @@ class ChangeCopier {
     bool deleted = false;
   };
 
+  // Some changes, and the reply that has their values.
+  struct Fetched {
+    std::vector<Change> changes;
+    Result<Bytes> reply;
+  };
+
   Task<Status> CopyWhole(client::Page page);
   Task<Status> CopyChanges(client::Page page);
   // Whether the backed-up rows have been passed up to `key`, or all of them if there is none.
@@ -40,9 +49,12 @@ class ChangeCopier {
   // Notes a delete for each backed-up key on the way there.
   Task<Status> Reach(std::optional<std::string_view> key);
   Status CheckIsNew(const client::Row& row) const;
-  Task<Status> WriteChanges();
-  Task<Result<RowBatch>> TakeChanges();
-  Result<RowBatch> TakeFetched(Bytes reply, size_t changes, size_t values);
+  // Asks for the values of `changes_`, and writes those that have come, or else `all` of them.
+  Task<Status> WriteChanges(bool all = false);
+  std::vector<Change> TakeChanges();
+  Task<Fetched> Fetch(client::Client& client, std::vector<Change> changes);
+  Task<Status> Write(Fetched fetched);
+  Result<RowBatch> ToRows(std::span<const Change> changes, Bytes reply);
   void Add(const client::Row& row, RowBatch& batch);
 
   client::Client& client_;
@@ -56,6 +68,10 @@ class ChangeCopier {
   std::deque<Change> changes_;  // In key order.
   size_t keys_per_fetch_ = 1;
   CopyCounts counts_;
+  // A node works only so far ahead on one connection, so each fetch under way has its own.
+  std::deque<client::Client> fetchers_;
+  size_t turn_ = 0;
+  Overlap<Fetched> fetches_;
 };
 
 }  // namespace varve

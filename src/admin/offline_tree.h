@@ -8,6 +8,13 @@
 
 namespace varve {
 
+// A tool reads large values in batches of this size, and this many at a time.
+inline constexpr size_t kValueBatchBytes = 8 * kMiB;
+inline constexpr size_t kValueBatchesAtOnce = 8;
+
+// For a store that a tool only reads. A node sends fewer bulk gets at once, to spare its log.
+inline constexpr size_t kToolGetsAtOnce = 64;
+
 // A store, with the small cache that reading its tables needs.
 class OfflineStorage {
  public:

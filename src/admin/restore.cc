@@ -6,6 +6,7 @@
 
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
+#include "admin/overlap.h"
 #include "admin/tree_writer.h"
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
@@ -15,8 +16,6 @@
 
 namespace varve {
 namespace {
-
-constexpr size_t kBatchBytes = 16 * kMiB;
 
 // A backup store that holds at least one backup.
 struct Source {
@@ -41,11 +40,17 @@ Task<Result<Source>> OpenSource(Store& store) {
   co_return source;
 }
 
-// The next rows, with the values that were in blobs.
-Task<Result<RowBatch>> ReadBatch(RowCursor& cursor, const Storage& storage) {
+// Rows whose large values are still to be fetched.
+struct StoredRows {
   RowBatch batch;
   std::vector<BlobPointer> pointers;
-  for (size_t bytes = 0; bytes < kBatchBytes; cursor.NextKey()) {
+  size_t bytes = 0;  // With those values.
+};
+
+Task<Result<StoredRows>> ReadRows(RowCursor& cursor) {
+  StoredRows stored;
+  auto& [batch, pointers, bytes] = stored;
+  for (; bytes < kValueBatchBytes; cursor.NextKey()) {
     if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
     if (cursor.done()) break;
     const RowView& row = cursor.row();
@@ -55,8 +60,12 @@ Task<Result<RowBatch>> ReadBatch(RowCursor& cursor, const Storage& storage) {
     CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
     bytes += pointers.back().value_size;
   }
+  co_return stored;
+}
 
-  std::vector<Result<std::string>> values = co_await FetchValues(storage, pointers);
+Task<Result<RowBatch>> WithValues(const Storage& storage, StoredRows stored) {
+  std::vector<Result<std::string>> values = co_await FetchValues(storage, stored.pointers);
+  RowBatch batch = std::move(stored.batch);
   auto value = values.begin();
   for (RowView& row : batch.rows) {
     if (row.kind != RowKind::kPointer) continue;
@@ -69,11 +78,19 @@ Task<Result<RowBatch>> ReadBatch(RowCursor& cursor, const Storage& storage) {
 Task<Result<uint64_t>> CopyRows(const Checkpoint& backups, Timestamp ts, TreeWriter& writer) {
   client::ProgressBar progress("restore", "rows", 0);
   uint64_t copied = 0;
-  for (const auto cursor = NewStateCursor(backups, ts, /*keys_only=*/false); !cursor->done();) {
-    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadBatch(*cursor, backups.storage()));
-    copied += batch.rows.size();
-    progress.Add(batch.rows.size());
-    CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));
+  Overlap<Result<RowBatch>> batches(kValueBatchesAtOnce, kValueBatchesAtOnce * kValueBatchBytes);
+  const auto cursor = NewStateCursor(backups, ts, /*keys_only=*/false);
+  while (!cursor->done() || !batches.empty()) {
+    if (cursor->done() || batches.due()) {
+      CO_ASSIGN_OR_RETURN(RowBatch batch, co_await batches.Next());
+      copied += batch.rows.size();
+      progress.Add(batch.rows.size());
+      CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));
+    } else {
+      CO_ASSIGN_OR_RETURN(StoredRows stored, co_await ReadRows(*cursor));
+      const size_t bytes = stored.bytes;
+      batches.Add(WithValues(backups.storage(), std::move(stored)), bytes);
+    }
   }
   co_return copied;
 }

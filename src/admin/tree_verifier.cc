@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "client/progress_bar.h"
+#include "admin/offline_tree.h"
+#include "admin/overlap.h"
 #include "compaction/fetch_values.h"
 #include "table/blob_format.h"
 #include "table/hash_index_reader.h"
@@ -12,7 +13,16 @@
 namespace varve {
 namespace {
 
-constexpr uint64_t kQueueBytes = 64 * kMiB;
+constexpr size_t kTablesAtOnce = 4;
+// The more pointers are sorted together, the more of them have neighbours to share a read with.
+constexpr size_t kQueuedValues = 250'000;
+constexpr size_t kBlobEndsAtOnce = 8;
+
+// Waits until `checks` has room for another, or else for `all` of them.
+Task<Status> Settle(Overlap<Status>& checks, bool all = false) {
+  while (all ? !checks.empty() : checks.due()) CO_RETURN_IF_ERROR(co_await checks.Next());
+  co_return kOk;
+}
 
 }  // namespace
 
@@ -31,15 +41,15 @@ Task<Status> TreeVerifier::CheckTree(const Tree& tree, std::string manifest) {
   const bool first_tree = tables_seen_.empty() && live_bytes_.empty();
   const size_t damaged_before = report_.damaged.size();
 
-  client::ProgressBar progress("verify", "bytes", bytes);
+  progress_.emplace("verify", "bytes", bytes);
+  Overlap<Status> checks(kTablesAtOnce);
   for (const TableInfo* table : tables) {
-    tables_seen_.insert(table->id);
-    ++report_.tables;
-    CO_RETURN_IF_ERROR(
-        report_.Note(ObjectName(ObjectKind::kTable, table->id), co_await CheckTable(*table)));
-    progress.Add(table->size + table->blob_bytes);
+    checks.Add(CheckTable(*table));
+    CO_RETURN_IF_ERROR(co_await Settle(checks));
   }
+  CO_RETURN_IF_ERROR(co_await Settle(checks, /*all=*/true));
   CO_RETURN_IF_ERROR(co_await CheckQueuedValues(true));
+  progress_.reset();
 
   // A blob that the manifest undercounts would one day be swept from under its rows.
   const auto agree = [](const BlobInfo& listed, const auto& counted) {
@@ -53,6 +63,14 @@ Task<Status> TreeVerifier::CheckTree(const Tree& tree, std::string manifest) {
 }
 
 Task<Status> TreeVerifier::CheckTable(const TableInfo& table) {
+  tables_seen_.insert(table.id);
+  ++report_.tables;
+  const Status read = co_await ReadTable(table);
+  if (progress_) progress_->Add(table.size);
+  co_return report_.Note(ObjectName(ObjectKind::kTable, table.id), read);
+}
+
+Task<Status> TreeVerifier::ReadTable(const TableInfo& table) {
   CO_ASSIGN_OR_RETURN(std::vector<Section> sections, co_await ReadSections(storage_, table));
   SummaryCheck summary(std::move(sections));
   uint64_t rows = 0;
@@ -77,29 +95,51 @@ Task<Status> TreeVerifier::CheckTable(const TableInfo& table) {
 Status TreeVerifier::QueueValue(std::string_view pointer) {
   ASSIGN_OR_RETURN(const BlobPointer decoded, DecodeBlobPointer(pointer));
   queued_.push_back(decoded);
-  queued_bytes_ += sizeof(decoded) + decoded.value_size;
   live_bytes_[decoded.blob] += StoredValueSize(decoded.value_size);
   return kOk;
 }
 
 Task<Status> TreeVerifier::CheckQueuedValues(bool all) {
-  if (!all && queued_bytes_ < kQueueBytes) co_return kOk;
-  const std::vector<BlobPointer> pointers = std::exchange(queued_, {});
-  queued_bytes_ = 0;
+  if (!all && queued_.size() < kQueuedValues) co_return kOk;
+  std::vector<BlobPointer> pointers = std::exchange(queued_, {});
   report_.large_values += pointers.size();
-  const std::vector<Result<std::string>> values = co_await FetchValues(storage_, pointers);
-  for (size_t i = 0; i < pointers.size(); ++i) {
-    const std::string name = ObjectName(ObjectKind::kBlob, pointers[i].blob);
-    if (!values[i].ok()) {
-      CO_RETURN_IF_ERROR(report_.Note(name, values[i].error()));
-    } else if (blobs_seen_.insert(pointers[i].blob).second) {
-      CO_RETURN_IF_ERROR(report_.Note(name, co_await CheckBlobEnds(pointers[i])));
-    }
+  std::ranges::sort(pointers, {}, [](const BlobPointer& pointer) {
+    return std::pair(pointer.blob, pointer.offset);
+  });
+  Overlap<Status> checks(kValueBatchesAtOnce, kValueBatchesAtOnce * kValueBatchBytes);
+  for (std::span rest(pointers); !rest.empty();) {
+    size_t count = 0;
+    uint64_t bytes = 0;
+    while (count < rest.size() && bytes < kValueBatchBytes) bytes += rest[count++].value_size;
+    checks.Add(CheckValues(rest.first(count)), bytes);
+    rest = rest.subspan(count);
+    CO_RETURN_IF_ERROR(co_await Settle(checks));
   }
-  co_return kOk;
+  co_return co_await Settle(checks, /*all=*/true);
 }
 
-Task<Status> TreeVerifier::CheckBlobEnds(const BlobPointer& pointer) const {
+Task<Status> TreeVerifier::CheckValues(std::span<const BlobPointer> pointers) {
+  const std::vector<Result<std::string>> values = co_await FetchValues(storage_, pointers);
+  Overlap<Status> ends(kBlobEndsAtOnce);
+  for (size_t i = 0; i < pointers.size(); ++i) {
+    if (progress_) progress_->Add(StoredValueSize(pointers[i].value_size));
+    if (!values[i].ok()) {
+      CO_RETURN_IF_ERROR(
+          report_.Note(ObjectName(ObjectKind::kBlob, pointers[i].blob), values[i].error()));
+    } else if (blobs_seen_.insert(pointers[i].blob).second) {
+      ends.Add(CheckBlobEnds(pointers[i]));
+      CO_RETURN_IF_ERROR(co_await Settle(ends));
+    }
+  }
+  co_return co_await Settle(ends, /*all=*/true);
+}
+
+Task<Status> TreeVerifier::CheckBlobEnds(BlobPointer pointer) {
+  const Status read = co_await ReadBlobEnds(pointer);
+  co_return report_.Note(ObjectName(ObjectKind::kBlob, pointer.blob), read);
+}
+
+Task<Status> TreeVerifier::ReadBlobEnds(const BlobPointer& pointer) const {
   const std::string name = ObjectName(ObjectKind::kBlob, pointer.blob);
   const auto first = storage_.store->Get(name, {Lane::kBulk, 0, kBlobHeaderBytes});
   const auto last = storage_.store->Get(name, {Lane::kBulk, pointer.blob_size - 1, 2});

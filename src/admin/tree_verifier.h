@@ -1,10 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "admin/verify.h"
+#include "client/progress_bar.h"
 #include "layers/tree.h"
 #include "table/row.h"
 #include "table/storage.h"
@@ -26,7 +29,10 @@ class TreeVerifier {
 
  private:
   Task<Status> CheckTable(const TableInfo& table);
-  Task<Status> CheckBlobEnds(const BlobPointer& pointer) const;
+  Task<Status> ReadTable(const TableInfo& table);
+  Task<Status> CheckValues(std::span<const BlobPointer> pointers);
+  Task<Status> CheckBlobEnds(BlobPointer pointer);
+  Task<Status> ReadBlobEnds(const BlobPointer& pointer) const;
 
   Storage storage_;
   VerifyReport& report_;
@@ -35,7 +41,7 @@ class TreeVerifier {
   std::map<ObjectId, uint64_t> live_bytes_;
   std::set<ObjectId> blobs_seen_;
   std::vector<BlobPointer> queued_;
-  uint64_t queued_bytes_ = 0;
+  std::optional<client::ProgressBar> progress_;  // Of the tree that is being checked.
 };
 
 }  // namespace varve

@@ -4,6 +4,7 @@
 
 #include <absl/time/time.h>
 
+#include "admin/offline_tree.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"
@@ -45,6 +46,7 @@ Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options)
 
 Action DefineRestore(CLI::App& command) {
   auto options = std::make_shared<Options>();
+  options->from.tuning.bulk.concurrency = kToolGetsAtOnce;
   command.add_option("--from", options->from.url, "A store of backups")
       ->type_name("URL")
       ->required();

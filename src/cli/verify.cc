@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "admin/offline_tree.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"
@@ -12,6 +13,7 @@ namespace varve {
 
 Action DefineVerify(CLI::App& command) {
   auto options = std::make_shared<StoreOptions>();
+  options->tuning.bulk.concurrency = kToolGetsAtOnce;
   AddStoreOption(command, options->url)->required();
   return [options]() -> Status {
     using client::FormatCount;

@@ -69,6 +69,15 @@ Client::Client(const std::vector<std::string>& addresses, Credentials credential
   for (const std::string& address : addresses) Learn(address);
 }
 
+Client Client::Another() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(connections_.size());
+  for (size_t i = 0; i < connections_.size(); ++i) {
+    addresses.push_back(connections_[(current_ + i) % connections_.size()].address());
+  }
+  return {addresses, credentials_};
+}
+
 void Client::Learn(const std::string& address) {
   if (std::ranges::count(connections_, address, &Connection::address) > 0) return;
   connections_.emplace_back(address, credentials_);

@@ -38,6 +38,9 @@ class Client {
   // Starts with the first of `addresses`, each HOST:PORT.
   Client(const std::vector<std::string>& addresses, Credentials credentials);
 
+  // A client of the same nodes with connections of its own, which starts with the node in use.
+  Client Another() const;
+
   // The node in use, for requests that are about it or that must not be repeated.
   Connection& connection() { return connections_[current_]; }
 

@@ -43,6 +43,7 @@ def delayed(near: Address, far: Address, delay: Callable[[], float]) -> Iterator
 
     class Proxy(socketserver.ThreadingTCPServer):
         daemon_threads = allow_reuse_address = True
+        request_queue_size = socket.SOMAXCONN
 
     with Proxy(near, Forward) as proxy:
         threading.Thread(target=proxy.serve_forever, args=(0.05,), daemon=True).start()
