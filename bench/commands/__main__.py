@@ -11,6 +11,7 @@ from scale.plan import Plan
 
 from .admin import admin
 from .cold import cold
+from .distant import distant_rows, distant_values
 from .gaps import gaps
 from .one_connection import one_connection
 from .python_client import python_client
@@ -25,7 +26,7 @@ GROUPS = {
     group.__name__: group
     for group in (
         *(reads, scans, deletes, gaps, chains, cold, one_connection, writes, admin),
-        *(few_rows, many_rows, large_rows, python_client),
+        *(few_rows, many_rows, large_rows, python_client, distant_rows, distant_values),
     )
 }
 

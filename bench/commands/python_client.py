@@ -9,10 +9,16 @@ import redis
 
 from .data import flat
 from .rig import Rig, check
-from .timing import Case, Cases
+from .timing import Case, Cases, Timing
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python/src"))
 import varve
+
+
+def time_scan(rig: Rig, address: str, name: str) -> tuple[Timing, list[tuple[bytes, bytes]]]:
+    """Gives every key and value too."""
+    with varve.connect(address) as client, client.snapshot() as rows, rig.stopwatch(name) as timing:
+        return timing, [(row.key, row.value) for row in rows.scan()]
 
 
 def python_client(rig: Rig) -> Cases:

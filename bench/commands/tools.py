@@ -20,10 +20,10 @@ from .timing import Case, Cases, Timing
 def few_rows(rig: Rig) -> Cases:
     """Every subcommand on 100 rows, beside the start of the program."""
     rows = rig.data.rows("order", 100)
-    nothing = _run(rig, "varve --version", ["--version"])
+    nothing = run_tool(rig, "varve --version", ["--version"])
     yield from _round_trip(rig, rows, "100 rows", nothing, nothing, nothing)
-    yield Case(_run(rig, "status", rig.tool("status", expect=3)), nothing)
-    yield Case(_run(rig, "init", ["init", f"--store={rig.directory / 'new'}"]), nothing)
+    yield Case(run_tool(rig, "status", rig.tool("status", expect=3)), nothing)
+    yield Case(run_tool(rig, "init", ["init", f"--store={rig.directory / 'new'}"]), nothing)
     for name in ("up", "up again"):
         with rig.stopwatch(name) as starting:
             command = [str(BINARY), "up", f"--dir={rig.directory / 'up'}", "--port=0"]
@@ -62,7 +62,7 @@ def many_rows(rig: Rig) -> Cases:
 
     cells = (b"%b,%b,%b\n" % (key, *value.split(b'"')[3::4]) for key, value in rows.items())
     path.write_bytes(b"id,total,note\n" + b"".join(cells))
-    yield Case(_run(rig, f"import CSV, {label}", rig.tool("import", path, key="id")), copy_in)
+    yield Case(run_tool(rig, f"import CSV, {label}", rig.tool("import", path, key="id")), copy_in)
     _export(rig, label, rows)
 
 
@@ -73,7 +73,7 @@ def large_rows(rig: Rig) -> Cases:
     yield from _round_trip(rig, rows, f"{len(rows)} large rows", disk, disk, disk)
 
 
-def _run(rig: Rig, name: str, arguments: Iterable[str]) -> Timing:
+def run_tool(rig: Rig, name: str, arguments: Iterable[str]) -> Timing:
     with rig.stopwatch(name) as timing:
         done = subprocess.run([BINARY, *arguments], capture_output=True, check=False)
     check(f"{name}, which said {done.stderr!r}", done.returncode, 0)
@@ -93,15 +93,18 @@ def _json_line(key: bytes, value: bytes) -> bytes:
     return b'{"key":"%b","value":"%b"}\n' % (key, value.replace(b'"', b'\\"'))
 
 
-def _export(rig: Rig, label: str, rows: Rows) -> Timing:
-    path = rig.directory / "out.jsonl"
-    timing = _run(rig, f"export, {label}", rig.tool("export", path))
+def check_export(name: str, path: Path, rows: Rows) -> None:
+    """Deletes the file too."""
     with path.open("rb") as lines:
         for line, key in zip(lines, sorted(rows), strict=True):
-            check(
-                timing.name, line.rpartition(b',"version":')[0] + b"}\n", _json_line(key, rows[key])
-            )
+            check(name, line.rpartition(b',"version":')[0] + b"}\n", _json_line(key, rows[key]))
     path.unlink()
+
+
+def _export(rig: Rig, label: str, rows: Rows) -> Timing:
+    path = rig.directory / "out.jsonl"
+    timing = run_tool(rig, f"export, {label}", rig.tool("export", path))
+    check_export(timing.name, path, rows)
     return timing
 
 
@@ -109,7 +112,7 @@ def _round_trip(rig: Rig, rows: Rows, label: str, in_: Timing, out: Timing, disk
     """Changes `rows` as it changes the cluster's. The last three arguments are yardsticks."""
     path, backups = rig.directory / "in.jsonl", rig.directory / "backups"
     _write_and_sync(rig, path, b"".join(_json_line(*row) for row in rows.items()))
-    yield Case(_run(rig, f"import, {label}", rig.tool("import", path)), in_)
+    yield Case(run_tool(rig, f"import, {label}", rig.tool("import", path)), in_)
     path.unlink()
     with rig.stopwatch(f"CHECKPOINT after it, {label}") as timing:
         rig.checkpoint()
@@ -117,7 +120,7 @@ def _round_trip(rig: Rig, rows: Rows, label: str, in_: Timing, out: Timing, disk
     yield Case(_export(rig, label, rows), out)
 
     backup = rig.tool("backup", to=backups)
-    first = _run(rig, f"backup, {label}", backup)
+    first = run_tool(rig, f"backup, {label}", backup)
     yield Case(first, disk)
     for percent in (1, 30):
         keys = rig.data.sample(list(rows), 2 + len(rows) * percent // 100)
@@ -128,15 +131,15 @@ def _round_trip(rig: Rig, rows: Rows, label: str, in_: Timing, out: Timing, disk
         rig.varve.pipeline(["DEL", *part] for part in pieces(deleted, 1000))
         for key in deleted:
             del rows[key]
-        yield Case(_run(rig, f"backup, {percent}% changed, {label}", backup), first)
-    yield Case(_run(rig, f"verify, {label}", ["verify", f"--store={backups}"]), disk)
+        yield Case(run_tool(rig, f"backup, {percent}% changed, {label}", backup), first)
+    yield Case(run_tool(rig, f"verify, {label}", ["verify", f"--store={backups}"]), disk)
     yield from _restore(rig, label, backups, disk)
 
 
 def _restore(rig: Rig, label: str, backups: Path, disk: Timing) -> Cases:
     home = rig.directory / "restored"
     command = ["restore", f"--from={backups}", f"--store={home / 'store'}"]
-    yield Case(_run(rig, f"restore, {label}", command), disk)
+    yield Case(run_tool(rig, f"restore, {label}", command), disk)
     digest = rig.varve("DIGEST", "LATEST")[1:]
     for name, directory in (("the restored store", home), ("joining", rig.directory)):
         node = Node(directory, "another", {"cache-disk": 0, "never-lead": directory != home})

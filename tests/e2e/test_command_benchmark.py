@@ -7,6 +7,7 @@ from rig.nodes import ROOT
 
 GROUPS = (
     "reads scans deletes gaps chains cold writes admin few_rows many_rows large_rows python_client"
+    " distant_rows distant_values"
 )
 
 
