@@ -22,7 +22,10 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-    if (branch == "tailer.slot_collected" && HasImpatientLeader(plan)) {
+    // The fence that ended an epoch outlives the records around it.
+    const bool collected =
+        branch == "tailer.slot_collected" || branch == "tailer.fence_below_floor";
+    if (collected && HasImpatientLeader(plan)) {
       Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
     }
     // A tiny ingest can fill and be pruned between two looks.
