@@ -61,8 +61,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List read = lag + List{kReadHeld};
   const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers};
   const List upload = {kFrozen, kDataSlow, kDataFailed};
-  const List write =
-      lag + upload + List{kWriteHeld, kFetching, kAskingPeers, kLeaderIngestFull, kLeaderFetching};
+  // V6: the leader's lookup may wait for a newer checkpoint.
+  const List judge = {kLeaderIngestFull, kLeaderFetching, kLeaderOutdated};
+  const List write = lag + upload + judge + List{kWriteHeld, kFetching, kAskingPeers};
   const auto unsent = [&](Code code, std::string_view text) {
     return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};
   };
