@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/envelope.h"
 #include "store/create.h"
 
@@ -23,11 +25,13 @@ bool MayFollow(const TableInfo& previous, const TableInfo& table) {
 
 // Checks what readers take for granted.
 Status CheckTree(const Tree& tree, std::string_view name) {
+  absl::flat_hash_set<ObjectId> listed;
   for (const Space space : {Space::kRows, Space::kTokens}) {
     for (const Run& run : tree.runs(space)) {
       const TableInfo* previous = nullptr;
       for (const TableInfo& table : run.tables) {
-        if (!IsSound(table) || (previous != nullptr && !MayFollow(*previous, table))) {
+        if (!IsSound(table) || !listed.insert(table.id).second ||
+            (previous != nullptr && !MayFollow(*previous, table))) {
           return MakeError(ErrorCode::kCorrupt, "{} has an impossible entry for {}", name,
                            ObjectName(ObjectKind::kTable, table.id));
         }
