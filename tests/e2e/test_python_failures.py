@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import varve
 from harness import PATIENCE, wait_until
+from rig.delay import delayed
+from rig.ports import LOOPBACK
 from rig.resp import frame
 from varve import ops
 
@@ -61,6 +63,22 @@ def test_a_scan_goes_on_when_its_node_is_killed(cluster, role):
             victim.kill()
             seen += rows
         assert [row[:2] for row in seen] == [(key, b"old") for key in keys]
+
+
+def test_a_scan_asks_for_its_next_page_before_its_rows_are_taken(cluster):
+    node, requests = cluster.follower(), []
+    node.call("MSET", "a", 1, "b", 2, "c", 3)
+    with (
+        delayed((LOOPBACK, 0), (LOOPBACK, node.port), lambda: requests.append(1) or 0) as address,
+        varve.connect(address) as db,
+        db.snapshot(pin_seconds=3600) as snapshot,
+    ):
+        before = len(requests)
+        rows = snapshot.scan(page_rows=1)
+        assert next(rows).key == b"a"
+        wait_until(lambda: len(requests) >= before + 2, "the request for the second page")
+        rows.close()  # Its unread reply must not answer a later request.
+        assert snapshot.get("c").value == b"3"
 
 
 def test_writes_apply_once_when_the_leader_is_killed(cluster):
