@@ -66,6 +66,9 @@ Between those, with the disk busier, `export` from the far store gave 6,370 to 6
 A trace of the far store's pages shows 130 and 38 ms for the first two, and then about 4 ms each, which is 14,000
 values a second.
 
+With an empty disk cache of its own and the store far, a node gave 634,000 rows a second to `export`, and 7,750 values
+to `export` and 8,710 to `backup`.
+
 | Other tools, counted by a proxy | 8aa7cf3 | Now |
 | --- | --- | --- |
 | A later `backup`: requests under way at once | 1 | Up to 8 |
@@ -93,4 +96,4 @@ in their 20 s, across four pickups. With two nodes, the scanned follower was pau
   the trace above.
 - A later `backup` of 5,000 changed values took 1.6 s from the far store, against 0.8 s with no delay.
 - `restore` and `verify` read each table 4 MiB at a time. `verify` reads four tables at once.
-- Nothing here was timed on S3, or with a disk cache.
+- Nothing here was timed on S3, or with peers' disk caches.
