@@ -26,7 +26,8 @@ horizon and the length of a replay are as they were.
 
 At most 255 roots wait for their milestone, 1 MiB on a file system. With 1,024 to a milestone they would take all of
 a small store's share for the log. The leader lists the roots once for each milestone, and once when it takes
-over, which also clears those that 0.1.0 left. Backup stores keep all theirs.
+over, which also clears those that 0.1.0 left. That runs beside the other sweeps. At first it was a part of them, so
+nothing else was collected until the last of a million roots had gone. Backup stores keep all theirs.
 
 ## Checks
 
@@ -44,4 +45,5 @@ answered after 4.1 s. We saw no link to roots, but did not find the cause.
 
 ## What is not solved
 
-Milestones still add 16 MiB a year. Release 0.1.0 cannot start on a store whose roots have been deleted.
+Milestones still add 16 MiB a year. Release 0.1.0 cannot start on a store whose roots have been deleted: it finds
+root 1, whose manifest is gone, and waits without saying why. We ran it, and it served nothing and changed nothing.

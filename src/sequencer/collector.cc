@@ -34,6 +34,7 @@ Collector::Collector(Roots& roots, const Census& census, Reserve& reserve, Execu
       patience_(patience) {
   tasks_.Spawn(RootLoop());
   tasks_.Spawn(SweepLoop());
+  tasks_.Spawn(RootSweepLoop());
 }
 
 void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
@@ -88,13 +89,15 @@ Task<> Collector::SweepLoop() {
                                                         : Instant::max());
       continue;
     }
-    Status done =
+    const int64_t milestone = milestone_;
+    const Status done =
         co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
                                    floor = floor_] { return Collect(oldest, epoch, floor); });
-    if (done.ok()) done = co_await SweepRoots();
     if (done.ok()) {
       swept = goal;
       reserve_.OnSwept(goal.first);
+      swept_milestone_ = milestone;
+      swept_.Notify();
     } else {
       spdlog::warn("collection failed, and will be tried again: {}", done.error());
       co_await Sleep(kRetryPause);
@@ -102,14 +105,20 @@ Task<> Collector::SweepLoop() {
   }
 }
 
-Task<Status> Collector::SweepRoots() {
-  const int64_t milestone = milestone_;
-  if (milestone == swept_milestone_) co_return kOk;
-  Store* store = kept_.front().checkpoint->storage().store;
-  CO_RETURN_IF_ERROR(
-      co_await RunOn(executor_, [store, milestone] { return CollectRoots(*store, milestone); }));
-  swept_milestone_ = milestone;
-  co_return kOk;
+Task<> Collector::RootSweepLoop() {
+  for (int64_t cleared = 1;;) {
+    while (cleared == swept_milestone_) co_await swept_.Wait();
+    const int64_t milestone = swept_milestone_;
+    Store* store = kept_.front().checkpoint->storage().store;
+    const Status done =
+        co_await RunOn(executor_, [store, milestone] { return CollectRoots(*store, milestone); });
+    if (done.ok()) {
+      cleared = milestone;
+    } else {
+      spdlog::warn("deleting old roots failed, and will be tried again: {}", done.error());
+      co_await Sleep(kRetryPause);
+    }
+  }
 }
 
 bool Collector::Reached(const Committed& committed) const {

@@ -33,8 +33,8 @@ class Collector {
 
   Task<> RootLoop();
   Task<> SweepLoop();
-  // Does nothing until there is a new milestone.
-  Task<Status> SweepRoots();
+  // Apart from other sweeps, since an earlier release may have left millions of roots.
+  Task<> RootSweepLoop();
   // Whether every node has let go of the checkpoints before this one, or has had long enough to.
   bool Reached(const Committed& committed) const;
   // Forgets the checkpoints that no node needs any more, but none that the newest root needs.
@@ -49,13 +49,14 @@ class Collector {
   std::deque<Committed> kept_;
   std::optional<CheckpointId> rooted_;
   Slot floor_;
-  // The newest that is known to be durable, and the one below which roots have been deleted.
+  // The newest that is known to be durable, and the newest that was when the last sweep began.
   int64_t milestone_ = 1;
   int64_t swept_milestone_ = 1;
   // Whether the checkpoints from before this epoch no longer need to be kept for any node.
   bool inherited_retired_ = false;
   Signal added_;
   Signal root_written_;
+  Signal swept_;
   TaskScope tasks_;
 };
 

@@ -22,6 +22,20 @@ TEST(OldRoots, DoNotPileUpInAnIdleCluster) {
   EXPECT_EQ(cluster.follower().Get("k"), "v");
 }
 
+// As when an earlier release has left a million of them.
+TEST(OldRoots, ThatAreSlowToDeleteHoldUpNoOtherCollection) {
+  TestCluster cluster({.settings = kConstantCycles});
+  SimStore::Trap deletes(cluster.store(), {StoreOp::kDelete, "roots/"}, Fate::kHold);
+  cluster.WaitUntil([&] { return !deletes.caught().empty(); }, "a milestone", 1h);
+  cluster.RunFor(20s);
+  EXPECT_LT(cluster.store().Names("log/").size(), 50);
+  EXPECT_LT(cluster.store().Names("manifests/").size(), 10);
+
+  deletes.Release();
+  cluster.RunFor(1s);
+  EXPECT_LT(cluster.store().Names("roots/").size(), 270);
+}
+
 TEST(OldRoots, AreNotMissedByALeaderThatSleptThroughThem) {
   TestCluster cluster({.settings = kConstantCycles});
   TestNode& sleeper = cluster.leader();
