@@ -75,6 +75,8 @@ Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Compacted() {
   changed_.Notify();
   while (!written_) co_await changed_.Wait();
   CO_RETURN_IF_ERROR(*written_);
+  // What the last backup could not move gets one more try.
+  CO_RETURN_IF_ERROR(Apply(TreeEdit{.stop_draining = DrainHasStalled(*checkpoint_)}));
   while (NeedsCompaction(*checkpoint_)) {
     CO_RETURN_IF_ERROR(Apply(co_await Compact(JobOn(checkpoint_))));
   }

@@ -77,6 +77,11 @@ bool CompactionIsBehind(const Checkpoint& checkpoint) {
          2 * checkpoint.storage().tuning.runs;
 }
 
+bool DrainHasStalled(const Checkpoint& checkpoint) {
+  const Tree& tree = checkpoint.manifest().tree;
+  return !AnyTableIsDue(tree.row_runs) && std::ranges::any_of(tree.blobs, &BlobInfo::draining);
+}
+
 Task<Result<TreeEdit>> Compact(Job job) {
   const Manifest& base = job.base->manifest();
   const StorageTuning tuning = TuningFor(*job.base, job.room);

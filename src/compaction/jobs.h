@@ -42,6 +42,9 @@ bool NeedsCompaction(const Checkpoint& checkpoint, Room room = Room::kAmple);
 bool CompactionIsBehind(const Checkpoint& checkpoint);
 // One bounded step of compaction, at the horizons of the base's cut.
 Task<Result<TreeEdit>> Compact(Job job);
+// Whether a pass over the tables has ended with blobs still draining, because some of their values
+// could not be read. Compact does not choose those again until an edit has set `stop_draining`.
+bool DrainHasStalled(const Checkpoint& checkpoint);
 
 // Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
 // neither it nor any later one can use. A root must already name it, or a later one.

@@ -19,6 +19,12 @@ constexpr Duration kPaceInterval = 100ms;
 
 Backoff RetryPauses() { return {50ms, 5s}; }
 Backoff FullPauses() { return {50ms, 5min}; }
+// Each try rewrites tables, and a value that is damaged for good fails them all.
+Backoff RedrainPauses() { return {2s, 24h}; }
+
+Task<Result<TreeEdit>> StopStalledDrain(Job job) {
+  co_return TreeEdit{.stop_draining = DrainHasStalled(*job.base)};
+}
 
 double FillBytesPerSecond(const Generation& generation, Timestamp until) {
   return static_cast<double>(generation.bytes()) / ((until - generation.after_ts()) / 1.0s);
@@ -58,6 +64,7 @@ Task<> Checkpointer::Begin() {
   options_.on_committed(base_);
   tasks_.Spawn(FlushLoop());
   tasks_.Spawn(CompactLoop());
+  tasks_.Spawn(RedrainLoop());
 }
 
 Task<> Checkpointer::FlushLoop() {
@@ -88,11 +95,17 @@ Task<> Checkpointer::FlushLoop() {
 Task<> Checkpointer::CompactLoop() {
   Backoff full_backoff = FullPauses();
   for (Backoff backoff = RetryPauses();;) {
-    while (!NeedsCompaction(*base_, options_.reserve->room())) {
+    while (!redrain_wanted_ && !NeedsCompaction(*base_, options_.reserve->room())) {
       compacting_since_.reset();
       co_await changed_.Wait();
     }
     if (!compacting_since_ || compaction_failing_) compacting_since_ = Now();
+    if (redrain_wanted_) {
+      std::ignore = co_await RunJob(*options_.compaction, StopStalledDrain, nullptr);
+      redrain_wanted_ = false;
+      changed_.Notify();
+      continue;
+    }
     const Status done = co_await RunJob(*options_.compaction, Compact, nullptr);
     // A damaged table may stop compaction for good, but must not stop writes.
     compaction_failing_ = !done.ok();
@@ -105,6 +118,19 @@ Task<> Checkpointer::CompactLoop() {
       // Each try in a full store costs a checkpoint and a root, so those are spaced further.
       co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
     }
+  }
+}
+
+Task<> Checkpointer::RedrainLoop() {
+  for (Backoff backoff = RedrainPauses();;) {
+    for (; !DrainHasStalled(*base_); co_await changed_.Wait()) {
+      // At rest, so the last try succeeded.
+      if (!compacting_since_) backoff = RedrainPauses();
+    }
+    co_await backoff.Wait();
+    redrain_wanted_ = DrainHasStalled(*base_);
+    changed_.Notify();
+    while (redrain_wanted_) co_await changed_.Wait();
   }
 }
 

@@ -43,6 +43,8 @@ class Checkpointer {
   Task<> Begin();
   Task<> FlushLoop();
   Task<> CompactLoop();
+  // Now and then has CompactLoop free the blobs of a stalled drain to be chosen again.
+  Task<> RedrainLoop();
   // Runs a job and commits its result, with a new cut if one is given.
   Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
   // Commits a checkpoint that condemns what a failed job has uploaded.
@@ -64,6 +66,7 @@ class Checkpointer {
   std::optional<Instant> compacting_since_;
   bool publishing_ = false;
   bool compaction_failing_ = false;
+  bool redrain_wanted_ = false;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);
   Signal changed_;
   TaskScope tasks_;

@@ -120,6 +120,24 @@ def test_only_the_newest_backups_are_kept(cluster, new_store):
     assert "no backup at" in varve("restore", *oldest, check=False).stderr
 
 
+def test_a_value_that_one_backup_could_not_move_is_moved_by_the_next(cluster, tmp_path):
+    backups, node = tmp_path / "backups", cluster.nodes[0]
+    node.client().mset({f"key/{key}": bytes(100_000) for key in range(10)})
+    back_up(cluster, backups, "--keep", 1)
+    (blob,) = (backups / "blobs").iterdir()
+    sound = blob.read_bytes()
+
+    blob.write_bytes(bytes(len(sound)))
+    node.call("DEL", *(f"key/{key}" for key in range(1, 10)))
+    back_up(cluster, backups, "--keep", 1)
+    assert blob.exists()
+
+    blob.write_bytes(sound)
+    back_up(cluster, backups, "--keep", 1)
+    assert not blob.exists()
+    varve("verify", "--store", backups)
+
+
 def test_wrong_stores_are_refused(start_cluster, new_store):
     cluster, other, backups = start_cluster(nodes=1), start_cluster(nodes=1), new_store()
     theirs = other.nodes[0].call("PUT", "theirs", "value")
