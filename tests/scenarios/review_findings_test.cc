@@ -100,27 +100,6 @@ TEST(ReviewFindings, StepDownFailsIfTheSameNodeLeadsAgain) {
   EXPECT_TRUE(leader.view()->leading);
 }
 
-TEST(ReviewFindings, BlobIsStillDrainedAfterTheStoreFailedDuringItsDraining) {
-  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 500ms}});
-  const std::string value(64 * kKiB, 'v');
-  Commit puts;
-  Commit deletes;
-  for (int i = 0; i < 10; ++i) {
-    puts.ops.push_back({OpKind::kPut, fmt::format("k{}", i), Bytes::Copy(value)});
-    if (i > 0) deletes.ops.push_back({OpKind::kDelete, fmt::format("k{}", i)});
-  }
-  ASSERT_EQ(Outcome(cluster.leader().Submit(puts)), "OK");
-  ASSERT_EQ(Outcome(cluster.leader().Submit(deletes)), "OK");
-
-  SimStore::Trap outage(cluster.store(), {.op = StoreOp::kGet, .prefix = "blobs/"}, Fate::kFail);
-  cluster.WaitUntil([&] { return !outage.caught().empty(); }, "draining");
-  cluster.RunFor(2s);
-  outage.Release();
-  cluster.RunFor(20s);
-  EXPECT_LT(cluster.store().TotalBytes("blobs/"), 2 * value.size());
-  EXPECT_EQ(cluster.follower().Get("k0"), value);
-}
-
 // A leader with no lease answers only the newest probe, once it has one again.
 TEST(ReviewFindings, DistantFollowerRecoversFromProbesThatWereNeverAnswered) {
   TestCluster cluster;

@@ -25,6 +25,10 @@ class UnreadValue : public testing::Test {
   void ExpectMovedAfter(Fate fate) {
     SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, "blobs/"}, fate);
     cluster_.WaitUntil([&] { return tries() > 0; }, "a value to be left", 2min);
+    ExpectMovedOnRelease(reads);
+  }
+
+  void ExpectMovedOnRelease(SimStore::Trap& reads) {
     reads.Release();
     cluster_.RunFor(20s);
     EXPECT_LT(cluster_.store().TotalBytes("blobs/"), 2 * kValueBytes);
@@ -34,6 +38,14 @@ class UnreadValue : public testing::Test {
   const std::string value_ = std::string(kValueBytes, 'v');
   TestCluster cluster_{{.settings = {.retention = 1s, .checkpoint_interval = 500ms}}};
 };
+
+TEST_F(UnreadValue, IsWaitedForThroughAShortOutage) {
+  SimStore::Trap outage(cluster_.store(), {StoreOp::kGet, "blobs/"}, Fate::kFail);
+  cluster_.WaitUntil([&] { return !outage.caught().empty(); }, "draining");
+  cluster_.RunFor(2s);
+  ExpectMovedOnRelease(outage);
+  EXPECT_EQ(tries(), 0);
+}
 
 TEST_F(UnreadValue, IsMovedAfterAGarbledRead) { ExpectMovedAfter(Fate::kGarble); }
 
