@@ -86,6 +86,9 @@ in their 20 s, across four pickups. With two nodes, the scanned follower was pau
   against 6,540, 6,620, 8,880 and 8,590. Its writes were larger, but the cause was not found.
 - **Three waits at each new table** seemed too rare to matter. They were over half of a far scan's time.
 - **Dropping a window as soon as the cursor left it** stalled backward scans, whose pages first seek the last key.
+- **Reading neighbours in one get, whatever the caches held.** That went straight to the store, so a scan of values that
+  were all cached hung when the store did, and never filled a disk cache. Values in memory are now left out, and a node
+  with a disk cache asks for each value by itself. That costs it gets where small values were written in key order.
 - **Asking early gains little on loopback**, where the rest of a page arrives in a few ms. It is meant for links where
   that takes as long as the round trip, which was not measured. The test shows only that the request leaves early.
 

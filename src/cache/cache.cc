@@ -90,6 +90,7 @@ class TieredCache : public Cache {
     return records_.Find(std::move(name));
   }
 
+  bool has_disk() const override { return disk_ != nullptr; }
   size_t memory_bytes() const override { return memory_.bytes(); }
   uint64_t disk_bytes() const override { return disk_ ? disk_->bytes() : 0; }
 

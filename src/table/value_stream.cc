@@ -5,7 +5,6 @@
 
 #include "base/async.h"
 #include "base/hooks.h"
-#include "cache/pieces/fetch.h"
 #include "table/blob.h"
 #include "table/blob_format.h"
 #include "table/blob_ranges.h"
@@ -19,6 +18,20 @@ constexpr uint64_t kMostPagesAhead = 8;
 
 bool Same(const BlobPointer& a, const BlobPointer& b) {
   return a.blob == b.blob && a.offset == b.offset && a.value_size == b.value_size;
+}
+
+// In the order of their first values. Disk caches hold each value by itself, so a read of several
+// would neither use nor fill them.
+std::vector<BlobRange> PlanReads(const Cache& cache, std::span<const BlobPointer> pointers) {
+  std::vector<BlobRange> ranges;
+  if (cache.has_disk()) {
+    for (size_t i = 0; i < pointers.size(); ++i) ranges.push_back({PieceOf(pointers[i]), {i}});
+    return ranges;
+  }
+  ranges = BlobRangesOf(pointers, /*most_gap_bytes=*/0);
+  std::ranges::sort(ranges, {},
+                    [](const BlobRange& range) { return std::ranges::min(range.values); });
+  return ranges;
 }
 
 }  // namespace
@@ -49,7 +62,7 @@ Task<Result<std::vector<Bytes>>> ValueStream::Read(const Storage& storage,
       late.pop_front();
       if (waits && !waited_for) waited_for = Elapsed(began, Now());
     } else {
-      const bool waits = !early.front().read->ready();
+      const bool waits = early.front().under_way();
       CO_ASSIGN_OR_RETURN(values.emplace_back(), co_await Open(storage, early.front()));
       if (waits) waited_for = early.front().read->took();
       early.pop_front();
@@ -77,25 +90,25 @@ Task<> ValueStream::Request(const Storage& storage, std::span<const BlobPointer>
                             TurnMeter& turn) {
   upcoming = upcoming.subspan(std::min(early_.size(), upcoming.size()));
   std::vector<Early*> added;
+  std::vector<BlobPointer> pointers;
   for (const BlobPointer& pointer : upcoming) {
     ReadAheadPool::Room room = storage.read_ahead->Take(StoredValueSize(pointer.value_size));
     if (!room) break;
-    added.push_back(&early_.emplace_back(pointer, std::move(room)));
+    Early& early = early_.emplace_back(pointer, std::move(room));
+    if (storage.cache->Find(PieceOf(pointer))) continue;
+    added.push_back(&early);
+    pointers.push_back(pointer);
   }
-  std::vector<BlobRange> ranges = BlobRangesOf(upcoming.first(added.size()), /*most_gap_bytes=*/0);
-  std::ranges::sort(ranges, {},
-                    [](const BlobRange& range) { return std::ranges::min(range.values); });
-  for (const auto& [piece, values] : ranges) {
-    // The caches hold each value by itself, so they cannot answer for several.
-    const auto read = std::make_shared<PendingRead>(
-        piece, values.size() == 1 ? storage.cache->ReadStored(piece, Lane::kClient)
-                                  : FetchPiece(*storage.store, piece, Lane::kClient));
+  for (const auto& [piece, values] : PlanReads(*storage.cache, pointers)) {
+    const auto read =
+        std::make_shared<PendingRead>(piece, storage.cache->ReadStored(piece, Lane::kClient));
     for (const size_t value : values) added[value]->read = read;
     if (turn.Spend(read->ready() ? piece.size : kKiB)) co_await Yield();
   }
 }
 
 Task<Result<Bytes>> ValueStream::Open(const Storage& storage, const Early& early) {
+  if (!early.read) co_return co_await ReadBlobValue(storage, early.pointer);
   const Piece piece = PieceOf(early.pointer);
   if (const Result<Bytes> stored = co_await early.read->Wait(); stored.ok()) {
     Result<Bytes> value = co_await OpenBlobChunks(

@@ -27,9 +27,12 @@ class ValueStream {
 
  private:
   struct Early {
+    bool under_way() const { return read && !read->ready(); }
+
     BlobPointer pointer;
     ReadAheadPool::Room room;
-    std::shared_ptr<PendingRead> read;  // Neighbours in a blob share one.
+    // Null if the value was in memory. Neighbours in a blob may share one.
+    std::shared_ptr<PendingRead> read;
   };
 
   // Takes the early reads of the first values of `wanted`, for as long as they match.

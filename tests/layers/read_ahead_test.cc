@@ -1,6 +1,9 @@
 // What a node reads ahead for the pages of a scan.
+#include <ranges>
+
 #include <gmock/gmock.h>
 
+#include "sim/world/sim_disk.h"
 #include "tests/layers/test_layers.h"
 
 namespace varve {
@@ -62,6 +65,36 @@ class ReadAheadTest : public testing::TestWithParam<bool> {
       for (char& byte : row.payload) byte = static_cast<char>(random_.Next());
     }
     return rows;
+  }
+
+  // The rows' values lie side by side, and have one size.
+  ViewPtr ViewOfOneBlob(TestRows rows) {
+    const ObjectId id = test_.NewId();
+    BlobBuilder blob(test_.storage().cluster, id,
+                     kBlobHeaderBytes + (rows.size() * StoredValueSize(rows[0].payload.size())));
+    for (TestRow& row : rows) {
+      row.kind = RowKind::kPointer;
+      row.payload = Encode(blob.Add(row.payload)).view();
+    }
+    test_.objects().Write(ObjectName(ObjectKind::kBlob, id), std::move(blob).Finish());
+    return test_.MakeView({rows});
+  }
+
+  // Only the first pages wait for the store, which then stops answering.
+  void ExpectScanOfCachedValuesOutlastsTheStore(size_t value_bytes) {
+    const TestRows rows = Rows(6'000'000 / value_bytes, value_bytes);
+    const TestRows in_order = Sorted(rows, GetParam());
+    const ViewPtr view = ViewOfOneBlob(rows);
+    for (const TestRow& row : in_order | std::views::drop(500'000 / value_bytes)) {
+      ASSERT_TRUE(test_.Get(view, kTs, row.key).ok());
+    }
+    Scan scan;
+    TakePages(view, scan, 3);
+    const SimStore::Trap trap(test_.objects(), {.op = StoreOp::kGet, .prefix = "blobs/"},
+                              Fate::kHold);
+    TakePages(view, scan);
+    EXPECT_TRUE(scan.rows == in_order);
+    EXPECT_THAT(trap.caught(), testing::IsEmpty());
   }
 
   void TakePages(const ViewPtr& view, Scan& scan, size_t pages = SIZE_MAX) {
@@ -150,21 +183,21 @@ TEST_P(ReadAheadTest, LonePageReadsNothingAhead) {
 
 TEST_P(ReadAheadTest, NeighboursInABlobShareAGet) {
   const TestRows rows = Rows(1'000, 5'000);
-  const ObjectId id = test_.NewId();
-  BlobBuilder blob(test_.storage().cluster, id,
-                   kBlobHeaderBytes + (rows.size() * StoredValueSize(5'000)));
-  TestRows pointers = rows;
-  for (TestRow& row : pointers) {
-    row.kind = RowKind::kPointer;
-    row.payload = Encode(blob.Add(row.payload)).view();
-  }
-  test_.objects().Write(ObjectName(ObjectKind::kBlob, id), std::move(blob).Finish());
-
   Scan scan;
-  TakePages(test_.MakeView({pointers}), scan);
+  TakePages(ViewOfOneBlob(rows), scan);
   EXPECT_TRUE(scan.rows == Sorted(rows, GetParam()));
   EXPECT_LT(test_.gets(), rows.size() / 4);
   EXPECT_LE(store_.bytes, test_.objects().TotalBytes() + (32 * kKiB));
+}
+
+TEST_P(ReadAheadTest, ValuesInMemoryNeedNoStore) {
+  ExpectScanOfCachedValuesOutlastsTheStore(10'000);
+}
+
+TEST_P(ReadAheadTest, ValuesInTheDiskCacheNeedNoStore) {
+  cache_ = Cache::Over(store_, test_.storage().cluster, {}, std::make_unique<sim::SimDisk>(kGiB));
+  test_.storage().cache = cache_.get();
+  ExpectScanOfCachedValuesOutlastsTheStore(50'000);
 }
 
 TEST_P(ReadAheadTest, EarlyReadThatWentWrongFailsNoLaterPage) {
