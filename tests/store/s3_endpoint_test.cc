@@ -2,6 +2,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "store/s3/endpoint.h"
 #include "tests/store/fake_resolver.h"
 #include "tests/store/s3_servers.h"
 
@@ -91,6 +92,22 @@ TEST_F(S3Endpoint, SilenceFindsAnAddressThatWasListedLater) {
   FakeResolver::Answer({kHealthy});
   first_status_ = Response::kStall;
   ExpectMoveToHealthyAddress(store);
+}
+
+// libcurl finds an address by itself meanwhile, and that may be another.
+TEST_F(S3Endpoint, SilenceEndsConnectionsThatPrecededTheFirstLookup) {
+  FakeResolver::Hang();
+  const auto endpoint = std::make_shared<Endpoint>(fmt::format("http://{}", FakeResolver::kName));
+  const auto route = [&] { return endpoint->CurrentRoute(Clock::now()); };
+  const uint64_t before_lookup = route().number;
+  FakeResolver::Answer({kHealthy});
+  ASSERT_TRUE(Eventually([&] { return !route().addresses.empty(); }));
+
+  endpoint->LeaveIfSilent(Clock::now(), Clock::now());
+  const uint64_t after_silence = route().number;
+  EXPECT_NE(after_silence, before_lookup);
+  endpoint->LeaveIfSilent(Clock::now(), Clock::now());
+  EXPECT_EQ(route().number, after_silence) << "there is no other address to try";
 }
 
 TEST_F(S3Endpoint, LookupThatHangsHoldsUpNoNewConnection) {

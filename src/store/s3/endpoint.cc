@@ -57,7 +57,8 @@ void Endpoint::LeaveIfSilent(Instant since, Instant now) {
   const std::lock_guard lock(mutex_);
   if (std::max(heard_at_.load(std::memory_order_relaxed), left_at_) > since) return;
   LookUpIfOlder(kLookupLifeInSilence, now);
-  if (addresses_.size() < 2) return;
+  // The first route began before any lookup had ended, at an address of libcurl's own choice.
+  if (addresses_.size() < (route_number_ == 0 ? 1 : 2)) return;
   std::ranges::rotate(addresses_, addresses_.begin() + 1);
   ++route_number_;
   left_at_ = now;
