@@ -97,7 +97,7 @@ Before (8aa7cf3, with a reused buffer for the row) and after, one run each:
 
 ## Pickups and cold nodes
 
-A pickup passes on the indexes of the tables that stay. It loads those of new tables on the background thread, with two
+A pickup passes on the indexes of the tables that stay. It loads those of new tables on the flush thread, with two
 gets each, before their index blocks, of which a table has about 125. A starting node loads them while it serves. For
 350 tables, eight at a time from a 20 ms store, that should take 2 s and the time to move 230 MB. It was not run.
 

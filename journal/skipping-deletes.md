@@ -45,7 +45,7 @@ so nothing ever has to correct a gap. A key in it can be present at a later *T* 
   scan only after 64 useless rows in a row, and release 0.1.0 ignores it: its `verify` passes on the new tables.
   A cursor walks the summary entry by entry, so strictly that part is linear, at one comparison for 512 rows.
 - **Finding gaps.** Any page that steps over 512 rows for nothing records one. So that the first client does
-  not pay, each node scans outward from every 4,096th delete that it applies, on its background thread, and from
+  not pay, each node scans outward from every 4,096th delete that it applies, on its flush thread, and from
   the last delete of a burst. A node that starts takes its samples from the summaries.
 - **Forgetting them.** A node keeps 1,024. A queue leaves a chain of ever longer ones, which serve reads of the
   past, and the chain thins out evenly.
