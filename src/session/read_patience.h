@@ -18,14 +18,16 @@ class ReadPatience {
   explicit ReadPatience(const PatienceTuning& tuning) : tuning_(tuning) {}
 
   // Zero if the read should be answered only from what the node already has.
-  Duration For(Wait wait, Instant now) {
-    if (now >= lost_at_ + tuning_.forget_time) Reset();
+  Duration For(Wait wait, Instant now) const {
+    if (IsForgottenBy(now)) return kRequestTimeout;
     const Duration left = kRequestTimeout + tuning_.second_try - lost_[wait];
     return left < tuning_.least_wait ? 0s : std::min(kRequestTimeout, left);
   }
 
   void OnFailure(Wait wait, Instant began, Instant now) {
     if (now < began + tuning_.least_wait) return;
+    // A wait that follows a failed one adds to it, however long it takes itself.
+    if (IsForgottenBy(began)) Reset();
     lost_[wait] += Elapsed(began, now);
     lost_at_ = now;
   }
@@ -35,6 +37,8 @@ class ReadPatience {
   void Reset() { lost_ = {}; }
 
  private:
+  bool IsForgottenBy(Instant time) const { return time >= lost_at_ + tuning_.forget_time; }
+
   const PatienceTuning& tuning_;
   std::array<Duration, 2> lost_{};
   Instant lost_at_ = kLongAgo;

@@ -198,7 +198,11 @@ bool ReadPipeline::OpenNext(SearchGroup& group, const ViewPtr& view, Instant now
   ++next_;
   if (snapshot.ok()) {
     read.Open(*std::move(snapshot), RoomFor(read));
-    if (open_++ == 0 && turn_ && !turn_->opened) turn_->opened = now;
+    if (open_++ == 0 && turn_ && !turn_->opened) {
+      turn_->opened = now;
+      // Earlier failures may have been forgotten while it caught up.
+      turn_->to_fetch = patience_.For(ReadPatience::kFetch, now);
+    }
     group.Add(*this, read);
   } else {
     ++open_;

@@ -552,6 +552,21 @@ TEST_F(ReadBacklog, ThatWaitedInVainToCatchUpMayStillFetch) {
   EXPECT_EQ(past.get(), value_);
 }
 
+TEST_F(ReadBacklog, IsForgottenByAReadThatFirstWaitsForItsTimestamp) {
+  cluster_.Put("other", value_);
+  cluster_.Cycle();
+  TestClient client = cluster_.AddNode().Connect();
+  SimStore::Trap stuck(cluster_.store(), {StoreOp::kGet, "blobs/"}, Fate::kHold);
+  auto answers = Send(client);
+  cluster_.RunFor(kRequestTimeout + 700ms);
+  auto later = client.GetAsync("other", cluster_.Put("now", "") + 1800ms);
+  cluster_.RunFor(800ms);
+  ASSERT_TRUE(answers.back().ready());
+  ASSERT_EQ(answers.back().get(), "UNAVAILABLE");
+  stuck.Release();
+  EXPECT_EQ(later.get().substr(0, 20), value_.substr(0, 20));
+}
+
 TEST_F(ReadBacklog, IsNotFailedForItsLength) {
   TestClient client = cluster_.AddNode().Connect();
   SetStoreLatency(cluster_, 400ms);
