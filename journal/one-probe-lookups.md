@@ -107,6 +107,10 @@ wait. With a distant store and no disk cache it costs one get, as before. Three 
 p99 was 137, 38 and 34 ms before, and 623, 35 and 33 after. The first pair ran on overloaded cores, with the generator
 late too. Its worst seconds were not those of a pickup, and their cause was not found.
 
+Loading indexes is an unlikely cause. A node of 2 million rows was started on a 20 ms store, and read by 24 clients for
+its first 2 s, while all its indexes loaded. In three pairs of runs the p99 was 62 ms before, and 23 to 26 after. On S3,
+which was not run, the loads share the few places for large gets with scans, and not those of point reads.
+
 ## Not chosen
 
 | Design | Why |

@@ -89,6 +89,8 @@ in their 20 s, across four pickups. With two nodes, the scanned follower was pau
 - **Reading neighbours in one get, whatever the caches held.** That went straight to the store, so a scan of values that
   were all cached hung when the store did, and never filled a disk cache. Values in memory are now left out, and a node
   with a disk cache asks for each value by itself. That costs it gets where small values were written in key order.
+  For 40,000 such values of 5 KB and the store far, `DIGEST` went from 17,800 a second to 16,100, and a second one from
+  25,300 to 57,600. On S3, which takes 128 small gets at once, the first would be held to about 4,000.
 - **Asking early gains little on loopback**, where the rest of a page arrives in a few ms. It is meant for links where
   that takes as long as the round trip, which was not measured. The test shows only that the request leaves early.
 
