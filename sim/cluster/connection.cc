@@ -121,11 +121,11 @@ Task<> Connection::RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)>
 Task<> Connection::Serve(std::shared_ptr<Socket> socket, double hold_rate, Gateway& gateway,
                          ReadBudget& budget) {
   Server server(gateway, budget, hold_rate);
-  server.tasks.Spawn(ServeRequests(*socket, server));
+  server.tasks.Spawn(ServeRequests(*socket, server, gateway));
   co_await socket->hung_up.future();
 }
 
-Task<> Connection::ServeRequests(Socket& socket, Server& server) {
+Task<> Connection::ServeRequests(Socket& socket, Server& server, Gateway& gateway) {
   Session& session = server.session;
   while (true) {
     const bool none_left = socket.requests.empty();
@@ -133,6 +133,7 @@ Task<> Connection::ServeRequests(Socket& socket, Server& server) {
     if (none_left && session.reads().empty()) session.patience().Reset();
     session.MarkArrival();
     for (Request& request : std::exchange(socket.requests, {})) co_await request(server);
+    gateway.VisitIfMany();
   }
 }
 

@@ -54,7 +54,7 @@ class Connection {
 
   static Task<> Serve(std::shared_ptr<Socket> socket, double hold_rate, Gateway& gateway,
                       ReadBudget& budget);
-  static Task<> ServeRequests(Socket& socket, Server& server);
+  static Task<> ServeRequests(Socket& socket, Server& server, Gateway& gateway);
   static Task<> RunAlone(Server& server, absl::AnyInvocable<Task<>(Session&)> call);
   template <typename Awaitable, typename Answer>
   static Task<> Forward(Awaitable answer, std::unique_ptr<Reply<Answer>> reply) {

@@ -101,6 +101,7 @@ void Connection::OnData(std::string_view bytes) {
   NoteIfSocketDrained();
   interpreter_.client().session.MarkArrival();
   Pump(bytes);
+  worker_.gateway().VisitIfMany();
 }
 
 void Connection::OnDrained() {

@@ -71,10 +71,19 @@ void Gateway::EndTurnSoon() {
   });
 }
 
-void Gateway::EndTurn() {
+void Gateway::VisitIfMany() {
+  if (due_reads_ >= Search::kGroupSize) VisitDue();
+}
+
+void Gateway::VisitDue() {
+  due_reads_ = 0;
   Customers due;
   due.swap(due_);
   if (!due.empty()) VisitAll(due);
+}
+
+void Gateway::EndTurn() {
+  VisitDue();
   turn_ending_ = false;
   if (!due_.empty()) EndTurnSoon();
   turn_view_.use_count() == 1 ? turn_view_->reset() : turn_view_.reset();

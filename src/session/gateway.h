@@ -55,6 +55,11 @@ class Gateway {
   // Visits the customer at the end of the turn, or at once.
   void Visit(Customer& customer);
   void VisitNow(Customer& customer);
+  // A read has been added. A caller that is inside no customer may then call VisitIfMany, which
+  // does not wait for the turn's end once there are enough to fill a group. So the same few reads'
+  // memory is used again and again, and stays in the processor's cache.
+  void CountRead() { ++due_reads_; }
+  void VisitIfMany();
   // Whether the first part of a visit is under way.
   bool visiting() const { return visiting_; }
   // Visits it again within 50 ms, and at the next View if it wants that.
@@ -70,6 +75,7 @@ class Gateway {
 
   void EndTurnSoon();
   void EndTurn();
+  void VisitDue();
   void VisitAll(Customers& customers);
   void MakeDue(Customers& customers);
   Task<> WatchView(uint64_t seen);
@@ -85,6 +91,7 @@ class Gateway {
   bool visiting_ = false;
   bool watching_view_ = false;
   bool watching_time_ = false;
+  size_t due_reads_ = 0;
   Customers due_;
   Customers awaiting_view_;
   Customers awaiting_time_;

@@ -64,6 +64,7 @@ void ReadPipeline::Add(Read& read, Instant arrived) {
   if (read.when.kind == When::Kind::kLatest) newest_latest_ = arrived;
   reads_.push_back(read);
   if (next_ == reads_.end()) next_ = reads_.iterator_to(read);
+  gateway_.CountRead();
   gateway_.Visit(*this);
 }
 
