@@ -18,7 +18,7 @@ class TurnMeter {
 
  private:
   static constexpr size_t kBytesPerRow = 128;
-  static constexpr size_t kBytesPerTurn = 128 * kKiB;
+  static constexpr size_t kBytesPerTurn = 256 * kKiB;
 
   size_t spent_ = 0;
 };
