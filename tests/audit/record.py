@@ -24,6 +24,10 @@ CLOSED = "CLOSED"
 ASIDE = "aside"
 # The length of the pipelines of reads that are left with a node that cannot serve them.
 BACKLOG = 40
+# In the name of a connection that leaves its replies unread for a while.
+UNREAD = f"unread-{ASIDE}"
+# Roots whose numbers are this far apart, starting with the first, are never deleted.
+MILESTONE_EVERY = 256
 # The process that stages the faults, and the node that it starts while the store is down.
 DIRECTOR = "main"
 LATECOMER = "latecomer"
@@ -79,6 +83,10 @@ class Record:
 
 def error_word(reply: Any) -> str | None:
     return reply["error"].split(" ", 1)[0] if isinstance(reply, dict) else None
+
+
+def next_milestone(root: int) -> int:
+    return root + MILESTONE_EVERY - (root - 1) % MILESTONE_EVERY
 
 
 def abridge(data: bytes) -> str:

@@ -16,6 +16,7 @@ from audit.record import Request
 
 FOREVER = sys.maxsize
 ABSENT = (None, 0)
+CHUNK = 128
 
 Row = tuple[str | None, int]
 
@@ -77,6 +78,7 @@ class Ledger:
 
         self.keys = sorted(changes)
         self._history = {key: _settle(versions) for key, versions in changes.items()}
+        self._chunks: dict[int, tuple[list[int], dict[int, list[list[str | int | None]]]]] = {}
 
     def history(self, key: str) -> tuple[list[int], list[str | None]]:
         """The key's versions and their values, oldest first."""
@@ -110,6 +112,10 @@ class Ledger:
 
     def between(self, *limits: tuple[str, str]) -> list[str]:
         """The keys ever written that lie within all of RANGE's bounds."""
+        return self.keys[slice(*self.span(*limits))]
+
+    def span(self, *limits: tuple[str, str]) -> tuple[int, int]:
+        """Where those begin and end in `keys`."""
         first, last = 0, len(self.keys)
         for word, key in limits:
             if word in ("FROM", "AFTER", "PREFIX"):
@@ -119,7 +125,26 @@ class Ledger:
             if word in ("TO", "BEFORE", "PREFIX"):
                 end = key + chr(sys.maxunicode) if word == "PREFIX" else key
                 last = min(last, (bisect_right if word == "TO" else bisect_left)(self.keys, end))
-        return self.keys[first:last]
+        return first, last
+
+    def scan(self, limits: Iterable[tuple[str, str]], ts: int) -> list[list[str | int | None]]:
+        """The rows within the bounds. Each state of a whole chunk of keys is worked out once."""
+        first, last = self.span(*limits)
+        rows: list[list[str | int | None]] = []
+        while first < last:
+            end = min(last, first - first % CHUNK + CHUNK)
+            named = self.keys[first:end]
+            if len(named) < CHUNK:
+                rows += self.rows(named, ts)
+            else:
+                if first not in self._chunks:
+                    self._chunks[first] = self.moments(named, 0, FOREVER), {}
+                moments, states = self._chunks[first]
+                if (state := bisect_right(moments, ts)) not in states:
+                    states[state] = list(self.rows(named, ts))
+                rows += states[state]
+            first = end
+        return rows
 
     def rows(self, named: Iterable[str], ts: int) -> Iterator[list[str | int | None]]:
         for key in named:

@@ -54,6 +54,19 @@ def bounds_of(args: list[str]) -> dict[str, str]:
     return {word: args[index + 1] for index, word in enumerate(args) if word in BOUNDS}
 
 
+def cursor_of(args: list[str]) -> str:
+    """The key that a RANGE goes on from, if any."""
+    return bounds_of(args).get("BEFORE" if "REV" in args else "AFTER", "")
+
+
+def covered(page: Request) -> list[tuple[str, str]]:
+    """The bounds of the keys that an answered RANGE speaks for."""
+    limits = [*bounds_of(page.args).items()]
+    if (following := page.reply[1]) is not None:
+        limits.append(("FROM" if "REV" in page.args else "TO", following))
+    return limits
+
+
 def _when(text: str) -> tuple[str, int | None]:
     if text in ("LATEST", "RECENT"):
         return text, None

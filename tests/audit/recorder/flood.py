@@ -48,6 +48,27 @@ class Flood:
         self.on.clear()
 
 
+class Bystander(Client):
+    """Starts nothing during a flood, whose narrow links are sized for the other clients."""
+
+    def __init__(self, world: World, name: str, flood: Flood, home: str | None = None) -> None:
+        super().__init__(world, name, home)
+        self._flood = flood
+
+    def rest(self, seconds: float) -> bool:
+        """Gives whether to go on."""
+        self.world.stop.wait(seconds)
+        while self._flood.on.is_set() and not self.world.stop.wait(0.1):
+            pass
+        return not self.world.stop.is_set()
+
+    def run(self) -> None:
+        while self.rest(self.rng.uniform(0, 2 * self.pause)):
+            if not self._home:
+                self.move()
+            self.step()
+
+
 class Flooder(Client):
     def __init__(self, world: World, name: str, home: str, flood: Flood) -> None:
         super().__init__(world, name, home)

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -143,6 +143,14 @@ class Operator(Client):
         since = time.monotonic()
         replies = [self.ask("STEPDOWN") for _ in range(3)]
         self.world.journal.event("stepdowns", since=since, replies=replies)
+
+    def checkpoint_until(self, nodes: list[str], done: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + 60
+        while not done():
+            if time.monotonic() > deadline:
+                raise TimeoutError("checkpoints did not add or delete the root that was due")
+            if error_word(self.ask_node(self.rng.choice(nodes), "CHECKPOINT")):
+                time.sleep(self.pause)
 
     def count_shed_writes(self) -> None:
         for node in self.world.hosts:

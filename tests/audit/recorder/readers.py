@@ -29,19 +29,19 @@ def some_keys(client: Client) -> list[str]:
 
 
 def pages(
-    client: Client, ts: int, bounds: dict[str, str], options: list[Argument]
+    client: Client, when: Argument, bounds: dict[str, str], options: list[Argument]
 ) -> Iterator[Any]:
     """Yields each reply of a scan. After an error it asks for the same page, until TOOOLD."""
     while True:
         words = [word for bound in bounds.items() for word in bound]
-        reply = client.ask("RANGE", ts, *words, *options)
+        reply = client.ask("RANGE", when, *words, *options)
         yield reply
         if error_word(reply) == "TOOOLD" or (not error_word(reply) and reply[1] is None):
             return
         if not error_word(reply):
             inclusive, exclusive = ("TO", "BEFORE") if "REV" in options else ("FROM", "AFTER")
             bounds = {word: key for word, key in bounds.items() if word != inclusive}
-            bounds[exclusive] = reply[1]
+            when, bounds[exclusive] = reply[:2]
 
 
 class Reader(Client):

@@ -5,10 +5,12 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
+from itertools import cycle
 from signal import SIGINT, SIGKILL, SIGTERM
 
 from rig.processes import wait_for
 
+from audit.record import next_milestone
 from audit.recorder.client import World
 from audit.recorder.cluster import Cluster
 from audit.recorder.faults import WAYS, Fault, Faults
@@ -20,6 +22,8 @@ from audit.recorder.operator import Operator
 from audit.recorder.stores import Directory
 
 Scene = Callable[[], None]
+# More roots than one scene usually adds, and few enough to add on request in a few seconds.
+NEAR_A_MILESTONE = 60
 
 
 class Director:
@@ -33,6 +37,7 @@ class Director:
         self._faults = Faults(cluster, self._rng)
         self._names = list(cluster.nodes)
         self._clock_error = 0
+        self._outlived_roots = False
         self._overloaded_for = 0.0  # This comes on top of the seconds for the other faults.
 
     def play(self) -> None:
@@ -42,6 +47,8 @@ class Director:
             node.save_cache()
         for scene in self._round(storms=1):
             self._play(scene)
+        if not self._outlived_roots:
+            self._play(self.outlive_roots)
         while time.monotonic() < deadline + self._overloaded_for:
             for scene in self._round(storms=6):
                 if time.monotonic() < deadline + self._overloaded_for:
@@ -63,6 +70,50 @@ class Director:
         self._operator.await_recovery()
         self._operator.finish_transactions()
         self._cluster.nodes[self._rng.choice(self._names)].save_cache()
+        newest = self._note_roots()
+        if scene != self.outlive_roots and next_milestone(newest) - newest <= NEAR_A_MILESTONE:
+            self._play(self.outlive_roots)
+
+    def _note_roots(self) -> int:
+        """Gives the newest. A listing is not of one instant, so two others bracket it."""
+        before, listed, after = (self._cluster.store.roots() for _ in range(3))
+        self._world.journal.event("roots", before=before[-1], listed=listed, after=after[-1])
+        return after[-1]
+
+    def outlive_roots(self) -> None:
+        """Keeps nodes away until the roots that they knew are deleted, and then lets one lead."""
+        self._outlived_roots = True
+        store, operator = self._cluster.store, self._operator
+        leader = operator.leader()[0]
+        names = [leader, *self._others(leader)]
+        away = names[: (len(names) - 1) // 2]
+        others = names[len(away) :]
+        faults: list[Callable[[str], Fault]] = [
+            self._faults.pause,
+            lambda name: self._faults.down([name], SIGKILL, self._rng.choice(["old", "empty"])),
+        ]
+        with ExitStack() as stack:
+            for name, fault in zip(away, cycle(faults)):
+                stack.enter_context(fault(name))
+            known = store.roots()[-1]
+            # The root that the paused leader would write next, unless that is a milestone.
+            doomed = known + 1 + (next_milestone(known) == known + 1)
+            for root in range(known, next_milestone(doomed)):
+                self._pass_root(root, others)
+            operator.checkpoint_until(others, lambda: doomed not in store.roots())
+            self._note_roots()
+        since = time.monotonic()
+        operator.await_recovery()
+        for name in away:
+            operator.read_fresh(name, 0.05)
+        leader, epoch = operator.leader()
+        if heirs := sorted(({*away} - {leader}) & {*self._cluster.electable}):
+            operator.step_down(epoch, self._rng.choice(heirs))
+        self._pass_root(store.roots()[-1], names)
+        self._world.journal.event("roots-outlived", nodes=away, since=since)
+
+    def _pass_root(self, root: int, nodes: list[str]) -> None:
+        self._operator.checkpoint_until(nodes, lambda: self._cluster.store.roots()[-1] > root)
 
     def kill_leader(self) -> None:
         number = self._rng.choice([SIGKILL, SIGKILL, SIGINT])

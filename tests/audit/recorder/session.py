@@ -10,14 +10,16 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from audit.record import ASIDE, DIRECTOR, Journal, load_settings
+from audit.record import ASIDE, DIRECTOR, UNREAD, Journal, load_settings
 from audit.recorder import examples, finale, stalls
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
 from audit.recorder.flood import Flood
 from audit.recorder.operator import Operator
+from audit.recorder.pipelines import Dawdler, Pipeliner
 from audit.recorder.readers import Crowd, Reader, Scanner
 from audit.recorder.scenes import Director
+from audit.recorder.stretches import Landmarks, QueueKeeper, Sprinter, Surveyor, Ticker
 from audit.recorder.tools import ToolUser
 from audit.recorder.watchers import Administrator, Historian, Sentry
 from audit.recorder.writers import DocumentWriter, PlainWriter, Writer, load_rows
@@ -57,6 +59,19 @@ def cast(world: World) -> list[Client]:
 
 def share(number: int, world: World) -> list[Client]:
     return cast(world)[number::WORKERS]
+
+
+def specialists(flood: Flood, world: World) -> list[Client]:
+    """They have a process of their own, so that their long requests delay no other client."""
+    landmarks = Landmarks()
+    return [
+        *(Pipeliner(world, f"pipeliner{number}", flood) for number in range(2)),
+        Dawdler(world, UNREAD, flood),
+        Sprinter(world, "sprinter", flood),
+        QueueKeeper(world, "queue-keeper", flood, landmarks),
+        Ticker(world, "ticker", flood, landmarks),
+        *(Surveyor(world, node, flood, landmarks) for node in world.hosts),
+    ]
 
 
 def work(
@@ -111,6 +126,7 @@ def record(folder: Path, journal: Journal) -> None:
     fork = partial(multiprocessing.Process, daemon=True)
     flood = Flood()
     casts = [(f"worker{n}", partial(share, n)) for n in range(WORKERS)]
+    casts += [("specialists", partial(specialists, flood))]
     workers = [
         fork(target=work, args=(world, folder, name, hire, go.wait))
         for name, hire in [*casts, ("flood", flood.cast)]

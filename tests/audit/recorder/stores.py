@@ -3,7 +3,7 @@
 import random
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
@@ -12,6 +12,12 @@ from rig.processes import wait_for
 
 from audit.recorder.network import STORE, Network
 from audit.recorder.processes import launch, paused
+
+_NUMBER = "[0-9a-f]" * 16
+
+
+def _numbers(paths: Iterable[Path]) -> list[int]:
+    return sorted(int(path.name, 16) for path in paths)
 
 
 def damage_file(path: Path, rng: random.Random) -> None:
@@ -76,6 +82,9 @@ class Directory:
             else:
                 damage_file(path, rng)
 
+    def roots(self) -> list[int]:
+        return _numbers(self._root.glob(f"roots/{_NUMBER}"))
+
     def _resize(self, size: int) -> None:
         options = ["--options-mode", "ignore", "-o", f"remount,size={size}"]
         subprocess.run(["mount", *options, self._root], check=True)
@@ -115,6 +124,10 @@ class Minio:
             blobs = sorted(self._data.glob("minio/audit/cluster/blobs/*"))
             for blob in rng.sample(blobs, len(blobs) * 3 // 4):
                 shutil.rmtree(blob)
+
+    def roots(self) -> list[int]:
+        objects = self._data.glob(f"minio/audit/cluster/roots/{_NUMBER}")
+        return _numbers(path for path in objects if (path / "xl.meta").exists())
 
     @contextmanager
     def _killed(self) -> Iterator[None]:

@@ -3,6 +3,30 @@
 Importing this package registers them all.
 """
 
-from audit.tampers import clocks, excuses, failures, full, lives, overload, reads, writes
+from audit.tampers import (
+    clocks,
+    excuses,
+    failures,
+    full,
+    lives,
+    overload,
+    pipelines,
+    reads,
+    roots,
+    stretches,
+    writes,
+)
 
-__all__ = ["clocks", "excuses", "failures", "full", "lives", "overload", "reads", "writes"]
+__all__ = [
+    "clocks",
+    "excuses",
+    "failures",
+    "full",
+    "lives",
+    "overload",
+    "pipelines",
+    "reads",
+    "roots",
+    "stretches",
+    "writes",
+]

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from typing import Any
 
+from audit.checker.reads import cursor_of
 from audit.record import Request
 from audit.tampers.forgery import Forgery, breaks, middle
 
@@ -40,7 +41,13 @@ def repeated_key(f: Forgery) -> None:
 @breaks("exact-pages")
 def scan_that_ends_early(f: Forgery) -> None:
     pages = (pair for scan in f.real.scans for pair in pairwise(read.request for read, _ in scan))
-    page = middle(page for page, following in pages if page.reply[1] and following.reply[2])
+    page = middle(
+        page
+        for page, following in pages
+        if page.reply[1] == cursor_of(following.args)
+        and following.reply[2]
+        and "-scan." in page.connection
+    )
     f.change(page, reply=[page.reply[0], None, page.reply[2]])
 
 

@@ -2,16 +2,22 @@
 
 from itertools import pairwise
 
-from audit.checker.writes import Outcome
+from audit import keys
+from audit.checker.writes import Outcome, Write
 from audit.record import Request
 from audit.tampers.forgery import Forgery, breaks, middle
 
 ACKNOWLEDGED, DECLINED = Outcome.ACKNOWLEDGED, Outcome.DECLINED
 
 
+def _hot(write: Write) -> bool:
+    """Every version of such a key is read back."""
+    return set(write.effects) <= set(keys.HOT)
+
+
 @breaks("durable")
 def lost_put(f: Forgery) -> None:
-    _, put = f.write("PUT", ACKNOWLEDGED)
+    _, put = f.write("PUT", ACKNOWLEDGED, _hot)
     f.erase_version(put.args[1], put.reply)
 
 
@@ -36,7 +42,7 @@ def half_a_commit(f: Forgery) -> None:
 
 @breaks("nothing-invented")
 def value_that_nobody_wrote(f: Forgery) -> None:
-    f.drop(f.write("PUT", ACKNOWLEDGED)[1])
+    f.drop(f.write("PUT", ACKNOWLEDGED, _hot)[1])
 
 
 @breaks("nothing-invented")

@@ -11,6 +11,9 @@ from audit.checker.checks import (
     lives,
     nodes,
     overload,
+    pipelines,
+    roots,
+    stretches,
     tools,
 )
 
@@ -25,5 +28,8 @@ __all__ = [
     "lives",
     "nodes",
     "overload",
+    "pipelines",
+    "roots",
+    "stretches",
     "tools",
 ]

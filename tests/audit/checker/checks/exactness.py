@@ -7,7 +7,7 @@ from typing import Any
 
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
-from audit.checker.reads import Read, bounds_of
+from audit.checker.reads import Read, bounds_of, covered, cursor_of
 
 
 def difference(got: list[Any], expected: list[Any]) -> str | None:
@@ -16,18 +16,14 @@ def difference(got: list[Any], expected: list[Any]) -> str | None:
     return next(f"got {a}, not {b}" for a, b in zip_longest(got, expected) if a != b)
 
 
-def _judge_page(e: Evidence, v: Verdict, read: Read, ts: int, tested: object = True) -> None:
+def judge_page(e: Evidence, v: Verdict, read: Read, ts: int, tested: object = True) -> None:
     """A page holds exactly the rows up to its `next`. So exact pages make an exact scan."""
     args, (_, following, rows) = read.request.args, read.request.reply
-    bounds, reverse = bounds_of(args), "REV" in args
-    limits = [*bounds.items()]
-    if following is not None:
-        limits.append(("FROM" if reverse else "TO", following))
-    expected = list(e.ledger.rows(e.ledger.between(*limits), ts))[:: -1 if reverse else 1]
+    cursor, reverse = cursor_of(args), "REV" in args
+    expected = e.ledger.scan(covered(read.request), ts)[:: -1 if reverse else 1]
     if "KEYSONLY" in args:
         expected = [[key, None, version] for key, _, version in expected]
     wrong = difference(rows, expected)
-    cursor = bounds.get("BEFORE" if reverse else "AFTER")
     if cursor and following and not (following < cursor if reverse else following > cursor):
         wrong = "next does not move on"
     if len(rows) > int(args[args.index("LIMIT") + 1]):
@@ -55,7 +51,7 @@ def exact_timestamp(e: Evidence, v: Verdict) -> None:
 @promise()
 def exact_pages(e: Evidence, v: Verdict) -> None:
     for read, ts in e.served("RANGE"):
-        _judge_page(e, v, read, ts, tested=read.request.reply[2])
+        judge_page(e, v, read, ts, tested=read.request.reply[2])
 
 
 @promise()
@@ -67,12 +63,11 @@ def scans_across_pickups(e: Evidence, v: Verdict) -> None:
     for pages in e.scans:
         for read, ts in pages[1:]:
             request, samples = read.request, adopted[read.request.node]
-            bounds = bounds_of(request.args)
-            cursor = bounds.get("BEFORE" if "REV" in request.args else "AFTER", "")
+            cursor = cursor_of(request.args)
             if e.ledger.get(cursor, e.order.acknowledged.before(request.sent))[0] is None:
                 first = bisect_left(samples, (pages[0][0].request.received,))
                 seen = {id for _, id in samples[first : bisect_left(samples, (request.sent,))]}
-                _judge_page(e, v, read, ts, tested=len(seen) > 3)
+                judge_page(e, v, read, ts, tested=cursor.startswith("row/") and len(seen) > 3)
 
 
 @promise(nodes=2)
@@ -80,7 +75,7 @@ def scans_across_nodes(e: Evidence, v: Verdict) -> None:
     for pages in e.scans:
         for (before, _), (read, ts) in pairwise(pages):
             if before.request.node != read.request.node:
-                _judge_page(e, v, read, ts)
+                judge_page(e, v, read, ts)
 
 
 @promise(nodes=2)
@@ -89,7 +84,7 @@ def digests(e: Evidence, v: Verdict) -> None:
     for read, ts in e.served("DIGEST"):
         if not (bounds := tuple(bounds_of(read.request.args).items())):
             continue  # It covers scratch keys. The check of backups uses it.
-        rows = tuple(tuple(row) for row in e.ledger.rows(e.ledger.between(*bounds), ts))
+        rows = tuple(tuple(row) for row in e.ledger.scan(bounds, ts))
         count, digest = read.request.reply[1:]
         same_rows = first.setdefault((len(rows), hash(rows)), read)
         same_digest = first.setdefault(digest, read)
