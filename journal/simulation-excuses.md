@@ -174,6 +174,18 @@ These excuses were wider than their causes:
 | An unfit leader was excused up to its last record, however long it had been frozen | Only one that cannot confirm its records |
 | After any fill, blobs too large for the reserve could stay | The leader is then restarted, and the next must free them. |
 
+## The seventh sweep
+
+| Seed | Cause | Cure |
+| --- | --- | --- |
+| 90000280 | **In the product.** A garbled read left a value in its blob, which then stayed draining with no table due. We found this by reading, since the seed had moved. | The leader tries again, after pauses that double. |
+| 88100993 | **In the product.** A read kept the patience that its turn began with, which was none. It waited 1.1 s for its timestamp, began a fetch, and blamed the store in the same instant. | It takes its allowance when it opens. The test for that showed that a later read could also wipe what a backlog had waited. |
+| 88120339 | A simulated link of 10 KB a second still had 76 s of pushes queued when it was widened, and delivered them no sooner. | Recovery begins when the links are clear. |
+| 88122302 | After a garbled record, a node was loading the newest root's checkpoint. Its pickup got there first, so it was no longer outdated. | Warming lasts while the node goes on fetching, within the same 4 s. |
+| 88124115 | A follower's ingest was over its limit in one generation, and its pickup was held. The checker looked only at two or more. | It uses the follower's own condition. |
+| 88124974 | A node that was far behind waited 1 s for a record from a peer, whose get was held. | That counts as reading the log. |
+| 88128254 | With queues of 15 bytes and a slow network, the leader had dropped its followers when `STEPDOWN` came. | Each drop in the last second makes one successor unfit. |
+
 ## Still open
 
 No seed is known to fail. Cut links, slow networks and a full store are still noted as they were meant, so they are the likeliest

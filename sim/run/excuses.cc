@@ -154,8 +154,9 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       if (subject.starts_with("election.")) return add(kFrozen);
       if (subject.starts_with("pickup.")) return add(kPickupHeld);
       return;
-    case Harm::kLinkCut:
-      return;  // It depends on who leads.
+    case Harm::kLinkCut:   // It depends on who leads.
+    case Harm::kDropping:  // Only a handover cannot wait for the next dial.
+      return;
     case Harm::kLinksNarrow:
       // The windows take a second to grow.
       return add(kLinksNarrow, usual_time_ + 1s + passed_over_time_);
@@ -267,16 +268,20 @@ void Excuses::AddLinks(const History& history) {
 void Excuses::AddPeers(const History& history, const Plan& plan) {
   Spans homes_busy;
   Spans homes_frozen;
+  Spans homes_slow_for_log;
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (plan.nodes[i].disk_bytes == 0) continue;
     homes_busy += During(NodeName(i), {kFetching, kDataSlow, kAskingPeers, kFrozen});
     homes_frozen += At(NodeName(i), kFrozen);
+    homes_slow_for_log += At(NodeName(i), kLogFaulty);
   }
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     // A node that waits for a peer keeps pinging it, so its questions are never far apart.
     const CopyTuning& tuning = plan.nodes[i].copies;
     const Duration ping_gap = 2 * std::max(tuning.ping_after, tuning.ping_spacing);
     Spans& asking = At(NodeName(i), kAskingPeers);
+    // A node that is far behind asks its peers for records too.
+    At(NodeName(i), kReplaying) += homes_slow_for_log & Extended(asking, ping_gap);
     // But it sends a frozen or unreachable peer only one ping, and waits that out.
     Spans homes_silent = homes_frozen;
     for (const auto& [harm, one, other, from, to] : history.troubles) {
@@ -311,9 +316,10 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   const Spans behind =
       setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
-  // It may jump to a checkpoint, which it warms first.
+  // It may jump to a checkpoint, which it warms first, even after a pickup has got there.
+  const Spans loading = Prolonged(At(node, kOutdated), During(node, {kFetching, kAskingPeers}), 0s);
   const Spans warming =
-      At(node, kOutdated) & Extended(Prolonged(behind, reading, redial_time_), kLongestWarming);
+      loading & Extended(Prolonged(behind, reading, redial_time_), kLongestWarming);
   At(node, kCatchingUp) = Prolonged(behind, reading + warming, redial_time_) - setbacks;
   // Until it is current with a leader again, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.

@@ -35,6 +35,12 @@ Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& neme
   while (!nemesis.finished()) co_await Sleep(100ms);
   stage.store().conditions().fault_rate = 0;
   while (!workload.finished()) co_await Sleep(100ms);
+  // What was sent into a narrow link arrives no sooner once it is wide again.
+  WorldTime clear = stage.world().now();
+  for (const Trouble& trouble : stage.history.troubles) {
+    if (trouble.harm == Harm::kLinksNarrow) clear = std::max(clear, trouble.to);
+  }
+  while (stage.world().now() < clear) co_await Sleep(100ms);
   spdlog::info("faults and clients have stopped");
   CO_RETURN_IF_ERROR(co_await AwaitAnswers(stage.history));
   if (stage.plan.calm) CheckNoNeedlessElection(stage);

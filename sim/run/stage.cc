@@ -28,6 +28,9 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     if (collected && HasImpatientLeader(plan)) {
       Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
     }
+    if (branch == "downstream.slow_follower_dropped") {
+      Note(Harm::kDropping, Process::Current().name(), 0s);
+    }
     // A tiny ingest can fill and be pruned between two looks.
     if (branch == "follower.ingest_full")
       Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
@@ -117,6 +120,11 @@ void Stage::Inspect(Machine& machine) {
   if (const Tuning& tuning = machine.options().tuning;
       view->generations.size() > 1 &&
       2 * view->ingest_bytes() >= tuning.ingest_bytes + tuning.generation_bytes) {
+    Note(Harm::kIngestFull, machine.name(), kLongestLook);
+  }
+  // A follower stops reading the log even if all of it is in one generation (W7).
+  if (!view->leading && view->checkpoint->id() < view->committed_checkpoint.id &&
+      view->ingest_bytes() >= machine.options().tuning.ingest_bytes) {
     Note(Harm::kIngestFull, machine.name(), kLongestLook);
   }
   if (view->horizon() < std::exchange(horizons_[&machine.process()], view->horizon())) {
