@@ -185,6 +185,7 @@ These excuses were wider than their causes:
 | 88124115 | A follower's ingest was over its limit in one generation, and its pickup was held. The checker looked only at two or more. | It uses the follower's own condition. |
 | 88124974 | A node that was far behind waited 1 s for a record from a peer, whose get was held. | That counts as reading the log. |
 | 88128254 | With queues of 15 bytes and a slow network, the leader had dropped its followers when `STEPDOWN` came. | Each drop in the last second makes one successor unfit. |
+| 88215075 | A table's upload was held for 85 s after a fill had ended, and a leader measures the room only between jobs. | `FULL` lasts while a request of the leader's is held without a break. |
 
 ## Still open
 

@@ -331,6 +331,13 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
       Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), redial_time_);
   At(node, kStoreFull) =
       Extended(Prolonged(At(node, kStoreFull), setbacks, kLongestRebuilding), kLongestRebuilding);
+  // The store may hold that job's upload, or the measuring itself, for any time.
+  Spans leader_held;
+  for (const auto& [leader, reign] : reigns_) {
+    leader_held += During(leader, {kDataSlow, kLogFaulty}) & reign;
+  }
+  Spans& full = At(node, kStoreFull);
+  full += Extended(Prolonged(full, leader_held, 0s) - full, kLongestRebuilding);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
       Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);
