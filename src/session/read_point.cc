@@ -75,9 +75,10 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       break;
   }
   if (ts <= view.applied_ts()) return ts;
-  // A View that is older than the request may lack a step of the clock.
-  if (const Timestamp clock = view.EstimateTime(now).ts; ts > clock + kMaxFuture && is_latest) {
-    return TooNew(ts, clock);
+  // A View that is older than the request may lack a step of the clock. An age is never ahead.
+  if (request.when.kind == When::Kind::kAt && is_latest) {
+    const Timestamp clock = view.EstimateTime(now).ts;
+    if (ts > clock + kMaxFuture) return TooNew(ts, clock);
   }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);
 }
