@@ -43,8 +43,11 @@ class ErrorChecker {
       if (!Matches(rule, operation)) continue;
       // A place is a write, which shares no patience.
       const WorldTime from = operation.Unplaced(rule.code) ? operation.sent : began;
-      if (const auto excuse =
-              FindExcuse(rule, operation.node, from, operation.answered, Ahead(operation))) {
+      // A read that is not tried fails for the waits of those before it.
+      const bool untried = rule.text == std::string_view("waited in vain");
+      const Duration ahead = untried ? backlogs_[operation.connection].ahead : 0s;
+      if (const auto excuse = FindExcuse(rule, operation.node, from, operation.answered,
+                                         std::max(ahead, Ahead(operation)))) {
         ++tally_.rules.at(&rule - rules_.data()).errors.at(static_cast<size_t>(*excuse));
         return;
       }
@@ -78,6 +81,7 @@ class ErrorChecker {
   struct Backlog {
     WorldTime began;
     WorldTime ended = WorldTime::min();
+    Duration ahead{};  // The most of those that could not catch up.
   };
 
   // A read whose reply could never fit in its node's buffers is refused.
@@ -98,7 +102,11 @@ class ErrorChecker {
     if (operation.writes()) return operation.sent;
     // The reads of a backlog share their patience.
     Backlog& backlog = backlogs_[operation.connection];
-    if (operation.sent > backlog.ended) backlog.began = operation.sent;
+    if (operation.sent > backlog.ended) backlog = {.began = operation.sent};
+    if (operation.Is(ErrorCode::kLagging) &&
+        operation.error->message.find("could not catch up") != std::string::npos) {
+      backlog.ahead = std::max(backlog.ahead, Ahead(operation));
+    }
     backlog.ended = std::max(backlog.ended, operation.answered);
     return backlog.began;
   }
