@@ -25,6 +25,15 @@ bool KnowsStoreIsFull(const View& view) {
   return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
 }
 
+// A blob's ticket is dated by the View. One that is out of date, as just after a pause, may give a
+// ticket that a new leader has already closed (B2).
+Task<> AwaitRecentView(Gateway& gateway) {
+  constexpr Duration kRecent = 1s;
+  constexpr Duration kPatience = 500ms;
+  const Instant deadline = Now() + kPatience;
+  while (gateway.TakeView()->Lag(Now()) > kRecent && Now() < deadline) co_await Sleep(5ms);
+}
+
 }  // namespace
 
 Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until) {
@@ -73,6 +82,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     // take room.
     const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
     if (uploads && !no_room) {
+      co_await AwaitRecentView(gateway_);
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
       prepared = co_await Within(
           [&turn] { return turn.Deadline(); },
