@@ -19,12 +19,13 @@ std::thread::id ThreadOf(EventLoop& loop) {
 }
 
 class RideTest : public NetworkTest {
- protected:
+ public:
   ~RideTest() override {
     rider_.Stop();
     carrier_.Stop();
   }
 
+ protected:
   void Start(Ride::Limits limits) {
     ride_.emplace(rider_, carrier_, limits);
     rider_.Start("rider");
