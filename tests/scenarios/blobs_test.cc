@@ -68,6 +68,25 @@ TEST(Blob, StaysWhenOneValueDiesWhileAnothersPointerIsOnItsWay) {
   cluster.ExpectMatchesOracle();
 }
 
+TEST(Blob, IsNotRefusedWhenWrittenJustAfterAPause) {
+  TestCluster cluster({.settings = kConstantCycles});
+  TestNode& old_leader = cluster.leader();
+  TestNode& paused = cluster.follower();
+  old_leader.Freeze();
+  paused.Freeze();
+  cluster.Put("meanwhile", "v");
+  cluster.RunFor(Tuning().ticket_patience + 1s);
+  // A ticket dated by the paused node's View would be refused.
+  ASSERT_GT(cluster.leader().view()->state->closed_blob_ticket, paused.view()->applied_ts());
+  old_leader.Thaw();
+  paused.Thaw();
+
+  EXPECT_EQ(Outcome(paused.Submit(Write(OpKind::kPut, "k", Large('x')))), "OK");
+  EXPECT_EQ(cluster.times_reached("judge.ticket_closed"), 0);
+  cluster.CatchUp();
+  cluster.ExpectMatchesOracle();
+}
+
 // Most of a blob has died, so that the value of "k" will be moved out of it.
 class RewrittenBlob : public testing::Test {
  protected:
