@@ -187,6 +187,20 @@ These excuses were wider than their causes:
 | 88128254 | With queues of 15 bytes and a slow network, the leader had dropped its followers when `STEPDOWN` came. | Each drop in the last second makes one successor unfit. |
 | 88215075 | A table's upload was held for 85 s after a fill had ended, and a leader measures the room only between jobs. | `FULL` lasts while a request of the leader's is held without a break. |
 
+## Later sweeps
+
+The 100,000 seeds from 95000000 had two failures, and so did those from 96000000.
+
+| Seed | Cause | Cure |
+| --- | --- | --- |
+| 95024328 | **In the product.** After two freezes, a node's idea of the time was behind the timestamp that it had made of an age, so it refused the read as `FUTURE`. | Only a read at a timestamp can be `FUTURE`. |
+| 95097313 | A read was not tried, since one before it had waited in vain. Part of that wait was for its own timestamp to come, which counted only for that read. | It shares that allowance. |
+| 96005134 | With one record of 71 bytes in flight, the log ran flat out for 2.5 s, and then the store stalled. Most batches had two parts, and the last had no excuse, which left the wait 0.19 s short. | Every part of a split batch counts. We had tried this for 85069313, where it was not the cause. |
+| 96015594 | The network was slowed to 46 ms, too little to count as cut. A window with 7 spare bytes, not 32 KiB, let a pipeline go one commit in each round trip. That took 0.8 s, and then the leader froze. | A wait for a small window counts while the network is slowed. |
+
+The cure for 87044508 was wider than its cause: a leader on an old checkpoint excused any write's wait. It now does so
+only for 1.75 s after it has missed a table, which is as long as its lookup waits.
+
 ## Still open
 
 No seed is known to fail. Cut links, slow networks and a full store are still noted as they were meant, so they are the likeliest

@@ -62,7 +62,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers};
   const List upload = {kFrozen, kDataSlow, kDataFailed};
   // V6: the leader's lookup may wait for a newer checkpoint.
-  const List judge = {kLeaderIngestFull, kLeaderFetching, kLeaderOutdated};
+  const List judge = {kLeaderIngestFull, kLeaderFetching, kLeaderAwaitsPickup};
   const List write = lag + upload + judge + List{kWriteHeld, kFetching, kAskingPeers};
   const auto unsent = [&](Code code, std::string_view text) {
     return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};

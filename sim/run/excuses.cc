@@ -160,6 +160,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kLinksNarrow:
       // The windows take a second to grow.
       return add(kLinksNarrow, usual_time_ + 1s + passed_over_time_);
+    case Harm::kWindowFull:
+      return add(kWriteHeld);
     case Harm::kIngestFull:
       return add(kIngestFull);
     case Harm::kOutdated:
@@ -179,6 +181,9 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kGarbled:
       if (!IsData(subject)) add(kLogFaulty);
       return add(IsData(subject) ? kDataGarbled : kLogGarbled);
+    case Harm::kTableGone:
+      // V6: a leader's lookup then waits this long for a newer checkpoint.
+      return add(kTableGone, kRequestTimeout / 2);
     case Harm::kSplitting:
       return AddToAll(kLeaderSplitting, Between(trouble.from, trouble.to));
     case Harm::kFetching:
@@ -299,6 +304,7 @@ void Excuses::AddLeaders() {
   for (const auto& [node, reign] : reigns_) {
     AddToAll(kLeaderIngestFull, At(node, kIngestFull) & reign);
     AddToAll(kLeaderOutdated, At(node, kOutdated) & reign);
+    AddToAll(kLeaderAwaitsPickup, At(node, kOutdated) & At(node, kTableGone) & reign);
     AddToAll(kLeaderFetching, During(node, {kFetching, kAskingPeers, kDataSlow, kFrozen}) & reign);
     AddToAll(kLeaderDataFailed, At(node, kDataFailed) & reign);
     AddToAll(kLeaderDataGarbled, At(node, kDataGarbled) & reign);

@@ -9,6 +9,12 @@ bool HasImpatientLeader(const Plan& plan) {
          Tuning{}.retire_patience;
 }
 
+bool HasSmallWindow(const Plan& plan) {
+  return std::ranges::any_of(plan.nodes, [](const NodeOptions& node) {
+    return node.tuning.window_spare_bytes < Tuning{}.window_spare_bytes;
+  });
+}
+
 }  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
@@ -30,6 +36,12 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     }
     if (branch == "downstream.slow_follower_dropped") {
       Note(Harm::kDropping, Process::Current().name(), 0s);
+    }
+    // A small window may let only one commit go in each round trip.
+    if (const Duration latency = network().conditions().most_latency;
+        branch == "forwarder.window_full" && latency > plan.network.most_latency &&
+        HasSmallWindow(plan)) {
+      Note(Harm::kWindowFull, Process::Current().name(), 2 * latency);
     }
     // A tiny ingest can fill and be pruned between two looks.
     if (branch == "follower.ingest_full")

@@ -90,6 +90,9 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
   if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
     Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
   }
+  if (result.Is(ErrorCode::kNotFound) && name.starts_with("tables/")) {
+    history_.troubles.push_back({Harm::kTableGone, node, name, sent, now()});
+  }
   if (candidacy != nullptr && (result.ok() || deployment_.store().Read(name))) {
     candidacy->records.push_back(sent);
   }
@@ -130,7 +133,10 @@ Candidacy* StoreWitness::NoteRecord(const std::string& node, const std::string& 
     std::tie(candidacy.last_record, candidacy.handed_over) =
         sent_[{position->epoch.nonce, position->slot}];
   }
-  if (const auto* part = std::get_if<BatchPart>(&record->body); part != nullptr && !part->last) {
+  const auto* part = std::get_if<BatchPart>(&record->body);
+  if (part == nullptr) return &candidacy;
+  if (!part->last) continued_.emplace(next.epoch.nonce, next.slot);
+  if (!part->last || continued_.contains({position->epoch.nonce, position->slot})) {
     // The next part may wait for this one's confirmation, and so for the end of a lull.
     const Duration lull = plan_.Range([](const Tuning& tuning) { return tuning.lull; }).max;
     history_.troubles.push_back(

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -54,6 +55,8 @@ class StoreWitness {
   std::map<std::pair<std::string, std::string>, Trouble*> open_;
   // When each record was first sent, and whether it hands over. By the position that follows it.
   std::map<std::pair<uint64_t, Slot>, std::pair<WorldTime, bool>> sent_;
+  // The positions of the records that continue a batch.
+  std::set<std::pair<uint64_t, Slot>> continued_;
   std::map<std::string, WorldTime> asked_at_;  // By node.
   TaskScope requests_;
 };

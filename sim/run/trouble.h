@@ -24,6 +24,7 @@ enum class Harm : uint8_t {
   kTaskHeld,     // One task is held at the pause point that is the subject.
   kLinkCut,      // Its links stall or break: to the node that is the subject, or to all.
   kLinksNarrow,  // Its links carry less than clients offer.
+  kWindowFull,   // On a slowed network, its writes wait for room in a small window.
   kIngestFull,   // Writes have outrun its checkpoints.
   kOutdated,     // No fault: some node has a newer checkpoint.
   kLeftBehind,   // No fault: an impatient leader has collected records that it had yet to read.
@@ -36,6 +37,7 @@ enum class Harm : uint8_t {
   kStoreSlow,    // A request took longer than a sound store takes.
   kStoreFailed,  // A request failed. It lasts until the node's next try.
   kGarbled,      // A get gave wrong bytes.
+  kTableGone,    // No fault: a get found that a table had been collected.
   kSplitting,    // No fault: a batch was going out in several records.
   kFetching,     // No fault: a sound store was answering a get, or a fill awaited its pace.
 };
