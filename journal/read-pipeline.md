@@ -20,8 +20,8 @@ There were also five ways to read a key, each added for one symptom:
 ## The design
 
 A read is data, as a write already was. A command has a planner, which fills in a `Read`, and a teller, which encodes its result.
-`ReadPipeline` holds a connection's reads in order. The thread's `Gateway` visits every pipeline that has work at the end of the
-turn, with one View and one reading of the clock. The five ways went, with `Watchdog` and the second copy of each point command.
+`ReadPipeline` holds a connection's reads in order. The thread's `Gateway` visits every pipeline that has work, at the end of the
+turn or sooner, with one View and one reading of the clock. The five ways went, with `Watchdog` and the second copy of each point command.
 
 **Order needs only the timestamps to be in order, not the work.** Three rules give W5:
 
@@ -55,12 +55,34 @@ jemalloc's own statistics. Reads of over 16 keys, and pages, still run as tasks 
 
 ## Measured
 
-FIGURES
+`bench/commands/run --groups one_connection --size 0.07`: 1,400 requests for 141,000 rows, from a fresh node whose store is 20 ms
+away, on an idle machine. Milliseconds, in three alternating pairs.
+
+| | One connection, 28b78c3 | One connection, now | 192 connections, either |
+| --- | --- | --- | --- |
+| `GET` | 2,051, 2,001, 1,997 | 112, 125, 126 | 228 to 267 |
+| Mixed reads | 24,661, 24,133, 24,826 | 164, 169, 166 | 251 to 283 |
+| Mixed reads and 7% writes | 23,352, 23,969, 22,572 | 166, 173, 162 | 245 to 265 |
+
+With 10,000 requests and a million rows, on a busy machine, the three took 489, 742 and 892 ms, against 1,138, 1,269 and 1,146.
+One connection wins because it has up to 1,024 reads under way.
+
+[holding-the-peak.md](holding-the-peak.md) has the gain on the main job.
+
+**Visiting only at the turn's end cost pipelines in memory a fifth of their rate:** 3.1 to 3.7 million a second, against 3.4 to 4.5
+at 28b78c3. A turn held 2,048 reads, each with its buffers, which is more than the processor's cache. The gateway now also visits once
+16 have gathered. With 128 connections 16 deep, on a busy machine:
+
+| µs of the node's own code for a read | Pipelined | Not pipelined |
+| --- | --- | --- |
+| 28b78c3 | 1.65, 0.97, 1.44, 1.16 | 2.97, 3.50 |
+| At the turn's end | 1.91, 1.59 | 2.17 |
+| Also at 16 | 1.03, 0.76 | 1.43 |
 
 ## Wrong guesses
 
 - **That this would cut a follower's CPU time by a tenth,** as the trial's "point reads without coroutines" had (2 to 3 µs). It
-  cut 0.5 to 1.2 µs of 36. The trial had already mapped the tables, so its reads never missed. Here half of them missed, and a miss
+  cut 0.5 to 1.2 µs of 36, with the changes to scans. The trial had already mapped the tables, so its reads never missed. Here half of them missed, and a miss
   still ran as a task. See [one-probe-lookups.md](one-probe-lookups.md).
 - **That 16 MiB ahead was harmless.** A client that read nothing piled up 8 MiB, which a test of unread replies forbids.
 - **That `clear()` keeps a vector's memory.** `absl::InlinedVector` frees it, so every request of over four words allocated.
