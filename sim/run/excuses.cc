@@ -13,8 +13,6 @@ using enum Excuse;
 constexpr Duration kLongestStartPause = 500ms;
 // A leader measures the room only after a job, and after its sweep, which may wait for any node.
 constexpr Duration kLongestRebuilding = 30s;
-// Of the disk cache and then memory, in a pickup.
-constexpr Duration kLongestWarming = 4s;
 
 // The longest pause before a follower dials again, and then its idle probe.
 Duration RedialTime(const Tuning& tuning) {
