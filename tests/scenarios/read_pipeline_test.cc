@@ -4,8 +4,6 @@
 namespace varve::sim {
 namespace {
 
-using testing::Each;
-
 class PipelinedReads : public testing::Test {
  protected:
   void SetUp() override {
@@ -91,62 +89,6 @@ TEST_F(PipelinedReads, ByAgeWaitForTheLogOnlyOnce) {
   for (int i = 0; i < 100; ++i) reads.push_back(client_.GetAsync("hot", When::Ago(0s)));
   for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), "0");
   EXPECT_LT(cluster_.world().now() - began, 1s);
-}
-
-// Its first read finds its table gone, and is tried again after the pickup.
-class PipelineOnAStrandedNode : public testing::Test {
- protected:
-  void SetUp() override {
-    cluster_.Put("old", "first");
-    cluster_.Cycle();
-    const std::string table = cluster_.store().Names("tables/").front();
-    pickup_.emplace("pickup.loaded", node_.name());
-    for (int i = 0; cluster_.store().Read(table); ++i) {
-      ASSERT_LT(i, 100) << "compaction replaces the table";
-      cluster_.Put("old/" + std::to_string(i), "v");
-      cluster_.Put("hot", "first");
-      cluster_.Checkpoint();
-      cluster_.RunFor(200ms);
-    }
-  }
-
-  void ChangeBothAndPickUp() {
-    cluster_.WaitUntil([&] { return cluster_.times_reached("read.object_missing") > 0; }, "a miss");
-    ASSERT_TRUE(cluster_.leader()
-                    .Submit(Commit{{{OpKind::kPut, "old", Bytes(std::string("second"))},
-                                    {OpKind::kPut, "hot", Bytes(std::string("second"))}}})
-                    .ok());
-    cluster_.RunFor(500ms);
-    pickup_.reset();
-  }
-
-  TestCluster cluster_{{.node = {.tuning = {.retire_patience = 10ms}, .cache_bytes = 1}}};
-  TestNode& node_ = cluster_.follower();
-  TestClient client_ = node_.Connect();
-  std::optional<Pause> pickup_;
-};
-
-TEST_F(PipelineOnAStrandedNode, NeverReadsEarlierThanTheReadBefore) {
-  auto old = client_.GetAsync("old");
-  auto hot = client_.GetAsync("hot");
-  ChangeBothAndPickUp();
-  EXPECT_THAT((std::array{old.get(), hot.get()}), Each("second"));
-}
-
-TEST_F(PipelineOnAStrandedNode, NamesTheMissingObjectThoughItFirstHadToCatchUp) {
-  cluster_.Block(cluster_.leader(), node_);
-  cluster_.RunFor(100ms);
-  auto old = client_.GetAsync("old");
-  cluster_.RunFor(2s);
-  cluster_.Heal();
-  EXPECT_EQ(old.get(), "UNAVAILABLE");
-}
-
-TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
-  auto old = client_.GetAsync("old");
-  ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
-  ChangeBothAndPickUp();
-  EXPECT_EQ(old.get(), "first");
 }
 
 }  // namespace

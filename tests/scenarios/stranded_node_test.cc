@@ -44,5 +44,44 @@ TEST_F(StrandedNode, ThatLeadsHoldsAConditionalWriteUntilItsPickup) {
   EXPECT_EQ(Outcome(insert.get()), "CONFLICT");
 }
 
+// Its first read finds its table gone, and is tried again after the pickup.
+class PipelineOnAStrandedNode : public StrandedNode {
+ protected:
+  void ChangeBothAndPickUp() {
+    cluster_.WaitUntil([&] { return cluster_.times_reached("read.object_missing") > 0; }, "a miss");
+    ASSERT_TRUE(cluster_.leader()
+                    .Submit(Commit{{{OpKind::kPut, "old", Bytes(std::string("second"))},
+                                    {OpKind::kPut, "a", Bytes(std::string("second"))}}})
+                    .ok());
+    cluster_.RunFor(500ms);
+    pickup_.reset();
+  }
+
+  TestClient client_ = node_.Connect();
+};
+
+TEST_F(PipelineOnAStrandedNode, NeverReadsEarlierThanTheReadBefore) {
+  auto old = client_.GetAsync("old");
+  auto hot = client_.GetAsync("a");
+  ChangeBothAndPickUp();
+  EXPECT_THAT((std::array{old.get(), hot.get()}), testing::Each("second"));
+}
+
+TEST_F(PipelineOnAStrandedNode, NamesTheMissingObjectThoughItFirstHadToCatchUp) {
+  cluster_.Block(cluster_.leader(), node_);
+  cluster_.RunFor(100ms);
+  auto old = client_.GetAsync("old");
+  cluster_.RunFor(2s);
+  cluster_.Heal();
+  EXPECT_EQ(old.get(), "UNAVAILABLE");
+}
+
+TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
+  auto old = client_.GetAsync("old");
+  ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
+  ChangeBothAndPickUp();
+  EXPECT_EQ(old.get(), "v");
+}
+
 }  // namespace
 }  // namespace varve::sim
