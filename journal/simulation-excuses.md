@@ -189,7 +189,8 @@ These excuses were wider than their causes:
 
 ## Later sweeps
 
-The 100,000 seeds from 95000000 had two failures, and so did those from 96000000. We stopped the sweep from 97000000 about half way, after two more.
+The 100,000 seeds from 95000000 had two failures, and so did those from 96000000. We stopped the sweep from 97000000 about half way,
+after two more, and that from 98000000 at about 40,000, after one.
 
 | Seed | Cause | Cure |
 | --- | --- | --- |
@@ -198,6 +199,7 @@ The 100,000 seeds from 95000000 had two failures, and so did those from 96000000
 | 96005134 | With one record of 71 bytes in flight, the log ran flat out for 2.5 s, and then the store stalled. Most batches had two parts, and the last had no excuse, which left the wait 0.19 s short. | Every part of a split batch counts. We had tried this for 85069313, where it was not the cause. |
 | 96015594 | The network was slowed to 46 ms, too little to count as cut. A window with 7 spare bytes, not 32 KiB, let a pipeline go one commit in each round trip. That took 0.8 s, and then the leader froze. | A wait for a small window counts while the network is slowed. |
 | 97012839, 97053586 | Followers had not recovered after 60 s. With a cut every 0.11 s, empty generations alone filled an ingest of 13 or 60 KB during one warming of 3 to 4 s. A follower then stopped reading the log, warmed the newest checkpoint, jumped to it, and was behind again. | If writes fail for 60 s in such a plan, recovery makes cuts rare, and then they must succeed. They did within 12 and 3 s. |
+| 98035580 | **In the product.** A large value waited 0.4 s for its node to catch up, and the node was then paused for 1.6 s. That used up its time to begin the upload, so it was refused as if the store were behind. | That wait no longer counts toward it. |
 
 A real ingest holds 640 MiB, and one warming's empty generations take about 130 KB. We could have let a follower whose ingest is
 full skip the warming. That would break V2, and send its reads to the store just when writes are heaviest, so we did not.

@@ -83,11 +83,12 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
     if (uploads && !no_room) {
       co_await AwaitRecentView(gateway_);
+      // That wait is no sign that the store is behind.
+      const Instant start_by =
+          submission.deadline - node.tuning.pipeline.upload_and_commit_time + Elapsed(now, Now());
       ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
-      prepared = co_await Within(
-          [&turn] { return turn.Deadline(); },
-          Separate(proposal, threshold,
-                   submission.deadline - node.tuning.pipeline.upload_and_commit_time));
+      prepared = co_await Within([&turn] { return turn.Deadline(); },
+                                 Separate(proposal, threshold, start_by));
       PAUSE_POINT("write.uploaded");
     }
     if (prepared.ok() && NeedsEvidence(*commit)) {

@@ -87,6 +87,22 @@ TEST(Blob, IsNotRefusedWhenWrittenJustAfterAPause) {
   cluster.ExpectMatchesOracle();
 }
 
+TEST(Blob, IsNotRefusedForAPauseWhileItsNodeCatchesUp) {
+  TestCluster cluster;
+  TestNode& node = cluster.follower();
+  node.Isolate();
+  node.CutOffFromStore();
+  cluster.RunFor(2s);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", Large('x')));
+  cluster.RunFor(400ms);
+  node.Freeze();
+  cluster.Heal();
+  cluster.RunFor(1700ms);
+  node.Thaw();
+
+  EXPECT_EQ(Outcome(write.get()), "OK");
+}
+
 // Most of a blob has died, so that the value of "k" will be moved out of it.
 class RewrittenBlob : public testing::Test {
  protected:
