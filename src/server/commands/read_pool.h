@@ -35,7 +35,8 @@ class ReadPool {
   }
 
  private:
-  static constexpr size_t kMostBytes = 8 * kMiB;
+  // Enough for 300 reads of one key. No budget covers it.
+  static constexpr size_t kMostBytes = 1 * kMiB;
   static constexpr size_t kMostRequestBytes = 1 * kKiB;
 
   static size_t SizeOf(const ReadCall& read) { return sizeof(read) + read.kept_bytes(); }
