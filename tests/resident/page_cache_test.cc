@@ -138,9 +138,10 @@ class PageCache : public testing::TestWithParam<bool> {
     Settle();
     // With no memory cache, every read goes to the files.
     Open({}, 0);
+    // The store comes first, or a reader could replace a harmed copy with a sound one.
     std::jthread vandal([&] {
-      for (const fs::path& unit : Units()) harm(unit);
       harm(file_);
+      for (const fs::path& unit : Units()) harm(unit);
     });
     std::ignore = loop_.Run(ReadAll());
     vandal.join();
