@@ -30,7 +30,7 @@ enum class Harm : uint8_t {
   kWindowFull,   // On a slowed network, its writes wait for room in a small window.
   kIngestFull,   // Writes have outrun its checkpoints.
   kOutdated,     // No fault: some node has a newer checkpoint.
-  kLeftBehind,   // No fault: an impatient leader has collected records that it had yet to read.
+  kLeftBehind,   // No fault: a leader did not wait, and collected records that it had yet to read.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
   kDropping,     // No fault: as leader, it has just dropped a follower whose link was too full.
