@@ -189,8 +189,9 @@ These excuses were wider than their causes:
 
 ## Later sweeps
 
-The 100,000 seeds from 95000000 had two failures, and so did those from 96000000. We stopped the next three early to cure
-what they had found: two failures in about 55,000 seeds from 97000000, one in 40,000 from 98000000, and one in 20,000 from 99000000.
+The 100,000 seeds from 95000000 had two failures, and so did those from 96000000. We stopped the next four early to cure
+what they had found: two failures in about 55,000 seeds from 97000000, one in 40,000 from 98000000, one in 20,000 from 99000000, and one
+in 14,000 from 100000000.
 
 | Seed | Cause | Cure |
 | --- | --- | --- |
@@ -201,6 +202,7 @@ what they had found: two failures in about 55,000 seeds from 97000000, one in 40
 | 97012839, 97053586 | Followers had not recovered after 60 s. With a cut every 0.11 s, empty generations alone filled an ingest of 13 or 60 KB during one warming of 3 to 4 s. A follower then stopped reading the log, warmed the newest checkpoint, jumped to it, and was behind again. | If writes fail for 60 s in such a plan, recovery makes cuts rare, and then they must succeed. They did within 12 and 3 s. |
 | 98035580 | **In the product.** A large value waited 0.4 s for its node to catch up, and the node was then paused for 1.6 s. That used up its time to begin the upload, so it was refused as if the store were behind. | That wait no longer counts toward it. |
 | 99000716 | A follower was still in the old epoch while it warmed a checkpoint for 3 s, so the new leader had never heard of it, and collected the records that followed. It had to jump twice. | After a jump across a fence, even a patient leader may have left it behind. |
+| 100008564 | A backlog of reads ran out of patience while its node's gets had been failing for 0.9 s. A timeout had to end during a fetch, and one that failed did not count. | It counts for the end of the wait, but not toward its length. |
 
 A real ingest holds 640 MiB, and one warming's empty generations take about 130 KB. We could have let a follower whose ingest is
 full skip the warming. That would break V2, and send its reads to the store just when writes are heaviest, so we did not.
@@ -210,7 +212,7 @@ only for 1.75 s after it has missed a table, which is as long as its lookup wait
 
 ## Still open
 
-- No seed is known to fail, but the sweeps from 95000000 to 99000000 had one failure in about 40,000 seeds. Expect more. Two of the eight
+- No seed is known to fail, but the sweeps from 95000000 to 100000000 had one failure in about 37,000 seeds. Expect more. Two of the nine
   were needless refusals by the product, and none was a wrong answer. [Testing](../docs/testing.md#long-runs) has the latest sweep.
 - A seed's course moves with the code, so an old seed may no longer reach its case. 87044508 does not.
 - Cut links, slow networks and a full store are mostly noted as they were meant, so they are the likeliest source of the next gap.

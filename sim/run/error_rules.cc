@@ -95,7 +95,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       // A wait for a newer checkpoint can leave no time to read from it.
       {Code::kUnavailable, "answer in time", kReader, fetch + lag + List{kOutdated},
-       kRequestTimeout, 0s, fetch},
+       kRequestTimeout, 0s, fetch + List{kDataFailed}},
       {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},
        kRequestTimeout / 2},
       // The reads before it may have waited for a newer checkpoint (V6).
