@@ -212,8 +212,8 @@ only for 1.75 s after it has missed a table, which is as long as its lookup wait
 
 ## Still open
 
-- No seed is known to fail, but the sweeps from 95000000 to 100000000 had one failure in about 37,000 seeds. Expect more. Two of the nine
-  were needless refusals by the product, and none was a wrong answer. [Testing](../docs/testing.md#long-runs) has the latest sweep.
+- No seed is known to fail, and the 100,000 from 101000000 all passed. But the six sweeps before had one failure in about 37,000 seeds,
+  so about one sweep in 15 would be clean by luck. Expect more. Two of those nine were needless refusals, and none was a wrong answer.
 - A seed's course moves with the code, so an old seed may no longer reach its case. 87044508 does not.
 - Cut links, slow networks and a full store are mostly noted as they were meant, so they are the likeliest source of the next gap.
 - A drop does not say which follower it was, so two drops of one follower excuse a failed handover to two.
