@@ -22,3 +22,15 @@ harmless (G1), a sweep that dies needs no recovery, and there is no list of pend
 A fixed grace period would have had to allow for a 64 MiB upload on a slow link, and delayed all space
 by that much. Instead each probe reports the node's oldest open ticket, and the leader closes up to the
 oldest report. A node that is not heard only gets a refusal, and the client sends the write again.
+
+## A ticket dated just after a pause
+
+The audit paused the leader and a follower for 3.2 s, woke them, and wrote 20 KB at the follower. It got `UNAVAILABLE` six times in six.
+The follower dated the blob's ticket by its old View, and the new leader had already closed that ticket. Nothing was lost, but the
+upload had not been slow.
+
+A node that lags by over 1 s now waits up to 0.5 s to catch up before it dates a ticket, and the same six writes commit. The two
+constants were chosen, not measured. A node that needs longer is still refused.
+
+Uploading again after the refusal would cover that case too, but the write would lose its place among its connection's writes (W5), so it
+was not built. We wrongly took the wait to be free: it used up the time to begin the upload, which seed 98035580 found.
