@@ -97,6 +97,14 @@ def test_a_snapshot_outlives_its_pins_lifetime_but_not_its_owner(start_cluster):
             db.get("k", ts)
 
 
+def test_pages_grow_no_larger_than_a_node_allows(start_cluster):
+    with varve.connect(start_cluster(1).nodes[0].address) as db:
+        for first in range(0, 130_000, 10_000):
+            db.commit(ops.put(b"%d" % number, "") for number in range(first, first + 10_000))
+        with db.snapshot() as snapshot:
+            assert sum(1 for _ in snapshot.scan(page_rows=200_000)) == 130_000
+
+
 def test_administration(cluster):
     with varve.connect(",".join(node.address for node in cluster.nodes)) as db:
         wait_until(lambda: len(db.nodes()) == 3)
@@ -122,8 +130,9 @@ def test_error_words_become_exceptions(db, key):
         db.put("k" * 4097, "")
     with pytest.raises(TypeError):
         db.put(key, None)
-    with pytest.raises(ValueError, match="redis"):
-        db.execute("multi")
+    for command in ("multi", b"MULTI"):
+        with pytest.raises(ValueError, match="redis"):
+            db.execute(command)
     assert db.execute("INCRBY", key, 5) == 5
 
 
@@ -160,7 +169,7 @@ def test_connecting_tries_each_address_once(shared_cluster, free_port):
         db.now()
 
 
-def test_a_password_and_tls(start_cluster, tmp_path):
+def test_a_password_and_tls(start_cluster, tmp_path, monkeypatch):
     certificate, private, password = (tmp_path / name for name in ("pem", "key", "password"))
     make = (
         "openssl req -x509 -newkey ed25519 -noenc -subj /CN=t -addext subjectAltName=IP:127.0.0.1"
@@ -182,3 +191,10 @@ def test_a_password_and_tls(start_cluster, tmp_path):
         varve.connect(node.address, password="sesame", tls=True)
     with pytest.raises(varve.UnreachableError, match="certificate"):
         varve.connect(f"localhost:{node.port}", password="sesame", tls_ca=certificate)
+
+    other = tmp_path / "other"
+    subprocess.run([*make.split(), "-out", other, "-keyout", tmp_path / "unused"], check=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))  # The system now trusts the node.
+    varve.connect(node.address, password="sesame", tls=True).close()
+    with pytest.raises(varve.UnreachableError, match="certificate"):
+        varve.connect(node.address, password="sesame", tls_ca=other)

@@ -2,9 +2,9 @@
 
 import contextlib
 import itertools
+import multiprocessing
 import select
 import socket
-import socketserver
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +15,7 @@ from harness import PATIENCE, wait_until
 from rig.delay import delayed
 from rig.ports import LOOPBACK
 from rig.resp import frame
+from stand_in import Relay, stand_in
 from varve import ops
 
 
@@ -124,34 +125,10 @@ def test_a_rolling_restart_fails_no_request(cluster):
         assert int(db.get("count").value) == len(increments)
 
 
-class Relay(socketserver.StreamRequestHandler):
-    """Stands in for a node, and lets `server.script` answer each request that has a token."""
-
-    def handle(self):
-        while header := self.rfile.readline():
-            words = [self.read_word() for _ in range(int(header[1:]))]
-            if b"TOKEN" in words or words[0] == b"INCR":
-                self.server.copies.append(words)
-                reply = self.server.script(words)
-            else:
-                reply = {b"NODES": b"*0", b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
-            if reply is None:
-                return
-            self.wfile.write(reply + b"\r\n")
-
-    def read_word(self):
-        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
-
-
 @pytest.fixture
 def relay():
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
-        server.daemon_threads = True
-        server.copies = []
-        server.address = f"127.0.0.1:{server.server_address[1]}"
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+    with stand_in() as server:
         yield server
-        server.shutdown()
 
 
 @pytest.fixture
@@ -237,6 +214,27 @@ def test_no_copy_is_sent_once_the_token_may_be_forgotten(relay, monkeypatch):
         assert len(relay.copies) == 1
 
 
+def test_a_repeated_call_stops_within_the_life_of_the_first_calls_token(relay, monkeypatch):
+    def take_46_seconds(_):
+        later = time.time() + 46
+        monkeypatch.setattr(time, "time", lambda: later)
+
+    relay.script = take_46_seconds
+    with varve.connect(relay.address, patience=60) as db:
+        with pytest.raises(varve.UnknownOutcomeError):
+            db.put("k", "v", token="first used 59 s ago")
+        assert len(relay.copies) == 1
+
+
+def test_a_copy_that_may_be_late_is_reset_whatever_the_timeout(relay, monkeypatch):
+    ended = threading.Event()
+    monkeypatch.setattr(varve._writer, "_DELIVERY_SECONDS", 1, raising=False)
+    relay.script = lambda _: b":1" if ended.wait(PATIENCE / 2) else b":2"
+    with varve.connect(relay.address, timeout=3600) as db, pytest.raises(varve.UnknownOutcomeError):
+        db.put("k", "v", token="first used 59 s ago")
+    ended.set()
+
+
 def test_a_command_with_no_token_is_never_sent_twice(relay):
     relay.script = lambda _: None
     with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
@@ -244,7 +242,8 @@ def test_a_command_with_no_token_is_never_sent_twice(relay):
     assert len(relay.copies) == 1
 
 
-def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay):
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay, workers):
     peers = []
     given_up = threading.Event()
 
@@ -261,7 +260,12 @@ def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay):
                 super().handle()
 
     relay.RequestHandlerClass = Stalled
-    with varve.connect(relay.address, timeout=1, patience=0) as db:
+    with (
+        varve.connect(relay.address, timeout=1, patience=0) as db,
+        contextlib.ExitStack() as pool,
+    ):
+        for _ in range(workers):  # Each inherits the client's idle connection, and never uses it.
+            pool.enter_context(multiprocessing.get_context("fork").Pool(1)).apply(int)
         with pytest.raises(varve.UnknownOutcomeError):
             db.put("k", bytes(1_000_000))  # More than the receiver's kernel takes unread.
         resets = select.poll()

@@ -54,3 +54,5 @@ def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
         missing("set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py and pytest")
     files = [HERE / "test_python_client.py", HERE / "test_python_failures.py"]
     run(python, "-m", "pytest", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests", *files)
+    cluster.leader().call("PUT", "shipment/7", '{"depot": null, "status": "booked"}')
+    assert report() == [*hull, "Leeds loaded 3", "None booked 1"]

@@ -16,7 +16,7 @@ import varve
 def depot_and_status(value: bytes) -> tuple[str, str]:
     try:
         shipment = json.loads(value)
-        return shipment["depot"], shipment["status"]
+        return str(shipment["depot"]), str(shipment["status"])
     except (ValueError, KeyError, TypeError):
         return "?", "unreadable"
 

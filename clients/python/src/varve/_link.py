@@ -1,76 +1,95 @@
-"""One node's connections. They are redis-py's lowest layer, which never sends anything twice."""
+"""One node's connections."""
 
 import contextlib
 import os
-import socket
-import struct
 from collections import deque
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import urlsplit
 
 import redis
 
 from . import errors
-from .values import Word
+from ._connection import Access, Connection
+from .values import Word, parse_info
 
-_NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 
-
-@dataclass(frozen=True)
-class Access:
-    """How to reach any node."""
-
-    password: str | None = field(repr=False)
-    tls: bool
-    tls_ca: str | None
-    timeout: float
+Limit = Callable[[], float]  # Gives the seconds that are left.
 
 
 class NoReplyError(errors.UnreachableError):
     """The request may have reached the node."""
 
 
+class Identity:
+    """Whose nodes a client uses: those of the first cluster that it reaches."""
+
+    def __init__(self) -> None:
+        self._cluster: str | None = None
+
+    def check(self, address: str, info: dict[str, str]) -> None:
+        cluster = info.get("varve_cluster_id")
+        if cluster is None:
+            raise errors.UnreachableError(f"{address} is not a Varve node")
+        self._cluster = self._cluster or cluster
+        if cluster != self._cluster:
+            raise errors.UnreachableError(
+                f"{address} belongs to another cluster, {cluster}, and not to {self._cluster}"
+            )
+
+
 class Link:
     """Any thread may use it. Each request has a connection to itself."""
 
-    def __init__(self, address: str, access: Access) -> None:
+    def __init__(self, address: str, access: Access, identity: Identity) -> None:
         parts = urlsplit(f"//{address}")
         if parts.netloc != address or not parts.hostname or not parts.port:
             raise ValueError(f"a node's address is HOST:PORT, not {address!r}")
         self.address = address
         self._place = parts.hostname, parts.port
         self._access = access
-        self._idle: deque[tuple[int, Any]] = deque()  # Each with the process that opened it.
+        self._identity = identity
+        self._idle: deque[Any] = deque()
         self._closed = False
 
-    def open(self, extra_seconds: float) -> Any:
-        """A connection for one request. If this fails, no request was sent."""
+    def open(self, extra_seconds: float, greeting_seconds: float | None = None) -> Any:
+        """A connection to the client's own cluster, for one request. If this fails, none was sent.
+
+        A new connection is given up after a silence of `greeting_seconds`, or else of the timeout.
+        """
         with contextlib.suppress(IndexError):
             while not extra_seconds:
-                process, connection = self._idle.pop()
-                if process == os.getpid() and _is_quiet(connection):
+                connection = self._idle.pop()
+                if is_own(connection) and _is_quiet(connection):
                     return connection
                 connection.disconnect()
-        connection = self._new_connection(self._access.timeout + extra_seconds)
-        try:
-            connection.connect()
-        except redis.RedisError as error:
-            connection.disconnect()
-            raise self._translate(error, errors.UnreachableError) from None
-        _reset_on_close(connection)
+        greeting_seconds = greeting_seconds or self._access.timeout
+        connection = Connection(*self._place, self._access, greeting_seconds, extra_seconds)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(connection.disconnect)
+            try:
+                connection.connect()
+                connection.send_command("INFO")
+                self._identity.check(self.address, parse_info(connection.read_response()))
+            except redis.RedisError as error:
+                raise self._translate(error, errors.UnreachableError) from None
+            connection.limit()
+            on_failure.pop_all()
         return connection
 
-    def exchange(self, connection: Any, words: Sequence[Word]) -> Any:
-        self.send(connection, words)
-        return self.receive(connection)
+    def exchange(self, connection: Any, words: Sequence[Word], limit: Limit | None = None) -> Any:
+        """With no reply by the end of `limit`, the connection is reset."""
+        self.send(connection, words, limit)
+        return self.receive(connection, limit)
 
-    def send(self, connection: Any, words: Sequence[Word]) -> None:
+    def send(self, connection: Any, words: Sequence[Word], limit: Limit | None = None) -> None:
         """Follow it with `receive`, or else disconnect."""
         sent = False
         try:
-            connection.send_command(*words)
+            for piece in connection.pack_command(*words):
+                if limit:
+                    connection.limit(limit())
+                connection.send_packed_command([piece])
             sent = True
         except redis.DataError as error:
             raise TypeError(str(error)) from None
@@ -80,9 +99,11 @@ class Link:
             if not sent:
                 connection.disconnect()
 
-    def receive(self, connection: Any) -> Any:
+    def receive(self, connection: Any, limit: Limit | None = None) -> Any:
         reusable = False
         try:
+            if limit:
+                connection.limit(limit())
             reply = connection.read_response()
             reusable = True
         except redis.RedisError as error:
@@ -90,29 +111,21 @@ class Link:
             raise self._translate(error, NoReplyError) from None
         finally:
             if reusable and not self._closed and connection.socket_timeout == self._access.timeout:
-                self._idle.append((os.getpid(), connection))
+                if limit:
+                    connection.limit()
+                self._idle.append(connection)
             else:
                 connection.disconnect()
         return reply
 
     def close(self) -> None:
         self._closed = True
+        self.drop_idle()
+
+    def drop_idle(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
-                self._idle.pop()[1].disconnect()
-
-    def _new_connection(self, timeout: float) -> Any:
-        access = self._access
-        options: dict[str, Any] = {
-            "host": self._place[0],
-            "port": self._place[1],
-            "password": access.password,
-            "socket_timeout": timeout,
-            "socket_connect_timeout": access.timeout,
-        }
-        if not access.tls:
-            return redis.Connection(**options)
-        return redis.SSLConnection(ssl_ca_certs=access.tls_ca, ssl_check_hostname=True, **options)
+                self._idle.pop().disconnect()
 
     def _translate(
         self, error: redis.RedisError, broken: type[errors.UnreachableError]
@@ -127,13 +140,9 @@ class Link:
         return broken(f"no answer from {self.address}: {error}")
 
 
-def _reset_on_close(connection: Any) -> None:
-    """Makes closing discard unsent bytes, which the kernel would go on sending for minutes.
-
-    It must be set beforehand: redis-py closes a connection that times out, and a process can die.
-    """
-    with contextlib.suppress(OSError):  # Some systems refuse once the connection has broken.
-        connection._sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+def is_own(connection: Any) -> bool:
+    """False for a connection that this process inherited by a fork."""
+    return bool(connection.pid == os.getpid())
 
 
 def _is_quiet(connection: Any) -> bool:

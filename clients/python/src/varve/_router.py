@@ -8,12 +8,16 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from . import errors
-from ._link import Access, Link, NoReplyError
+from ._attempts import Attempts
+from ._connection import Access
+from ._forks import in_child
+from ._link import Identity, Link, NoReplyError, is_own
 from .values import Node, Word
 
 _DISCOVERY_SECONDS = 30
-# A node that NODES has left out for this long is forgotten.
+# A node that NODES has left out for this long, while no request failed, is forgotten.
 _FORGET_SECONDS = 600
+_LEAST_GREETING_SECONDS = 0.5
 _FIRST_PAUSE_SECONDS = 0.01
 _LONGEST_PAUSE_SECONDS = 0.5
 
@@ -29,30 +33,17 @@ _CURABLE = (
 )
 
 
-class Attempts:
-    """The copies of one request. None is sent again once `seconds` have passed."""
-
-    def __init__(self, seconds: float, *, repeatable: bool = True) -> None:
-        self.doubtful = False  # Whether some copy may take effect without having said so.
-        self._repeatable = repeatable
-        # The monotonic clock stands still while the machine sleeps, and the other can be set back.
-        self._monotonic_end = time.monotonic() + seconds
-        self._wall_end = time.time() + seconds
-
-    def over(self) -> bool:
-        if self.doubtful and not self._repeatable:
-            return True
-        return time.monotonic() >= self._monotonic_end or time.time() >= self._wall_end
-
-
 class Router:
     """Stays with one node for as long as it answers. Any thread may use it."""
 
     def __init__(self, addresses: Sequence[str], access: Access) -> None:
         self._access = access
-        self._lock = threading.Lock()  # Guards changes to the members below.
-        self._links = {address: Link(address, access) for address in addresses}
-        self._listed_at = dict.fromkeys(addresses, float("inf"))
+        self._identity = Identity()
+        self._given = frozenset(addresses)
+        self._make_lock()
+        in_child(self, Router._make_lock)
+        self._links = {address: Link(address, access, self._identity) for address in addresses}
+        self._left_out_since: dict[str, float] = {}
         self._current = self._links[addresses[0]]
         self._next_discovery = 0.0
         self._closed = False
@@ -62,7 +53,7 @@ class Router:
         failures = []
         for link in list(self._links.values()):
             try:
-                self._discover(link)
+                self._discover(link, link.open(0))
             except errors.UnreachableError as error:
                 failures.append(str(error))
             else:
@@ -74,19 +65,29 @@ class Router:
         """The reply, or the error of the last copy. `extra_seconds` lengthen the timeout."""
         failure: errors.VarveError | None = None
         pause = _FIRST_PAUSE_SECONDS
+        tried: set[Link] = set()
+        refusing: set[Link] = set()
         while True:
             if self._closed:
                 raise ValueError("the client is closed")
             link = self._current
+            connection = None
             try:
-                self._refresh(link)
-                connection = link.open(extra_seconds)
+                greeting_seconds = self._share(attempts, tried)
+                self._refresh(link, greeting_seconds)
+                connection = link.open(extra_seconds, greeting_seconds)
                 # Connecting takes time, so this is the last thing before the copy leaves.
                 if attempts.over() and (failure or attempts.doubtful):
                     connection.disconnect()
                     raise failure or errors.UnreachableError("no time is left to send it again")
-                return link.exchange(connection, words)
-            except _CURABLE as error:
+                return link.exchange(connection, words, attempts.delivery_limit())
+            except errors.VarveError as error:
+                if not isinstance(error, _CURABLE):
+                    # An address that refuses the password may now be another cluster's.
+                    refusing.add(link)
+                    if connection or refusing.issuperset(self._links.copy().values()):
+                        raise
+                tried.add(link)
                 attempts.doubtful |= isinstance(error, _DOUBTFUL)
                 self._leave(link)
                 if attempts.over():
@@ -109,6 +110,8 @@ class Router:
             unread.append(connection)
 
         def reply() -> Any:
+            if unread and not is_own(unread[0]):  # The reply is the parent's.
+                return self.call(words, Attempts(seconds))
             if unread and not self._closed:
                 with contextlib.suppress(*_CURABLE):
                     return link.receive(unread.pop())
@@ -127,32 +130,54 @@ class Router:
             for link in self._links.values():
                 link.close()
 
+    def _make_lock(self) -> None:
+        """It guards changes to the links. A child's may be held by a thread that it lacks."""
+        self._lock = threading.Lock()
+
+    def _share(self, attempts: Attempts, tried: set[Link]) -> float | None:
+        """How long a new connection may take, so that silent nodes leave time to try every one."""
+        untried = len(self._links) - len(tried)
+        if not tried or untried <= 0:
+            return None
+        share = attempts.seconds_left() / (untried + 1)
+        return min(max(share, _LEAST_GREETING_SECONDS), self._access.timeout)
+
     def _leave(self, failed: Link) -> None:
         with self._lock:
             if self._current is failed:
                 links = list(self._links.values())
                 self._current = links[(links.index(failed) + 1) % len(links)]
                 self._next_discovery = 0.0
+                self._left_out_since.clear()
+                if self._current is not failed:
+                    failed.drop_idle()
 
-    def _refresh(self, link: Link) -> None:
+    def _refresh(self, link: Link, greeting_seconds: float | None) -> None:
         if time.monotonic() < self._next_discovery:
             return
         try:
-            self._discover(link)
+            self._discover(link, link.open(0, greeting_seconds))
         except NoReplyError as error:  # It casts no doubt on the caller's request.
             raise errors.UnreachableError(str(error)) from None
 
-    def _discover(self, link: Link) -> None:
-        nodes = parse_nodes(link.exchange(link.open(0), ["NODES"]))
+    def _discover(self, link: Link, connection: Any) -> None:
+        nodes = parse_nodes(link.exchange(connection, ["NODES"]))
+        listed = {node.address for node in nodes}
         with self._lock:
             now = time.monotonic()
             self._next_discovery = now + _DISCOVERY_SECONDS
-            for _, address, _ in nodes:
-                self._links.setdefault(address, Link(address, self._access))
-                self._listed_at[address] = max(now, self._listed_at.get(address, now))
-            for address, listed_at in list(self._listed_at.items()):
-                if now - listed_at > _FORGET_SECONDS and address != self._current.address:
-                    del self._listed_at[address]
+            for node in nodes:
+                self._links.setdefault(
+                    node.address, Link(node.address, self._access, self._identity)
+                )
+            left_out = self._links.keys() - listed - self._given - {self._current.address}
+            if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
+                left_out.clear()
+            self._left_out_since = {
+                address: self._left_out_since.get(address, now) for address in left_out
+            }
+            for address, since in self._left_out_since.items():
+                if now - since > _FORGET_SECONDS:
                     self._links.pop(address).close()
 
 

@@ -4,11 +4,17 @@ import contextlib
 import secrets
 
 from . import errors
-from ._router import Attempts, Router
+from ._attempts import Attempts
+from ._router import Router
 from .values import Data, Word
 
-# A token is remembered for 60 s from its commit, which cannot come before its first copy left.
-LONGEST_RESENDING_SECONDS = 55.0
+# A client's share of a token's life, from when its first copy left: a later one leaves within the
+# first span, and arrives within the second after that.
+_RESENDING_SECONDS = 60.0
+_DELIVERY_SECONDS = 45.0
+# The last copy leaves with at least this long to arrive.
+_LAST_COPY_SECONDS = 10.0
+_LONGEST_PATIENCE_SECONDS = 55.0
 # A node takes up to 40 s over the largest write, which has 64 MiB.
 _SECONDS_PER_MIB = 40 / 64
 
@@ -20,7 +26,10 @@ def write(router: Router, words: list[Word], token: Data | None, patience: float
     words = [*words, "TOKEN", token]
     size = sum(len(word) for word in words if isinstance(word, bytes | str))
     extra_seconds = (size >> 20) * _SECONDS_PER_MIB
-    attempts = Attempts(min(patience, LONGEST_RESENDING_SECONDS))
+    # The caller's token may be from an earlier call, which then began up to 60 s ago.
+    budget = _DELIVERY_SECONDS + (_RESENDING_SECONDS if own_token else 0)
+    seconds = min(patience, _LONGEST_PATIENCE_SECONDS, budget - _LAST_COPY_SECONDS)
+    attempts = Attempts(seconds, delivery_seconds=budget, resumed=not own_token)
     try:
         return int(router.call(words, attempts, extra_seconds))
     except errors.VarveError as error:

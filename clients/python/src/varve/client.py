@@ -1,5 +1,6 @@
 """A method for each of Varve's commands."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -7,9 +8,11 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from . import errors
-from ._link import Access
+from ._attempts import Attempts
+from ._connection import Access
+from ._high_water import HighWater
 from ._paging import PageQuery, parse_rows
-from ._router import Attempts, Router, parse_nodes
+from ._router import Router, parse_nodes
 from ._writer import write
 from .ops import Op
 from .snapshot import Snapshot
@@ -25,6 +28,7 @@ from .values import (
     When,
     Word,
     option_words,
+    parse_info,
     when_word,
 )
 
@@ -46,14 +50,16 @@ def connect(
 ) -> "Client":
     """Connects to the first of `nodes` that answers, and learns the rest of the cluster from it.
 
-    `nodes` are HOST:PORT, in a list or with commas. `tls_ca` is a PEM file, and implies `tls`. A
-    node that is silent for `timeout` seconds is given up. A request is tried again, on one node
-    after another, for `patience` seconds.
+    `nodes` are HOST:PORT, in a list or with commas. `tls_ca` is a PEM file of the only
+    authorities to trust, and implies `tls`. A node that is silent for `timeout` seconds is given
+    up. A request is tried again, on one node after another, for `patience` seconds.
     """
     addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
     if not addresses:
         raise ValueError("give the address of at least one node")
     authority = None if tls_ca is None else os.fspath(tls_ca)
+    if authority == "":
+        raise ValueError("tls_ca is empty: give a PEM file, or None")
     router = Router(addresses, Access(password, tls or tls_ca is not None, authority, timeout))
     router.start()
     return Client(router, patience)
@@ -69,6 +75,7 @@ class Client:
     def __init__(self, router: Router, patience: float) -> None:
         self._router = router
         self._patience = patience
+        self._seen = HighWater()
 
     def __enter__(self) -> "Client":
         return self
@@ -85,7 +92,7 @@ class Client:
         return Snapshot(self, self.pin(at, pin_seconds), send_ahead)
 
     def now(self) -> int:
-        return int(self._call("NOW"))
+        return self._seen.reach(int(self._call("NOW")))
 
     def get(self, key: Data, at: When = "LATEST") -> Row | None:
         return self.get_many([key], at)[0]
@@ -95,7 +102,7 @@ class Client:
         if isinstance(keys, str | bytes):
             raise TypeError("get_many takes a list of keys")
         names = [key.encode() if isinstance(key, str) else key for key in keys]
-        entries = self._call("GETAT", when_word(at), *names)[1] if names else []
+        entries = self._read("GETAT", when_word(at), *names)[1] if names else []
         return [
             None if value is None else Row(name, value, version)
             for name, (value, version) in zip(names, entries, strict=True)
@@ -112,7 +119,7 @@ class Client:
     ) -> Page:
         """One page, with nothing pinned. Under `keys_only` every value is empty."""
         query = PageQuery(keys, at, limit, reverse, keys_only)
-        ts, last, rows = self._call(*query.words())
+        ts, last, rows = self._read(*query.words())
         return Page(ts, list(parse_rows(rows)), query.rest(last))
 
     def history(self, key: Data, limit: int | None = None) -> list[Change]:
@@ -120,7 +127,7 @@ class Client:
         return [Change(*item) for item in self._call("HISTORY", key, *option_words(LIMIT=limit))]
 
     def digest(self, keys: KeyRange = _ALL_KEYS, at: When = "LATEST") -> Digest:
-        ts, rows, digits = self._call("DIGEST", when_word(at), *keys.words(), slow=True)
+        ts, rows, digits = self._read("DIGEST", when_word(at), *keys.words(), slow=True)
         return Digest(ts, rows, digits.decode())
 
     def put(
@@ -170,8 +177,15 @@ class Client:
         return self._write(["COMMIT", *itertools.chain.from_iterable(ops)], None, read_at, token)
 
     def pin(self, at: When, seconds: int) -> Pin:
+        least = self._seen.least(when_word(at))
         pin_id, ts = self._call("PIN", when_word(at), seconds)
-        return Pin(pin_id, ts, seconds)
+        if ts < least:
+            try:
+                return self.pin(least, seconds)
+            finally:
+                with contextlib.suppress(errors.VarveError):  # It then expires by itself.
+                    self.unpin(pin_id)
+        return Pin(pin_id, self._seen.reach(ts), seconds)
 
     def repin(self, pin_id: int, seconds: int) -> None:
         self._call("REPIN", pin_id, seconds)
@@ -194,8 +208,7 @@ class Client:
 
     def info(self) -> dict[str, str]:
         """About the node that is in use."""
-        lines = self._call("INFO").decode().splitlines()
-        return dict(line.split(":", 1) for line in lines if ":" in line)
+        return parse_info(self._call("INFO"))
 
     def config_get(self, pattern: str = "*") -> dict[str, str]:
         reply = self._call("CONFIG", "GET", pattern)
@@ -206,15 +219,25 @@ class Client:
     def config_set(self, name: str, duration: str) -> None:
         self._call("CONFIG", "SET", name, duration)
 
-    def execute(self, command: str, *arguments: Word) -> Any:
+    def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
         # redis-py splits a command at its spaces.
-        if _STATEFUL.intersection(command.upper().split()[:1]):
-            raise ValueError(f"{command} needs a connection of its own: use redis.Redis for it")
+        name = os.fsdecode(command)
+        if _STATEFUL.intersection(name.upper().split()[:1]):
+            raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
         return self._call_once([command, *arguments])
 
     def _call(self, *words: Word, slow: bool = False) -> Any:
         return self._router.call(words, Attempts(self._patience), _SLOW_SECONDS if slow else 0)
+
+    def _read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
+        """For a command whose reply begins with the timestamp that it was read at."""
+        least = self._seen.least(when)
+        reply = self._call(command, when, *words, slow=slow)
+        if reply[0] < least:
+            reply = self._call(command, least, *words, slow=slow)
+        self._seen.reach(reply[0])
+        return reply
 
     def _call_once(self, words: Sequence[Word], extra_seconds: float = 0) -> Any:
         attempts = Attempts(self._patience, repeatable=False)
@@ -229,4 +252,4 @@ class Client:
         self, words: list[Word], if_version: int | None, read_at: int | None, token: Data | None
     ) -> int:
         words += option_words(IFVERSION=if_version, READAT=read_at)
-        return write(self._router, words, token, self._patience)
+        return self._seen.reach(write(self._router, words, token, self._patience))

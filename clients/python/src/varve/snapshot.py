@@ -1,20 +1,19 @@
 """Reads at one timestamp, for as long as they take."""
 
 import contextlib
-import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 from ._paging import PageQuery, parse_rows
-from .errors import NoPinError, VarveError
+from ._renewal import Renewal
 from .values import Data, KeyRange, Pin, Row, Word
 
 if TYPE_CHECKING:
     from .client import Client
 
-_RENEWALS_PER_LIFETIME = 6
 _FIRST_PAGE_ROWS = 1000
+_MOST_PAGE_ROWS = 100_000  # A node refuses a larger LIMIT.
 
 SendAhead = Callable[[Sequence[Word]], contextlib.AbstractContextManager[Callable[[], Any]]]
 
@@ -28,13 +27,10 @@ class Snapshot:
     def __init__(self, client: "Client", pin: Pin, send_ahead: SendAhead) -> None:
         self.ts = pin.ts
         self._client = client
-        self._pin = pin
         self._send_ahead = send_ahead
-        self._closed = threading.Event()
-        weakref.finalize(self, self._closed.set)  # So that a forgotten snapshot's pin expires.
-        threading.Thread(
-            target=_renew, args=(client, pin, self._closed), name="varve-pin", daemon=True
-        ).start()
+        self._closed = False
+        self._renewals: list[Renewal] = []
+        self._renew(pin, borrowed=False)
 
     def __enter__(self) -> "Snapshot":
         return self
@@ -43,11 +39,11 @@ class Snapshot:
         self.close()
 
     def close(self) -> None:
-        if self._closed.is_set():
+        if self._closed:
             return
-        self._closed.set()
-        with contextlib.suppress(VarveError, ValueError):  # The pin then expires by itself.
-            self._client.unpin(self._pin.id)
+        self._closed = True
+        for renewal in self._renewals:
+            renewal.unpin()
 
     def get(self, key: Data) -> Row | None:
         return self._open_client().get(key, self.ts)
@@ -82,20 +78,17 @@ class Snapshot:
                 yield from parse_rows(rows)
                 self._open_client()
                 _, last, rows = reply()
-            keys, limit = query.rest(last), min(2 * limit, page_rows)
+            keys, limit = query.rest(last), min(2 * limit, page_rows, _MOST_PAGE_ROWS)
         yield from parse_rows(rows)
 
     def _open_client(self) -> "Client":
-        if self._closed.is_set():
+        if self._closed:
             raise ValueError("the snapshot is closed")
+        if self._renewals[-1].inherited():
+            self._renew(self._renewals[-1].pin, borrowed=True)
         return self._client
 
-
-def _renew(client: "Client", pin: Pin, closed: threading.Event) -> None:
-    while not closed.wait(pin.seconds_left / _RENEWALS_PER_LIFETIME):
-        try:
-            client.repin(pin.id, pin.seconds_left)
-        except (NoPinError, ValueError):  # The pin is gone, or the client is closed.
-            return
-        except VarveError:
-            continue
+    def _renew(self, pin: Pin, *, borrowed: bool) -> None:
+        renewal = Renewal(self._client, pin, borrowed=borrowed)
+        self._renewals.append(renewal)
+        weakref.finalize(self, renewal.stop)  # So that a forgotten snapshot's pin expires.

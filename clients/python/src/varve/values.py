@@ -33,6 +33,10 @@ def option_words(**options: Word | None) -> list[Word]:
     return words
 
 
+def parse_info(reply: bytes) -> dict[str, str]:
+    return dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
+
+
 class Row(NamedTuple):
     key: bytes
     value: bytes

@@ -1,0 +1,65 @@
+"""A connection whose unsent bytes die with it, on redis-py's lowest layer, which never resends."""
+
+import math
+import os
+import socket
+import ssl
+import struct
+import sys
+from dataclasses import dataclass, field
+
+import redis
+
+from ._forks import in_child
+
+_NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
+# Whatever the timeout, the kernel gives up bytes that go unacknowledged for this long, plus a large
+# write's extra time.
+_DELIVERY_SECONDS = 10
+_TCP_USER_TIMEOUT = 18  # Linux's number.
+
+
+@dataclass(frozen=True)
+class Access:
+    """How to reach any node."""
+
+    password: str | None = field(repr=False)
+    tls: bool
+    tls_ca: str | None
+    timeout: float
+
+
+class Connection(redis.Connection):
+    """Its timeout is `greeting_seconds` until `limit`, and then `extra_seconds` over the usual."""
+
+    _sock: socket.socket
+
+    def __init__(
+        self, host: str, port: int, access: Access, greeting_seconds: float, extra_seconds: float
+    ) -> None:
+        timeout = access.timeout + extra_seconds
+        super().__init__(host=host, port=port, password=access.password, socket_timeout=timeout)
+        self._extra_seconds = extra_seconds
+        self._access = access
+        self._greeting_seconds = greeting_seconds
+
+    def limit(self, seconds: float = math.inf) -> None:
+        """Waits no longer than `seconds` from now on, nor than its timeout."""
+        if seconds <= 0:
+            raise redis.TimeoutError("no time is left to deliver it")
+        self._sock.settimeout(min(seconds, self._access.timeout + self._extra_seconds))
+
+    def _connect(self) -> socket.socket:
+        opened = socket.create_connection((self.host, self.port), self._greeting_seconds)
+        opened.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # After a plain close, the kernel would go on sending an abandoned write for minutes.
+        opened.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        if sys.platform == "linux":
+            milliseconds = int(1000 * (_DELIVERY_SECONDS + self._extra_seconds))
+            opened.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, milliseconds)
+        if self._access.tls:
+            context = ssl.create_default_context(cafile=self._access.tls_ca)
+            opened = context.wrap_socket(opened, server_hostname=self.host)
+        # Only the last close of a socket resets it, so no child may keep one.
+        in_child(opened, socket.socket.close)
+        return opened

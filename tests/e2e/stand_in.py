@@ -1,0 +1,45 @@
+"""A server that the Python client takes for a node, and whose answers a test chooses."""
+
+import contextlib
+import socketserver
+import threading
+
+from rig.resp import frame
+
+INFO = b"$18\r\nvarve_cluster_id:1"
+
+
+class Relay(socketserver.StreamRequestHandler):
+    """Lets `server.script` answer each request that has a token. NODES gives `server.nodes`."""
+
+    def handle(self):
+        while header := self.rfile.readline():
+            words = [self.read_word() for _ in range(int(header[1:]))]
+            if b"TOKEN" in words or words[0] == b"INCR":
+                self.server.copies.append(words)
+                reply = self.server.script(words)
+            elif words[0] == b"NODES":
+                nodes = b"".join(frame(*node) for node in self.server.nodes)
+                reply = (b"*%d\r\n" % len(self.server.nodes) + nodes).removesuffix(b"\r\n")
+            else:
+                reply = {b"INFO": INFO, b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
+            if reply is None:
+                return
+            self.wfile.write(reply + b"\r\n")
+
+    def read_word(self):
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+
+
+@contextlib.contextmanager
+def stand_in():
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        server.daemon_threads = True
+        server.copies = []
+        server.nodes = []
+        server.address = f"127.0.0.1:{server.server_address[1]}"
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
