@@ -45,6 +45,8 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     assert report(before) == [*hull, "Leeds booked 1", "Leeds loaded 2"]
     cluster.leader().call("PUT", "shipment/7", "as in the README")
     assert report() == ["? unreadable 1", *hull, "Leeds loaded 3"]
+    cluster.leader().call("PUT", "shipment/7", '{"depot": null, "status": "booked"}')
+    assert report() == [*hull, "Leeds loaded 3", "None booked 1"]
 
 
 def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
@@ -52,7 +54,5 @@ def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
     if not python:
         missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         missing("set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py and pytest")
-    files = [HERE / "test_python_client.py", HERE / "test_python_failures.py"]
+    files = [HERE / f"test_python_{name}.py" for name in ("client", "failures", "forks", "nodes")]
     run(python, "-m", "pytest", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests", *files)
-    cluster.leader().call("PUT", "shipment/7", '{"depot": null, "status": "booked"}')
-    assert report() == [*hull, "Leeds loaded 3", "None booked 1"]

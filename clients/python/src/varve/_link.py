@@ -13,7 +13,6 @@ from . import errors
 from ._connection import Access, Connection
 from .values import Word, parse_info
 
-
 Limit = Callable[[], float]  # Gives the seconds that are left.
 
 
