@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/split_mix.h"
+#include "store/object_id.h"
 
 namespace varve {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 Counter written_bytes("reserve_written_bytes", "Bytes of filler written to hold room in the store");
 
 constexpr std::string_view kPrefix = "reserve/";
+
+std::string FillerName(uint64_t nonce) { return fmt::format("{}{:016x}", kPrefix, nonce); }
 
 // Random, or a store that compresses would give them no room.
 Task<Bytes> Draw(uint64_t seed, size_t size) {
@@ -29,6 +32,10 @@ Task<Bytes> Draw(uint64_t seed, size_t size) {
 
 Task<Status> Filler::List() {
   CO_ASSIGN_OR_RETURN(objects_, co_await store_.List(std::string(kPrefix), "", Lane::kLog));
+  // Other names are not this store's: another may be nested here.
+  std::erase_if(objects_, [](const ObjectInfo& object) {
+    return object.name != FillerName(HexField(object.name, kPrefix.size()).value_or(0));
+  });
   std::ranges::sort(objects_, {}, &ObjectInfo::size);
   bytes_ = 0;
   for (const ObjectInfo& object : objects_) bytes_ += object.size;
@@ -37,7 +44,7 @@ Task<Status> Filler::List() {
 
 Task<Status> Filler::Add(uint64_t bytes, Lane lane, Executor& background) {
   const uint64_t seed = Executor::Current().Random();
-  ObjectInfo object{fmt::format("{}{:016x}", kPrefix, seed), bytes};
+  ObjectInfo object{FillerName(seed), bytes};
   Bytes drawn = co_await RunOn(background, [seed, bytes] { return Draw(seed, bytes); });
   CO_RETURN_IF_ERROR(co_await store_.Create(object.name, std::move(drawn), lane));
   written_bytes.Add(bytes);

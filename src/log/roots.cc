@@ -11,20 +11,15 @@
 #include "store/object_id.h"
 
 namespace varve {
-namespace {
 
-constexpr std::string_view kPrefix = "roots/";
-
-}  // namespace
-
-std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kPrefix, number); }
+std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kRootPrefix, number); }
 
 Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after, Lane lane) {
   CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await store.List(std::string(kPrefix), RootName(after), lane));
+                      co_await store.List(std::string(kRootPrefix), RootName(after), lane));
   std::vector<int64_t> numbers;
   for (const ObjectInfo& object : objects) {
-    const auto number = static_cast<int64_t>(HexField(object.name, kPrefix.size()).value_or(0));
+    const auto number = static_cast<int64_t>(HexField(object.name, kRootPrefix.size()).value_or(0));
     if (RootName(number) == object.name) numbers.push_back(number);
   }
   co_return numbers;

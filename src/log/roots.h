@@ -23,6 +23,7 @@ struct Root {
   Slot floor;
 };
 
+inline constexpr std::string_view kRootPrefix = "roots/";
 std::string RootName(int64_t number);
 
 // Milestones are roots 1, 257, 513 and so on. Every node must agree on this, so it is no tuning.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/task.h"
+#include "store/store.h"
+
+namespace varve {
+
+// A store for as long as it is one cluster's, or one chain of backups' (O4). It reads the store's id
+// back for every create and delete. Once that is missing or another, they all fail for good with
+// kCorrupt. Callers must be on an executor.
+//
+// A create succeeds only if the id was read after the call began. A delete reads it first, which
+// shows that the caller listed the names in its own store. Those that hold a nonce are then no
+// other store's, however long the delete is held up.
+class OwnedStore : public Store {
+ public:
+  // `id_name` is kIdentityName or kBackupIdName. It must go on naming `id`.
+  OwnedStore(Store& store, std::string_view id_name, ClusterId id);
+
+  // Reads the id back now.
+  Task<Status> Check();
+  // Does so again and again, and says why once the store is no longer this one.
+  Task<Error> AwaitLoss();
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
+  Future<Status> Delete(std::vector<std::string> names) override;
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    return store_.Get(std::move(name), options);
+  }
+  bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
+    return store_.GetResident(name, offset, out);
+  }
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    return store_.List(std::move(prefix), std::move(after), lane);
+  }
+  bool outage() const override { return store_.outage(); }
+  std::optional<Timestamp> date() const override { return store_.date(); }
+  std::string_view caveat() const override { return store_.caveat(); }
+  void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }
+
+ private:
+  class Claim;
+
+  Store& store_;
+  std::shared_ptr<Claim> claim_;  // Requests that are under way share it.
+};
+
+}  // namespace varve
