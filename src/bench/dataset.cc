@@ -73,6 +73,25 @@ void AppendDocument(std::string& out, size_t size, SplitMix& random) {
   out.resize(size);
 }
 
+uint64_t Seal(uint64_t salt, std::string_view value) {
+  const std::string_view sealed = value.substr(kSealEnd);
+  return XXH3_64bits(sealed.data(), sealed.size()) ^ salt;
+}
+
+struct Label {
+  uint64_t salt;
+  WriteId write;
+};
+
+std::optional<Label> ReadLabel(std::string_view value) {
+  if (value.size() <= kWriteStart || !value.starts_with(kBeforeSeal)) return std::nullopt;
+  const auto seal = ToNumber<uint64_t>(value.substr(kBeforeSeal.size(), kSealDigits), 16);
+  const std::string_view rest = value.substr(kWriteStart);
+  const auto write = ToNumber<WriteId>(rest.substr(0, rest.find(',')));
+  if (!seal || !write) return std::nullopt;
+  return Label{*seal ^ Seal(0, value), *write};
+}
+
 }  // namespace
 
 std::string Dataset::Key(uint64_t number) const {
@@ -88,10 +107,8 @@ std::optional<uint64_t> Dataset::Number(std::string_view key) const {
   return number < size_ ? number : std::nullopt;
 }
 
-uint64_t Dataset::Seal(uint64_t key, std::string_view value) const {
-  const std::string_view sealed = value.substr(kSealEnd);
-  return XXH3_64bits(sealed.data(), sealed.size()) ^
-         SplitMix(seed_ ^ SplitMix((2 * key) + (documents() ? 1 : 0)).Next()).Next();
+uint64_t Dataset::Salt(uint64_t key) const {
+  return SplitMix(seed_ ^ SplitMix((2 * key) + (documents() ? 1 : 0)).Next()).Next();
 }
 
 size_t Dataset::ValueBytes(double fraction) const {
@@ -105,26 +122,32 @@ size_t Dataset::ValueBytes(double fraction) const {
 }
 
 std::string Dataset::Value(uint64_t key, WriteId write) const {
+  return SaltedValue(Salt(key), write);
+}
+
+std::string Dataset::SaltedValue(uint64_t salt, WriteId write) const {
   std::string value;
   Append(value, FMT_COMPILE("{}{:016x}{}{},"), kBeforeSeal, 0, kBeforeWrite, write);
-  SplitMix random(Seal(key, value));
+  SplitMix random(Seal(salt, value));
   const size_t size = ValueBytes(random.Fraction());
   if (documents()) {
     AppendDocument(value, size, random);
   } else {
     AppendShipment(value, size, random);
   }
-  fmt::format_to(&value[kBeforeSeal.size()], FMT_COMPILE("{:016x}"), Seal(key, value));
+  fmt::format_to(&value[kBeforeSeal.size()], FMT_COMPILE("{:016x}"), Seal(salt, value));
   return value;
 }
 
 std::optional<WriteId> Dataset::Identify(uint64_t key, std::string_view value) const {
-  if (value.size() <= kWriteStart || !value.starts_with(kBeforeSeal) ||
-      ToNumber<uint64_t>(value.substr(kBeforeSeal.size(), kSealDigits), 16) != Seal(key, value)) {
-    return std::nullopt;
-  }
-  const std::string_view rest = value.substr(kWriteStart);
-  return ToNumber<WriteId>(rest.substr(0, rest.find(',')));
+  const std::optional<Label> label = ReadLabel(value);
+  if (!label || label->salt != Salt(key)) return std::nullopt;
+  return label->write;
+}
+
+bool Dataset::IsGenerated(std::string_view value) const {
+  const std::optional<Label> label = ReadLabel(value);
+  return label && SaltedValue(label->salt, label->write) == value;
 }
 
 }  // namespace varve::bench

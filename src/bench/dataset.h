@@ -38,9 +38,13 @@ class Dataset {
   std::string Value(uint64_t key, WriteId write) const;
   // The write whose value for `key` this is, or nothing if any byte of it is wrong.
   std::optional<WriteId> Identify(uint64_t key, std::string_view value) const;
+  // Whether this is a value of some key, under some seed.
+  bool IsGenerated(std::string_view value) const;
 
  private:
-  uint64_t Seal(uint64_t key, std::string_view value) const;
+  // What the seed and the key add to a seal.
+  uint64_t Salt(uint64_t key) const;
+  std::string SaltedValue(uint64_t salt, WriteId write) const;
 
   Kind kind_;
   uint64_t size_;

@@ -147,11 +147,14 @@ Task<Status> Run::Prepare() {
   CO_ASSIGN_OR_RETURN(results_.checkpoint_interval,
                       co_await FetchSetting(client, "checkpoint-interval"));
   CO_ASSIGN_OR_RETURN(results_.lease, co_await FetchSetting(client, "lease"));
+  const bool loads = scenario().rerun == 0;
+  for (Ledger* ledger : {&rows_, &documents_}) {
+    if (loads) CO_RETURN_IF_ERROR(co_await CheckNothingIsReal(crew_, target_, *ledger));
+  }
   // Nodes that have only just been started hold no earlier run's writes.
   if (target_.own == nullptr) {
     CO_RETURN_IF_ERROR(co_await OutwaitEarlierRuns(client, scenario(), narrator_));
   }
-  const bool loads = scenario().rerun == 0;
   if (loads) CO_RETURN_IF_ERROR(co_await MarkWriting(client, scenario()));
   const Instant start = Now();
   for (Ledger* ledger : {&rows_, &documents_}) {

@@ -55,6 +55,20 @@ Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Swee
   }
 }
 
+Status CheckGenerated(const Dataset& dataset, const client::Page& page) {
+  for (const client::Row& row : page.rows) {
+    if (dataset.IsGenerated(row.value)) continue;
+    return MakeError(ErrorCode::kInvalid,
+                     "the cluster holds {}, which the benchmark did not write. It overwrites "
+                     "shipment/ and document/ keys, so give it another cluster",
+                     Quoted(row.key));
+  }
+  return kOk;
+}
+
+// With no use, a scan only makes sure that the benchmark wrote the rows.
+using Use = std::optional<ScanCheck::Use>;
+
 // Some whole batches of a ledger's positions.
 struct Part {
   size_t turn;
@@ -62,18 +76,20 @@ struct Part {
   uint64_t end;
 };
 
-Task<Status> ScanPart(const Target& target, Ledger& ledger, Part part, Timestamp ts,
-                      ScanCheck::Use use, Sweep& sweep) {
+Task<Status> ScanPart(const Target& target, Ledger& ledger, Part part, Timestamp ts, Use use,
+                      Sweep& sweep) {
   client::Client client = ClientOf(target, part.turn);
   const Share& share = ledger.share();
   for (uint64_t position = part.first; position < part.end; position = share.RunEnd(position)) {
     const uint64_t last = std::min(share.RunEnd(position), part.end) - 1;
-    ScanCheck check(ledger, ts, share.Key(position), share.Key(last) + 1, use);
+    ScanCheck check(ledger, ts, share.Key(position), share.Key(last) + 1,
+                    use.value_or(ScanCheck::Use::kJudge));
     for (client::Scan scan(client, ts, check.options(kDefaultPageRows)); !scan.done();) {
       CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
+      if (use != ScanCheck::Use::kJudge) CO_RETURN_IF_ERROR(CheckGenerated(ledger.dataset(), page));
       const uint64_t before = check.next();
-      check.Check(page);
-      sweep.progress->Add(check.next() - before);
+      if (use) check.Check(page);
+      sweep.progress->Add(use ? check.next() - before : page.rows.size());
       sweep.rows_found += page.rows.size();
     }
   }
@@ -81,8 +97,7 @@ Task<Status> ScanPart(const Target& target, Ledger& ledger, Part part, Timestamp
 }
 
 // Reads the ledger's share under a pin at LATEST, and gives how many of its keys were present.
-Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledger,
-                                 ScanCheck::Use use) {
+Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledger, Use use) {
   const uint64_t keys = ledger.own_keys();
   if (keys == 0) co_return 0;
   client::Client client = ClientOf(target, 0);
@@ -111,6 +126,23 @@ client::Client ClientOf(const Target& target, size_t turn) {
   for (const size_t node : target.Serving()) addresses.push_back(target.addresses[node]);
   std::ranges::rotate(addresses, addresses.begin() + static_cast<int>(turn % addresses.size()));
   return {addresses, target.credentials};
+}
+
+Task<Status> CheckNothingIsReal(Crew& crew, const Target& target, Ledger& ledger) {
+  if (ledger.own_keys() == 0) co_return kOk;
+  // Real keys of another form lie at either end, outside the range that is loaded.
+  client::Client client = ClientOf(target, 0);
+  client::Request request{"RANGE", "LATEST", "PREFIX", fmt::format("{}/", ledger.dataset().name()),
+                          "LIMIT", "1"};
+  for (const bool reverse : {false, true}) {
+    if (reverse) request.emplace_back("REV");
+    CO_ASSIGN_OR_RETURN(Bytes reply, co_await client.Call(request));
+    CO_ASSIGN_OR_RETURN(const client::Page page, client::ParsePage(std::move(reply)));
+    if (page.rows.empty() && !page.next) co_return kOk;
+    CO_RETURN_IF_ERROR(CheckGenerated(ledger.dataset(), page));
+  }
+  CO_RETURN_IF_ERROR(co_await ScanShare(crew, target, ledger, std::nullopt));
+  co_return kOk;
 }
 
 Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger) {
