@@ -74,10 +74,15 @@ void LogInBackground() {
   std::set_terminate(AbortOnTerminate);
 }
 
+void Print(std::FILE* file, std::string_view text) {
+  std::ignore = std::fwrite(text.data(), 1, text.size(), file);
+  std::ignore = std::fflush(file);
+}
+
 void PrintLine(std::FILE* file, std::string_view text) {
   if (writer == nullptr) {
     std::ignore = std::fflush(stdout);  // The two streams may be one file.
-    return fmt::print(file, "{}\n", text);
+    return Print(file, fmt::format("{}\n", text));
   }
   (file == stdout ? writer->output : writer->errors)->info(text);
 }

@@ -14,6 +14,10 @@ void StartLogging();
 // is full. Call it once, before other threads start.
 void LogInBackground();
 
+// Writes and flushes `text` on this thread. Unlike fmt::print, it throws nothing: a failure shows
+// in ferror.
+void Print(std::FILE* file, std::string_view text);
+
 // To stdout or stderr, with a newline. Any thread may call.
 void PrintLine(std::FILE* file, std::string_view text);
 

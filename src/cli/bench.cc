@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <map>
 #include <memory>
 
+#include "base/logging.h"
 #include "bench/harrowgate.h"
 #include "bench/merge.h"
 #include "bench/rig.h"
@@ -66,9 +68,9 @@ Task<Result<bench::Target>> FindCluster(const BenchOptions& options) {
   co_return target;
 }
 
-void Print(const bench::Json& summary, bool json) {
-  fmt::print("{}", json ? summary.dump(2, ' ', false, bench::Json::error_handler_t::replace) + "\n"
-                        : "\n" + bench::Describe(summary));
+void PrintReport(const bench::Json& summary, bool json) {
+  Print(stdout, json ? summary.dump(2, ' ', false, bench::Json::error_handler_t::replace) + "\n"
+                     : "\n" + bench::Describe(summary));
 }
 
 Result<bench::Results> ReadReport(const std::string& path) {
@@ -95,7 +97,7 @@ Status MergeReports(const BenchOptions& options) {
   bench::Json summary = Summarize(results);
   summary["scenario"]["driver"] = nullptr;
   summary["setting"] = {{"drivers", starts}};
-  Print(summary, options.json);
+  PrintReport(summary, options.json);
   return Judge(results);
 }
 
@@ -120,14 +122,19 @@ Task<Status> Bench(BenchOptions options) {
   // The other drivers' requests cost the nodes too.
   if (scenario.share.count > 1) summary["follower_us_per_request"] = nullptr;
   if (options.json && scenario.share.count > 1) summary["measurements"] = Pack(results);
-  Print(summary, options.json);
+  PrintReport(summary, options.json);
   co_return Judge(results);
 }
 
 template <typename T>
 CLI::Option* AddNumber(CLI::App& group, const std::string& flag, T& value, double least,
                        double most, const std::string& help) {
+  // No comparison with NaN is true, so it is outside no range.
+  const auto is_number = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? Quoted(text) + " is not a number" : "";
+  };
   return group.add_option(flag, value, help)
+      ->check(is_number)
       ->check(CLI::Range(static_cast<T>(least), static_cast<T>(most)).description(""))
       ->capture_default_str()
       ->type_name("N");

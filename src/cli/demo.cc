@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/logging.h"
 #include "base/quantities.h"
 #include "bench/harrowgate.h"
 #include "bench/rig.h"
@@ -105,10 +106,12 @@ Task<> ShowTooOld(const bench::Target& target, bench::Narrator narrator) {
 void Conclude(const bench::Results& results) {
   const uint64_t cut_off =
       results.total.Waits(results.struck_node.value_or(SIZE_MAX), bench::kAllKinds).failures();
-  fmt::print("\n{}Failed        {} requests on the node that was killed, and {} on the others\n",
-             bench::DescribeBriefly(Summarize(results)), FormatCount(cut_off),
-             FormatCount(results.total.failed() - cut_off));
-  if (Judge(results).ok()) fmt::print(kInvitation, program_invocation_name);
+  Print(stdout,
+        fmt::format(
+            "\n{}Failed        {} requests on the node that was killed, and {} on the others\n",
+            bench::DescribeBriefly(Summarize(results)), FormatCount(cut_off),
+            FormatCount(results.total.failed() - cut_off)));
+  if (Judge(results).ok()) Print(stdout, fmt::format(kInvitation, program_invocation_name));
 }
 
 Task<Status> Demo(DemoOptions options) {

@@ -1,10 +1,10 @@
 // `scan` and `export`: the same pinned read, for people and for files.
 #include "admin/transfer/export.h"
 
-#include <csignal>
 #include <memory>
 #include <optional>
 
+#include "base/logging.h"
 #include "cli/client_options.h"
 #include "cli/subcommands.h"
 #include "net/event_loop.h"
@@ -25,9 +25,7 @@ void AddRowOptions(CLI::App& command, Options& options) {
       ->type_name("WHEN")
       ->capture_default_str();
   const auto add_bound = [&](const char* flag, std::string& key, const char* help) {
-    return command.add_option(flag, key, help)
-        ->type_name("KEY")
-        ->check([](const std::string& text) { return text.empty() ? "a key is never empty" : ""; });
+    return command.add_option(flag, key, help)->type_name("KEY");
   };
   client::ScanOptions& scan = options.rows.scan;
   command.add_option("--prefix", scan.prefix, "Only keys that start with this")->type_name("KEY");
@@ -40,7 +38,6 @@ void AddRowOptions(CLI::App& command, Options& options) {
 
 // Progress would garble rows on the screen, so a scan shows it only when they go to a file.
 Task<Status> WriteRows(Options options, bool exporting) {
-  std::ignore = std::signal(SIGPIPE, SIG_IGN);
   CO_ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
   client::Client client(options.cluster.nodes, std::move(credentials));
   CO_ASSIGN_OR_RETURN(transfer::Output output, transfer::Output::Open(options.path));
@@ -52,9 +49,15 @@ Task<Status> WriteRows(Options options, bool exporting) {
       co_await transfer::Export(client, options.rows, output, progress ? &*progress : nullptr);
   if (progress) progress->Erase();
   CO_RETURN_IF_ERROR(report);
-  if (telling && !output.closed()) {
-    fmt::print(stderr, "{} {} row{} at timestamp {}.\n", exporting ? "Exported" : "Scanned",
-               client::FormatCount(report->rows), report->rows == 1 ? "" : "s", report->ts);
+  // A person may stop reading a scan, as `head` does. An export is of use only when it is whole.
+  if (exporting && output.closed()) {
+    co_return Error{ErrorCode::kUnavailable, "the output was closed before the last row"};
+  }
+  if (telling) {
+    PrintLine(
+        stderr,
+        fmt::format("{} {} row{} at timestamp {}.", exporting ? "Exported" : "Scanned",
+                    client::FormatCount(report->rows), report->rows == 1 ? "" : "s", report->ts));
   }
   co_return kOk;
 }

@@ -5,6 +5,7 @@
 
 #include "admin/transfer/csv_parser.h"
 #include "admin/transfer/json_lines.h"
+#include "base/logging.h"
 #include "cli/client_options.h"
 #include "cli/subcommands.h"
 #include "net/event_loop.h"
@@ -21,34 +22,45 @@ struct Options {
   bool quiet = false;
 };
 
-Status ImportRows(const Options& options, transfer::RowParser& parser) {
+Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowParser& parser) {
   ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
   ASSIGN_OR_RETURN(transfer::LineReader lines, transfer::LineReader::Open(options.path));
   transfer::Batcher batcher(lines, parser, options.prefix);
   std::optional<client::ProgressBar> progress;
   if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
 
-  const Result<transfer::ImportReport> report = RunTask(transfer::Import(
+  Result<transfer::ImportReport> report = RunTask(transfer::Import(
       options.cluster.nodes, std::move(credentials), batcher, progress ? &*progress : nullptr));
   if (progress) progress->Erase();
-  RETURN_IF_ERROR(report);
-  if (options.quiet) return kOk;
-  fmt::print("Imported {} row{}{}.\n", client::FormatCount(report->rows),
-             report->rows == 1 ? "" : "s",
-             report->rows == 0 ? "" : fmt::format(", readable from timestamp {}", report->ts));
-  return kOk;
+  return report;
 }
 
-Status ImportFile(const Options& options) {
+Result<transfer::ImportReport> ImportFile(const Options& options) {
   if (options.key_column.empty()) {
     transfer::JsonLinesParser parser;
     return ImportRows(options, parser);
   }
   transfer::CsvParser parser(options.key_column, options.totals);
-  RETURN_IF_ERROR(ImportRows(options, parser));
-  if (parser.header_line() > 1 && !options.quiet) {
-    fmt::print("The header was on line {}. What is above it was skipped.\n", parser.header_line());
+  Result<transfer::ImportReport> report = ImportRows(options, parser);
+  if (parser.header_line() > 1) {
+    PrintLine(stderr, fmt::format("The header was on line {}. What is above it was skipped.",
+                                  parser.header_line()));
   }
+  return report;
+}
+
+Status ImportAndReport(const Options& options) {
+  ASSIGN_OR_RETURN(const transfer::ImportReport report, ImportFile(options));
+  const auto count = [](uint64_t number, std::string_view noun) {
+    return fmt::format("{} {}{}", client::FormatCount(number), noun, number == 1 ? "" : "s");
+  };
+  std::string line = "Imported " + count(report.rows, "row");
+  if (report.keys < report.rows) {
+    line += fmt::format(" into {}{} (the last row of each key wins)",
+                        report.keys_exact ? "" : "at most ", count(report.keys, "key"));
+  }
+  if (report.rows > 0) line += fmt::format(", readable from timestamp {}", report.ts);
+  PrintLine(stdout, line + ".");
   return kOk;
 }
 
@@ -70,7 +82,7 @@ Action DefineImport(CLI::App& command) {
       ->check(CLI::IsMember({"skip", "keep"}));
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");
-  return [options] { return ImportFile(*options); };
+  return [options] { return ImportAndReport(*options); };
 }
 
 }  // namespace varve

@@ -1,4 +1,8 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -7,7 +11,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/logging.h"
-#include "cli/options.h"
+#include "cli/arguments.h"
+#include "cli/config_file.h"
 #include "cli/subcommands.h"
 #include "heap/heap.h"
 
@@ -45,6 +50,17 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},
 });
 
+// Output that cannot be written is an error to report, and must neither end the process nor land in
+// whatever file or socket would take a closed stream's number.
+void GuardStandardStreams() {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // Opened the wrong way round, so that using it still fails.
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int Main(int argc, char** argv) try {
   CLI::App app("Varve: a replicated key-value store that reads at any timestamp", "varve");
   app.set_version_flag("--version", "varve " VARVE_VERSION);
@@ -58,20 +74,24 @@ int Main(int argc, char** argv) try {
   }
 
   try {
-    app.parse(argc, argv);
+    ParseArguments(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadUsage;
   }
   if (app.get_subcommands().empty()) {
-    fmt::print(stderr, "{}", app.help());
+    Print(stderr, app.help());
     return kBadUsage;
   }
 
   PoolHeapPages();
   const CLI::App* command = app.get_subcommands().front();
   // Nodes must outlast whatever reads their output. The other commands wait for it, and lose none.
-  if (command->get_name() == "serve" || command->get_name() == "up") LogInBackground();
-  const Status status = actions.at(command)();
+  const bool serving = command->get_name() == "serve" || command->get_name() == "up";
+  if (serving) LogInBackground();
+  Status status = actions.at(command)();
+  if (status.ok() && !serving && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    status = Error{ErrorCode::kUnavailable, "the work is done, but standard output took no report"};
+  }
   if (status.ok()) return 0;
   const bool invalid = status.Is(ErrorCode::kInvalid);
   PrintLine(stderr,
@@ -88,6 +108,7 @@ int Main(int argc, char** argv) try {
 }  // namespace varve
 
 int main(int argc, char** argv) {
+  varve::GuardStandardStreams();
   varve::StartLogging();
   const int code = varve::Main(argc, argv);
   if (!varve::DrainLog()) std::_Exit(code);

@@ -49,33 +49,6 @@ std::string VariableFor(const std::string& option_name) {
   return name;
 }
 
-// CLI11 would want a section for the subcommand, and would let the file beat the environment.
-class SubcommandConfig : public CLI::ConfigTOML {
- public:
-  explicit SubcommandConfig(const CLI::App& program) : program_(program) {}
-
-  std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
-    std::vector<CLI::ConfigItem> items;
-    for (const CLI::App* command : program_.get_subcommands()) {
-      for (CLI::ConfigItem& item : CLI::ConfigTOML::from_config(input)) {
-        const CLI::Option* option = command->get_option_no_throw("--" + item.name);
-        if (option == nullptr || !item.parents.empty()) {
-          throw CLI::ConfigError(fmt::format("--config: `varve {}` has no option {}",
-                                             command->get_name(), Quoted(item.fullname())));
-        }
-        const char* variable = secure_getenv(option->get_envname().c_str());
-        if (variable != nullptr && *variable != '\0') continue;
-        item.parents = {command->get_name()};
-        items.push_back(std::move(item));
-      }
-    }
-    return items;
-  }
-
- private:
-  const CLI::App& program_;
-};
-
 }  // namespace
 
 CLI::Option* AddDuration(CLI::App& command, const std::string& flag, Duration& value,
@@ -132,11 +105,6 @@ CLI::Option* AddPasswordOption(CLI::App& command, std::string& password) {
 
 CLI::Option* FromEnvironment(CLI::Option* option) {
   return option->envname(VariableFor(option->get_single_name()));
-}
-
-void AddConfigOption(CLI::App& program) {
-  program.config_formatter(std::make_shared<SubcommandConfig>(program));
-  program.set_config("--config", "", "A TOML file of the subcommand's options")->type_name("FILE");
 }
 
 }  // namespace varve

@@ -31,7 +31,5 @@ CLI::Option* AddPasswordOption(CLI::App& command, std::string& password);
 
 // Lets an option such as --cache-dir come from VARVE_CACHE_DIR.
 CLI::Option* FromEnvironment(CLI::Option* option);
-// --config, for the program: a TOML file whose keys are the chosen subcommand's options.
-void AddConfigOption(CLI::App& program);
 
 }  // namespace varve

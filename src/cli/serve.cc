@@ -34,22 +34,28 @@ Task<> DrainAndEnd(NodeProcess& process, Promise<Status> end) {
   end.Set(kOk);
 }
 
+// A closed terminal or a rotation of logs is no reason to stop.
+Task<int> NextStop(StopSignals& signals) {
+  while (true) {
+    const int signal = co_await signals.Next();
+    if (signal != SIGHUP) co_return signal;
+    spdlog::info("ignoring SIGHUP: there is nothing to reload, and SIGTERM stops a node");
+  }
+}
+
 // SIGTERM drains first. SIGINT, or a second signal, stops at once.
 Task<> EndOnSignal(StopSignals& signals, NodeProcess& process, Promise<Status> end) {
   TaskScope draining;
-  if (co_await signals.Next() == SIGTERM) {
+  if (co_await NextStop(signals) == SIGTERM) {
     spdlog::info("draining");
     draining.Spawn(DrainAndEnd(process, end));
-    co_await signals.Next();
+    co_await NextStop(signals);
   }
   end.Set(kOk);
 }
 
 Task<Status> Serve(ServeOptions options) {
   spdlog::set_level(spdlog::level::from_str(options.log_level));
-  // A closed terminal or a full cache disk must not end the process.
-  std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   CO_RETURN_IF_ERROR(ValidateNodeName(options.name));
   if (options.cache.disk_bytes > 0 && options.cache.directory.empty()) {
     co_return Error{ErrorCode::kInvalid, "--cache-dir is required, unless --cache-disk is 0"};

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/logging.h"
 #include "base/quantities.h"
 #include "cli/client_options.h"
 #include "cli/subcommands.h"
@@ -53,8 +54,9 @@ void PrintTable(const ClusterReport& report) {
     for (size_t i = 0; i + 1 < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
   }
   for (const TableRow& row : rows) {
-    for (size_t i = 0; i + 1 < row.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
-    fmt::print("{}\n", row.back());
+    std::string line;
+    for (size_t i = 0; i + 1 < row.size(); ++i) line += fmt::format("{:{}}  ", row[i], widths[i]);
+    PrintLine(stdout, line + row.back());
   }
 }
 
@@ -69,7 +71,7 @@ Task<Status> ShowStatus(StatusOptions options) {
         fmt::format("only {} of {} nodes are live", report.nodes.size(), options.expected_nodes));
   }
   if (options.json) {
-    fmt::print("{}", ToJson(report));
+    Print(stdout, ToJson(report));
   } else {
     PrintTable(report);
   }

@@ -13,7 +13,8 @@ namespace varve {
 namespace {
 
 // Runs between fork and exec, where it must not allocate or lock.
-[[noreturn]] void BecomeProgram(char* const* command, const Descriptor& log, pid_t parent) {
+[[noreturn]] void BecomeProgram(char* const* command, char* const* variables, const Descriptor& log,
+                                pid_t parent) {
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
@@ -21,7 +22,7 @@ namespace {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(log.number(), STDOUT_FILENO);
   dup2(log.number(), STDERR_FILENO);
-  if (getppid() == parent) execv(command[0], command);
+  if (getppid() == parent) execve(command[0], command, variables);
   _exit(127);
 }
 
@@ -41,13 +42,21 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::Start(const std::filesystem:
   command.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) command.push_back(argument.data());
   command.push_back(nullptr);
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    if (!text.starts_with("VARVE_") || text.starts_with("VARVE_STORE_")) {
+      variables.push_back(*variable);
+    }
+  }
+  variables.push_back(nullptr);
 
   const Descriptor log(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
   if (!log.valid()) return failure(SystemMessage());
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return failure(SystemMessage());
-  if (child == 0) BecomeProgram(command.data(), log, parent);
+  if (child == 0) BecomeProgram(command.data(), variables.data(), log, parent);
   return std::make_unique<ChildProcess>(child);
 }
 

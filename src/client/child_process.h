@@ -16,7 +16,8 @@ namespace varve {
 // ends, however that happens. It has its own process group, so Ctrl-C reaches only the parent.
 class ChildProcess {
  public:
-  // Appends all of the program's output to `log_file`.
+  // Appends all of the program's output to `log_file`. Of the VARVE_ variables, it inherits only
+  // those about the store: the others are meant for a node or a cluster that it is not.
   static Result<std::unique_ptr<ChildProcess>> Start(const std::filesystem::path& program,
                                                      std::vector<std::string> arguments,
                                                      const std::filesystem::path& log_file);

@@ -1,9 +1,11 @@
 #include "client/progress_bar.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/quantities.h"
 
 namespace varve::client {
@@ -21,7 +23,7 @@ ProgressBar::~ProgressBar() {
 void ProgressBar::Erase() {
   const std::lock_guard lock(mutex_);
   erased_ = true;
-  if (terminal_ && drawn_ != start_) fmt::print(stderr, "\r\033[K");
+  if (terminal_ && drawn_ != start_) Print(stderr, "\r\033[K");
 }
 
 void ProgressBar::Add(uint64_t amount) {
@@ -30,7 +32,9 @@ void ProgressBar::Add(uint64_t amount) {
   const Clock::time_point now = Clock::now();
   if (now - drawn_ < (terminal_ ? 100ms : 5000ms)) return;
   drawn_ = now;
-  Draw(/*last=*/false);
+  // A paused terminal or a full pipe would hold up the work.
+  pollfd room{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&room, 1, 0) == 1) Draw(/*last=*/false);
 }
 
 std::string ProgressBar::Amount(uint64_t amount) const {
@@ -50,7 +54,7 @@ void ProgressBar::Draw(bool last) const {
   line += fmt::format(" {} in {:.1f} s, {}/s", Amount(done_), seconds,
                       Amount(static_cast<uint64_t>(rate)));
   if (terminal_) line = "\r" + line + "\033[K";
-  fmt::print(stderr, "{}{}", line, last || !terminal_ ? "\n" : "");
+  Print(stderr, line + (last || !terminal_ ? "\n" : ""));
 }
 
 std::string FormatCount(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }

@@ -4,13 +4,15 @@
 
 #include <csignal>
 
+#include <spdlog/spdlog.h>
+
 namespace varve {
 namespace {
 
 Task<> EndWithTask(Task<Status> task, Promise<Status> end) { end.Set(co_await task); }
 
 Task<> EndOnSignal(StopSignals& signals, Status status, Promise<Status> end) {
-  co_await signals.Next();
+  if (co_await signals.Next() == SIGHUP) spdlog::info("stopping on SIGHUP");
   end.Set(std::move(status));
 }
 
@@ -21,6 +23,10 @@ StopSignals::StopSignals() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  // A blocked signal arrives even if it is ignored, as `nohup` has it.
+  struct sigaction hang_up{};
+  sigaction(SIGHUP, nullptr, &hang_up);
+  if (hang_up.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   Attach(Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)), 0);
 }

@@ -8,8 +8,8 @@
 
 namespace varve {
 
-// Turns SIGINT and SIGTERM into events on the current loop. Create it before any other thread, so
-// that they all inherit the mask that it sets.
+// Turns SIGINT, SIGTERM and SIGHUP into events on the current loop. Create it before any other
+// thread, so that they all inherit the mask that it sets.
 class StopSignals final : private Pollable {
  public:
   StopSignals();

@@ -111,14 +111,14 @@ def test_no_control_byte_reaches_the_output(tool, prefix, shared_cluster):
         assert message.replace("\n", "").isprintable()
 
 
-@pytest.mark.parametrize("command", ["scan", "export"])
-def test_a_closed_pipe_ends_quietly_and_unpins(tool, prefix, shared_cluster, command):
+@pytest.mark.parametrize(("command", "code"), [("scan", 0), ("export", 1)])
+def test_a_closed_pipe_fails_only_an_export_and_unpins(tool, prefix, shared_cluster, command, code):
     tool("import", "--prefix", prefix, data=numbered_rows(30_000))
     with start(command, shared_cluster.follower(), "--prefix", prefix) as process:
         assert prefix.encode() in process.stdout.readline()
         process.stdout.close()
-        assert process.wait(PATIENCE) == 0
-        assert b"varve" not in process.stderr.read()
+        assert process.wait(PATIENCE) == code
+        assert (b"varve" in process.stderr.read()) == bool(code)
     assert shared_cluster.leader().call("PINS") == []
 
 
@@ -196,6 +196,9 @@ AS_SAVED = {
     "title": 'Shipments by id, 12" pallets\n"Week 1",,\n\n' + CLEAN,
     "padded, with a capital": SEMICOLONS.replace("id", "ID").replace(";", " ; "),
     "empty last columns": CLEAN.replace("note\n", "note,,\n").replace("lost,", "lost,,,"),
+    "a title that is the key column's name": "ID\nWeek 1\n" + SEMICOLONS,
+    "that title in a row of cells": "Id,,\n" + CLEAN,
+    "the header again in capitals": CLEAN.replace("\n9", "\nID,Status,Note\n9"),
     "two files joined": CLEAN.replace("lost", "found") + "\ufeff" + CLEAN,
 }
 
@@ -212,6 +215,26 @@ def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra)
     assert list(stored(tool, prefix)) == [*CLEAN_ROWS, *extra]
 
 
+@pytest.mark.parametrize("count", [2, 300])
+def test_a_file_of_one_column_is_a_list_of_keys(tool, prefix, count):
+    keys = [f"{number:03}" for number in range(count)]
+    tool("import", "--key=id", "--prefix", prefix, data='Keys\nid\n"a;b"\n' + "\n".join(keys))
+    assert stored(tool, prefix) == dict.fromkeys([*keys, "a;b"], "{}")
+
+
+@pytest.mark.parametrize("options", [[], ["--quiet"]])
+def test_the_last_line_has_the_timestamp_even_after_a_title(tool, prefix, options):
+    done = tool("import", "--key=id", "--prefix", prefix, *options, data="Title\n" + CLEAN)
+    assert re.fullmatch(rb"Imported 3 rows, readable from timestamp \d+\.\n", done.stdout)
+    assert b"The header was on line 2" in done.stderr
+
+
+def test_rows_with_one_key_are_counted_as_one_key(tool, prefix):
+    data = ROW + ROW + numbered_rows(5000) + ROW
+    said = tool("import", "--prefix", prefix, data=data).stdout
+    assert said.startswith(b"Imported 5,003 rows into 5,001 keys (")
+
+
 BAD_CSV = [
     ("Title\nref;status\n7;a\n", "line 2: no column is named 'id'.*'ref', 'status'"),
     ("", "line 1: there is no header"),
@@ -223,6 +246,11 @@ BAD_CSV = [
     (CLEAN + '10,"a"b,c\n', "line 6: a quote is out of place in column 2"),
     (CLEAN + "Total,,3\n", "line 6: the key 'Total' looks like a row of totals"),
     (CLEAN + "10,a\0,b\n", "line 6: byte 5 is a NUL"),
+    (CLEAN + "id,note,status\n", "line 6: this looks like another header than the one on line 1"),
+    (CLEAN + "Status,ID,note\n", "line 6: this looks like another header"),
+    (CLEAN + "id,state,remark\n", "line 6: this looks like another header"),
+    ("Id\nref;status\n7;a\n", "line 2: this row has several columns, but only line 1 names 'id'"),
+    (ROW, "line 1: this looks like JSON Lines, and --key is for CSV"),
     (",id\n0,7\n", "line 2: column 1 holds '0', but has no name"),
     (CLEAN.encode("cp1252"), "line 3: this is not UTF-8 text: byte 13 is 0xeb"),
     (CLEAN.encode("utf-16"), "line 1: this is not UTF-8 text"),

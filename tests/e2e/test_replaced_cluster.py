@@ -45,3 +45,17 @@ def test_import_fails_and_is_not_split(start_cluster, new_store):
         replace_cluster(node, new_store())
         expect_failure(load, lines)
     assert node.call("DIGEST", "LATEST")[1] == 0
+
+
+def test_an_import_fails_while_its_pipe_is_quiet(start_cluster, new_store):
+    node = start_cluster(nodes=1).nodes[0]
+    with run("import", "--node", node.address) as load:
+        # The row is not held back for the half of a line that follows it.
+        load.stdin.write('{"key":"a","value":"1"}\n{"key":"b",')
+        load.stdin.flush()
+        wait_until(lambda: node.call("GET", "a"))
+        replace_cluster(node, new_store())
+        load.stdin.write('"value":"2"}\n')
+        load.stdin.flush()
+        assert load.wait(PATIENCE) != 0
+        assert "another cluster" in load.stderr.read()

@@ -17,6 +17,18 @@ using Places = absl::flat_hash_map<std::string_view, size_t>;
 
 size_t Size(const FileRow& row) { return row.key.size() + row.value.size(); }
 
+Status Check(const FileRow& row) {
+  if (row.key.empty() || row.key.size() > kMaxKeyBytes) {
+    return BadLine(row.line, "a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes,
+                   row.key.size());
+  }
+  if (row.value.size() > kMaxValueBytes) {
+    return BadLine(row.line, "a value may have {} bytes, and this one has {}", kMaxValueBytes,
+                   row.value.size());
+  }
+  return kOk;
+}
+
 void Add(FileRow row, Batch& batch, Places& places) {
   if (batch.rows++ == 0) batch.first_line = row.line;
   batch.bytes += Size(row);
@@ -40,37 +52,37 @@ Batch Batcher::Next() {
   Places places;
   places.reserve(kBatchRows);
   while (batch.rows < kBatchRows && !batch.end) {
-    if (held_) {
-      if (batch.rows > 0 && batch.bytes + Size(*held_) > kBatchBytes) break;
-      Add(*std::exchange(held_, std::nullopt), batch, places);
+    if (!held_.empty()) {
+      FileRow& row = held_.front();
+      if (batch.rows > 0 && batch.bytes + prefix_.size() + Size(row) > kBatchBytes) break;
+      row.key.insert(0, prefix_);
+      if (const Status fits = Check(row); fits.ok()) {
+        Add(std::move(row), batch, places);
+      } else {
+        batch.end = fits;
+      }
+      held_.pop_front();
+    } else if (end_) {
+      batch.end = end_;
     } else if (batch.rows > 0 && (batch.bytes >= kBatchBytes || lines_.Stalled())) {
       break;
-    } else if (const Result<bool> more = ReadLine(); !more.ok()) {
-      batch.end = more.error();
-    } else if (!*more) {
-      batch.end = parser_.Finish();
+    } else {
+      ReadLine();
     }
   }
   batch.file_bytes = lines_.offset() - start;
   return batch;
 }
 
-Result<bool> Batcher::ReadLine() {
-  ASSIGN_OR_RETURN(const std::optional<std::string_view> text, lines_.Next());
-  if (!text) return false;
-  ASSIGN_OR_RETURN(std::optional<FileRow> row, parser_.Parse(*text, lines_.line()));
-  if (!row) return true;
-  row->key.insert(0, prefix_);
-  if (row->key.empty() || row->key.size() > kMaxKeyBytes) {
-    return BadLine(row->line, "a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes,
-                   row->key.size());
+void Batcher::ReadLine() {
+  const Result<std::optional<std::string_view>> text = lines_.Next();
+  if (!text.ok()) {
+    end_ = text.error();
+  } else if (const std::optional<std::string_view>& line = *text; !line) {
+    end_ = parser_.Finish(held_);
+  } else if (Status parsed = parser_.Parse(*line, lines_.line(), held_); !parsed.ok()) {
+    end_ = std::move(parsed);
   }
-  if (row->value.size() > kMaxValueBytes) {
-    return BadLine(row->line, "a value may have {} bytes, and this one has {}", kMaxValueBytes,
-                   row->value.size());
-  }
-  held_ = std::move(row);
-  return true;
 }
 
 }  // namespace varve::transfer

@@ -31,15 +31,18 @@ class Batcher {
       : lines_(lines), parser_(parser), prefix_(std::move(prefix)) {}
 
   Batch Next();
+  // Makes a Next that waits for input fail. Any thread may call it.
+  void Interrupt() { lines_.Interrupt(); }
 
  private:
-  // Reads one line, and holds the row that it completes. Gives false at the end of the file.
-  Result<bool> ReadLine();
+  // Reads one line, and holds the rows that it completes.
+  void ReadLine();
 
   LineReader& lines_;
   RowParser& parser_;
   const std::string prefix_;
-  std::optional<FileRow> held_;
+  FileRows held_;
+  std::optional<Status> end_;  // What follows the rows that are held.
 };
 
 }  // namespace varve::transfer

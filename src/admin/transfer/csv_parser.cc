@@ -23,6 +23,10 @@ std::span<const std::string> WithoutEmptyEnd(std::span<const std::string> cells)
   return cells;
 }
 
+bool SameName(const std::string& one, const std::string& other) {
+  return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(one), absl::StripAsciiWhitespace(other));
+}
+
 bool LabelsTotal(absl::string_view key) {
   static constexpr std::array kLabels{"total", "totals", "subtotal", "grand total", "sum"};
   absl::ConsumeSuffix(&key, ":");
@@ -37,37 +41,64 @@ CsvParser::CsvParser(std::string key_column, Totals totals)
   for (const char delimiter : kDelimiters) splitters_.emplace_back(delimiter);
 }
 
-Result<std::optional<FileRow>> CsvParser::Parse(std::string_view text, uint64_t line) {
-  if (splitter_ == nullptr) {
-    RETURN_IF_ERROR(SeekHeader(text, line));
-    return std::nullopt;
-  }
+Status CsvParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
+  if (splitter_ != nullptr) return ParseRow(text, line, rows);
+  RETURN_IF_ERROR(SeekHeader(text, line));
+  if (splitter_ == nullptr && line >= kLastHeaderLine) return SettleOnOneColumn(rows);
+  return kOk;
+}
+
+Status CsvParser::Finish(FileRows& rows) {
+  if (splitter_ == nullptr) RETURN_IF_ERROR(SettleOnOneColumn(rows));
+  return splitter_->Finish();
+}
+
+Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows) {
   ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
-  if (!whole) return std::nullopt;
+  if (!whole) return kOk;
   const Cells filled = WithoutEmptyEnd(splitter_->cells());
-  if (filled.empty() || std::ranges::equal(filled, header_)) return std::nullopt;
+  if (filled.empty() || std::ranges::equal(filled, header_, SameName)) return kOk;
+  if (LooksLikeHeader(filled)) {
+    return BadLine(splitter_->first_line(),
+                   "this looks like another header than the one on line {}. Import each part by "
+                   "itself or, if it is a row, rename the column {}",
+                   header_line_, Quoted(key_column_));
+  }
   if (totals_ != Totals::kKeep && key_index_ < filled.size() && LabelsTotal(filled[key_index_])) {
-    if (totals_ == Totals::kSkip) return std::nullopt;
+    if (totals_ == Totals::kSkip) return kOk;
     return BadLine(splitter_->first_line(),
                    "the key {} looks like a row of totals. Give --totals skip, or --totals keep",
                    Quoted(filled[key_index_]));
   }
   ASSIGN_OR_RETURN(FileRow row, MakeRow(splitter_->cells(), splitter_->first_line()));
-  return row;
+  rows.push_back(std::move(row));
+  return kOk;
 }
 
-Status CsvParser::Finish() { return splitter_ == nullptr ? NoHeader() : splitter_->Finish(); }
+bool CsvParser::NamesKey(const std::string& cell) const { return SameName(cell, key_column_); }
 
-bool CsvParser::NamesKey(const std::string& cell) const {
-  return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(cell), key_column_);
+// Whether it has the key column's name in that column, or else beside another column's name.
+bool CsvParser::LooksLikeHeader(Cells cells) const {
+  return std::ranges::any_of(cells, [&](const std::string& cell) { return NamesKey(cell); }) &&
+         std::ranges::any_of(cells, [&](const std::string& cell) {
+           if (NamesKey(cell)) return key_index_ < cells.size() && &cell == &cells[key_index_];
+           return !cell.empty() && std::ranges::any_of(header_, [&](const std::string& name) {
+             return SameName(cell, name);
+           });
+         });
 }
 
 Status CsvParser::SeekHeader(std::string_view text, uint64_t line) {
+  if (json_line_ == 0 && text.starts_with("{\"")) json_line_ = line;
+  if (lone_name_) lone_name_->later_lines.emplace_back(text);
   CsvSplitter* best = nullptr;
   for (CsvSplitter& splitter : splitters_) {
     const Result<bool> whole = splitter.Feed(text, line);
     if (!whole.ok() || !*whole) continue;  // A title need not be CSV.
     const Cells cells = WithoutEmptyEnd(splitter.cells());
+    if (lone_name_ && lone_name_->wider_line == 0 && cells.size() > 1) {
+      lone_name_->wider_line = splitter.first_line();
+    }
     if (std::ranges::any_of(cells, [&](const std::string& cell) { return NamesKey(cell); })) {
       if (best == nullptr || splitter.cells().size() > best->cells().size()) best = &splitter;
     } else if (cells.size() > likely_header_.size()) {
@@ -75,14 +106,29 @@ Status CsvParser::SeekHeader(std::string_view text, uint64_t line) {
       likely_line_ = splitter.first_line();
     }
   }
-  if (best != nullptr) return TakeHeader(*best);
-  if (line >= kLastHeaderLine) return NoHeader();
+  if (best == nullptr) return kOk;
+  const Cells names = WithoutEmptyEnd(best->cells());
+  if (names.size() > 1) return TakeHeader(names, best->first_line(), best->delimiter());
+  if (!lone_name_) lone_name_ = {names.front(), best->delimiter(), line};
   return kOk;
 }
 
-Status CsvParser::TakeHeader(CsvSplitter& splitter) {
-  const uint64_t line = splitter.first_line();
-  const Cells names = WithoutEmptyEnd(splitter.cells());
+Status CsvParser::SettleOnOneColumn(FileRows& rows) {
+  if (!lone_name_) return NoHeader();
+  const LoneName lone = *std::move(lone_name_);
+  if (lone.wider_line != 0) {
+    return BadLine(lone.wider_line,
+                   "this row has several columns, but only line {} names {}, and it has one. If "
+                   "this is one key, put it in quotes",
+                   lone.line, Quoted(key_column_));
+  }
+  RETURN_IF_ERROR(TakeHeader({&lone.name, 1}, lone.line, lone.delimiter));
+  uint64_t line = lone.line;
+  for (const std::string& text : lone.later_lines) RETURN_IF_ERROR(ParseRow(text, ++line, rows));
+  return kOk;
+}
+
+Status CsvParser::TakeHeader(Cells names, uint64_t line, char delimiter) {
   header_.assign(names.begin(), names.end());
   auto key = std::ranges::find(header_, key_column_);
   if (key == header_.end()) {
@@ -99,12 +145,15 @@ Status CsvParser::TakeHeader(CsvSplitter& splitter) {
     AppendJsonString(label, name);
     label += ':';
   }
-  splitter_ = &splitter;
+  splitter_ = &splitters_.emplace_back(delimiter);
   header_line_ = line;
   return kOk;
 }
 
 Error CsvParser::NoHeader() const {
+  if (json_line_ != 0) {
+    return BadLine(json_line_, "this looks like JSON Lines, and --key is for CSV. Leave it out");
+  }
   if (likely_header_.empty()) {
     return BadLine(1, "there is no header, and so no column named {}", Quoted(key_column_));
   }

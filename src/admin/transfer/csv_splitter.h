@@ -28,6 +28,7 @@ class CsvSplitter {
   // The last record. A blank line has no cells.
   std::span<const std::string> cells() const { return {cells_.data(), count_}; }
   uint64_t first_line() const { return first_line_; }
+  char delimiter() const { return static_cast<char>(parser_.delim_char); }
 
  private:
   static void OnCell(void* text, size_t size, void* self);

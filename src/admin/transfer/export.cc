@@ -22,21 +22,55 @@ void AppendTextLine(std::string& out, const client::Row& row, bool keys_only) {
   out += '\n';
 }
 
-// Gives whether anyone still reads the output.
-Task<Result<bool>> WriteRows(client::Page page, const ExportOptions& options, Output& output) {
-  std::string text;
-  for (const client::Row& row : page.rows) {
-    (options.json ? AppendJsonLine : AppendTextLine)(text, row, options.scan.keys_only);
-    if (text.size() < kWriteBytes) continue;
-    CO_RETURN_IF_ERROR(output.Write(text));
-    text.clear();
+// Writes rows as lines. JSON Lines stop short of the last row's end until Finish, so that no reader
+// can take the output of an export that failed, or was killed, for a whole one. Its calls block.
+class RowWriter {
+ public:
+  RowWriter(const ExportOptions& options, Output& output)
+      : json_(options.json),
+        keys_only_(options.scan.keys_only),
+        held_bytes_(json_ && !output.terminal() ? kRowEnd.size() : 0),
+        output_(output) {}
+
+  // Gives whether anyone still reads the output.
+  Task<Result<bool>> Write(client::Page page) {
+    for (const client::Row& row : page.rows) {
+      (json_ ? AppendJsonLine : AppendTextLine)(text_, row, keys_only_);
+      if (text_.size() >= kWriteBytes) CO_RETURN_IF_ERROR(Flush());
+    }
+    CO_RETURN_IF_ERROR(Flush());
+    co_return !output_.closed();
   }
-  CO_RETURN_IF_ERROR(output.Write(text));
-  co_return !output.closed();
-}
+
+  Status Finish() {
+    RETURN_IF_ERROR(output_.Write(text_));
+    return output_.Finish();
+  }
+
+  // No output at all would look like an export of no rows.
+  void Abandon() {
+    if (held_bytes_ > 0 && text_.empty() && output_.in_place()) std::ignore = output_.Write("{");
+  }
+
+ private:
+  static constexpr std::string_view kRowEnd = "}\n";
+
+  Status Flush() {
+    const size_t size = text_.size() - std::min(held_bytes_, text_.size());
+    const Status written = output_.Write(std::string_view(text_).substr(0, size));
+    text_.erase(0, size);
+    return written;
+  }
+
+  const bool json_;
+  const bool keys_only_;
+  const size_t held_bytes_;
+  Output& output_;
+  std::string text_;
+};
 
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,
-                                        Output& output, client::ProgressBar* progress) {
+                                        RowWriter& rows, client::ProgressBar* progress) {
   options.scan.page_rows = std::min<uint64_t>(options.scan.page_rows, options.limit);
   client::Scan scan(client, ts, options.scan);
   EventLoop writer;  // Writes block, and must not hold up the pin's renewal or the next page.
@@ -50,11 +84,23 @@ Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, Ex
     if (!wanted) co_return report;
     report.rows += page.rows.size();
     if (progress != nullptr) progress->Add(page.rows.size());
-    writing = RunOn(writer, [&, page = std::move(page)]() mutable {
-      return WriteRows(std::move(page), options, output);
-    });
+    writing = RunOn(writer,
+                    [&, page = std::move(page)]() mutable { return rows.Write(std::move(page)); });
   }
   CO_RETURN_IF_ERROR(co_await writing);
+  co_return report;
+}
+
+Task<Result<ExportReport>> PinAndExport(client::Client& client, ExportOptions options,
+                                        RowWriter& rows, client::ProgressBar* progress) {
+  CO_RETURN_IF_ERROR(co_await client.Discover());
+  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
+  client::Pin pin(client);
+  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
+  Result<ExportReport> report =
+      co_await ExportPinned(client, ts, std::move(options), rows, progress);
+  // If this fails, the pin soon expires.
+  std::ignore = co_await Within(Now() + client::kReplyTimeout, pin.Release());
   co_return report;
 }
 
@@ -62,15 +108,13 @@ Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, Ex
 
 Task<Result<ExportReport>> Export(client::Client& client, ExportOptions options, Output& output,
                                   client::ProgressBar* progress) {
-  CO_RETURN_IF_ERROR(co_await client.Discover());
-  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
-  client::Pin pin(client);
-  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
-  Result<ExportReport> report =
-      co_await ExportPinned(client, ts, std::move(options), output, progress);
-  // If this fails, the pin soon expires.
-  std::ignore = co_await Within(Now() + client::kReplyTimeout, pin.Release());
-  if (report.ok()) CO_RETURN_IF_ERROR(output.Finish());
+  RowWriter rows(options, output);
+  Result<ExportReport> report = co_await PinAndExport(client, std::move(options), rows, progress);
+  if (report.ok()) {
+    CO_RETURN_IF_ERROR(rows.Finish());
+  } else {
+    rows.Abandon();
+  }
   co_return report;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "base/async.h"
@@ -15,6 +16,8 @@ using client::FormatCount;
 
 constexpr size_t kCommitsInFlight = 16;
 constexpr size_t kBytesInFlight = 16 * kMiB;
+// To find every repeat of a key, memory would have to grow with the file.
+constexpr size_t kRememberedKeys = 1'000'000;
 
 // The commits that are under way, in the file's order. No two share a key, so it does not matter in
 // which order they arrive, nor how often each is sent again.
@@ -37,9 +40,16 @@ class Window {
     keys_.insert(batch.key_hashes.begin(), batch.key_hashes.end());
     bytes_ += batch.bytes;
     client::Client& client = clients_[sent_++ % clients_.size()];
-    auto verdict = Start(commits_, client.Commit(std::move(batch.ops)));
+    auto verdict = Start(commits_, Commit(client, std::move(batch.ops)));
     flights_.push_back({std::move(batch), std::move(verdict)});
     co_return kOk;
+  }
+
+  // What `next` is set to, or nothing if a commit fails first, however long the input is quiet.
+  Future<std::optional<Batch>> UnlessFailed(Promise<std::optional<Batch>> next) {
+    awaited_ = std::move(next);
+    if (failed_) awaited_.Set(std::nullopt);
+    return awaited_.future();
   }
 
   Task<Result<ImportReport>> Drain() {
@@ -52,6 +62,24 @@ class Window {
     Batch batch;
     Future<Result<Timestamp>> verdict;
   };
+
+  Task<Result<Timestamp>> Commit(client::Client& client, client::Request ops) {
+    Result<Timestamp> ts = co_await client.Commit(std::move(ops));
+    failed_ |= !ts.ok();
+    if (failed_) awaited_.Set(std::nullopt);
+    co_return ts;
+  }
+
+  void CountKeys(const Batch& batch) {
+    for (const size_t key : batch.key_hashes) {
+      if (remembered_.size() < kRememberedKeys) {
+        report_.keys += remembered_.insert(key).second ? 1 : 0;
+      } else if (!remembered_.contains(key)) {
+        ++report_.keys;
+        report_.keys_exact = false;
+      }
+    }
+  }
 
   bool HasRoomFor(const Batch& batch) const {
     return flights_.size() < kCommitsInFlight && bytes_ + batch.bytes <= kBytesInFlight &&
@@ -67,7 +95,9 @@ class Window {
                           "It is safe to import the file again.",
                           ts.error().message, FormatCount(report_.rows), batch.first_line);
     }
-    report_ = {report_.rows + batch.rows, std::max(report_.ts, *ts)};
+    report_.rows += batch.rows;
+    report_.ts = std::max(report_.ts, *ts);
+    CountKeys(batch);
     for (const size_t key : batch.key_hashes) keys_.erase(key);
     bytes_ -= batch.bytes;
     if (progress_ != nullptr) progress_->Add(batch.file_bytes);
@@ -81,6 +111,9 @@ class Window {
   absl::flat_hash_set<size_t> keys_;
   size_t bytes_ = 0;
   size_t sent_ = 0;
+  bool failed_ = false;
+  Promise<std::optional<Batch>> awaited_;
+  absl::flat_hash_set<size_t> remembered_;
   ImportReport report_;
   TaskScope commits_;
 };
@@ -94,8 +127,6 @@ Task<Result<std::vector<std::string>>> AllNodes(client::Client& client,
   co_return nodes;
 }
 
-Task<Batch> Read(Batcher& batcher) { co_return batcher.Next(); }
-
 }  // namespace
 
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
@@ -106,14 +137,20 @@ Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Creden
   Window window(std::move(nodes), client.credentials(), progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
   reader.Start("reader");
-  const auto read_ahead = [&] { return RunOn(reader, [&] { return Read(batcher); }); };
+  const absl::Cleanup release_reader = [&] { batcher.Interrupt(); };
+  const auto read_ahead = [&] {
+    const Promise<std::optional<Batch>> next;
+    reader.Post([&batcher, next] { next.Set(batcher.Next()); });
+    return window.UnlessFailed(next);
+  };
 
   std::optional<Status> end;
-  for (Future<Batch> next = read_ahead(); !end;) {
-    Batch batch = co_await next;
-    end = batch.end;
+  for (auto next = read_ahead(); !end;) {
+    std::optional<Batch> batch = co_await next;
+    if (!batch) co_return co_await window.Drain();  // Which gives the failure.
+    end = batch->end;
     if (!end) next = read_ahead();
-    if (batch.rows > 0) CO_RETURN_IF_ERROR(co_await window.Send(std::move(batch)));
+    if (batch->rows > 0) CO_RETURN_IF_ERROR(co_await window.Send(*std::move(batch)));
   }
   CO_ASSIGN_OR_RETURN(const ImportReport report, co_await window.Drain());
   if (end->ok()) co_return report;

@@ -12,6 +12,9 @@ namespace varve::transfer {
 struct ImportReport {
   uint64_t rows = 0;
   Timestamp ts;  // A read at this timestamp sees them all.
+  // How many keys the rows have, or at most this many unless `keys_exact`.
+  uint64_t keys = 0;
+  bool keys_exact = true;
 };
 
 // Commits the batches side by side, through every node of the cluster that `nodes` belong to. Rows

@@ -90,9 +90,9 @@ void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only) {
   out.append(",\"version\":").append(fmt::format_int(row.version.value).c_str()).append("}\n");
 }
 
-Result<std::optional<FileRow>> JsonLinesParser::Parse(std::string_view text, uint64_t line) {
+Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
   const size_t first = text.find_first_not_of(" \t");
-  if (first == std::string_view::npos) return std::nullopt;
+  if (first == std::string_view::npos) return kOk;
   if (text[first] == '[') {
     return BadLine(line, "this is a JSON array. Put one object on each line, as jq -c '.[]' does");
   }
@@ -104,10 +104,15 @@ Result<std::optional<FileRow>> JsonLinesParser::Parse(std::string_view text, uin
   RowHandler handler;
   rapidjson::StringStream stream(text.data());  // NOLINT(*-stringview-data-usage)
   const rapidjson::ParseResult result = rapidjson::Reader().Parse(stream, handler);
-  if (!result.IsError()) return FileRow{*std::move(handler.key), *std::move(handler.value), line};
+  if (!result.IsError()) {
+    rows.push_back({*std::move(handler.key), *std::move(handler.value), line});
+    return kOk;
+  }
   if (!handler.refusal.empty()) return BadLine(line, "{}", handler.refusal);
   if (result.Offset() >= text.size()) {
-    return BadLine(line, "it ends inside an object. Each row must be whole, on one line");
+    return BadLine(line,
+                   "it ends inside an object. Each row must be whole, on one line. If an export "
+                   "wrote this, it did not finish");
   }
   return BadLine(line, "bad JSON at byte {}: {}", result.Offset() + 1,
                  rapidjson::GetParseError_En(result.Code()));

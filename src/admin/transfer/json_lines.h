@@ -14,8 +14,8 @@ void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only);
 // Skips blank lines, and ignores versions. Any other field is an error, so none is lost unseen.
 class JsonLinesParser final : public RowParser {
  public:
-  Result<std::optional<FileRow>> Parse(std::string_view text, uint64_t line) override;
-  Status Finish() override { return kOk; }
+  Status Parse(std::string_view text, uint64_t line, FileRows& rows) override;
+  Status Finish(FileRows& /*rows*/) override { return kOk; }
 };
 
 }  // namespace varve::transfer

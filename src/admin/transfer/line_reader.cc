@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "admin/transfer/text.h"
@@ -74,6 +75,10 @@ Result<size_t> LineReader::MeasureLine() {
 }
 
 Status LineReader::Fill() {
+  std::array<pollfd, 2> awaited{
+      {{.fd = file_.number(), .events = POLLIN}, {.fd = interrupt_.number(), .events = POLLIN}}};
+  poll(awaited.data(), awaited.size(), -1);
+  if (awaited[1].revents != 0) return BadLine(line_ + 1, "the import has stopped");
   buffer_.erase(0, start_);
   dropped_bytes_ += std::exchange(start_, 0);
   const size_t kept = buffer_.size();
@@ -87,7 +92,8 @@ Status LineReader::Fill() {
 
 bool LineReader::Stalled() const {
   pollfd query{.fd = file_.number(), .events = POLLIN};
-  return start_ == buffer_.size() && poll(&query, 1, kStallMilliseconds) == 0;
+  return file_bytes_ == 0 && std::strpbrk(&buffer_[start_], "\r\n") == nullptr &&
+         poll(&query, 1, kStallMilliseconds) == 0;
 }
 
 }  // namespace varve::transfer

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/eventfd.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -24,8 +26,10 @@ class LineReader {
   // Nothing at the end of the file. A NUL follows the line, which lasts until the next call.
   Result<std::optional<std::string_view>> Next();
 
-  // Whether the input is a pipe or a terminal that has had nothing more to give for a moment.
+  // Whether the input is a pipe or a terminal that has had no further line to give for a moment.
   bool Stalled() const;
+  // Makes every wait for input fail, now and later. Any thread may call it.
+  void Interrupt() { eventfd_write(interrupt_.number(), 1); }
 
   // The number of the last line given, from 1.
   uint64_t line() const { return line_; }
@@ -41,6 +45,7 @@ class LineReader {
   Status Fill();
 
   Descriptor file_;
+  Descriptor interrupt_{eventfd(0, EFD_CLOEXEC)};
   uint64_t file_bytes_;
   std::string buffer_;
   size_t start_ = 0;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <deque>
 #include <string>
 #include <string_view>
 
@@ -15,15 +15,17 @@ struct FileRow {
   uint64_t line = 0;  // Where it starts.
 };
 
+using FileRows = std::deque<FileRow>;
+
 // Turns a file's lines into rows. An error names its line, and is the last thing that it gives.
 class RowParser {
  public:
   virtual ~RowParser() = default;
 
-  // The row that this line completes, if any. A NUL must follow `text`.
-  virtual Result<std::optional<FileRow>> Parse(std::string_view text, uint64_t line) = 0;
-  // Fails if the file may not end here.
-  virtual Status Finish() = 0;
+  // Appends the rows that this line completes. A NUL must follow `text`.
+  virtual Status Parse(std::string_view text, uint64_t line, FileRows& rows) = 0;
+  // Appends any that it has held back. Fails if the file may not end here.
+  virtual Status Finish(FileRows& rows) = 0;
 };
 
 }  // namespace varve::transfer

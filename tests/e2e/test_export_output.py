@@ -1,0 +1,118 @@
+"""`varve export` never spoils an earlier file, and never lets part of the rows pass for all."""
+
+import os
+import pty
+import socket
+import stat
+import subprocess
+import termios
+import time
+
+import pytest
+from harness import PATIENCE, varve
+from rig.nodes import BINARY
+from rig.processes import pause
+
+ROWS = 30_000
+EARLIER = '{"key":"earlier","value":"1"}\n'
+
+
+@pytest.fixture(scope="module")
+def source(shared_cluster):
+    """The option that names a node, in a cluster with more rows than a pipe holds."""
+    option = f"--node={shared_cluster.leader().address}"
+    rows = "".join(f'{{"key":"row/{n:07}","value":"{"v" * 100}"}}\n' for n in range(ROWS))
+    varve("import", option, input=rows)
+    return option
+
+
+@pytest.fixture
+def file(tmp_path):
+    path = tmp_path / "rows.jsonl"
+    path.write_text(EARLIER)
+    return path
+
+
+def lines_in(path):
+    return path.read_text().count("\n")
+
+
+def test_a_second_export_to_one_file_is_refused(source, file):
+    partial = file.with_name("rows.jsonl.partial")
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        silent.settimeout(PATIENCE)
+        command = [BINARY, "export", f"--node=127.0.0.1:{silent.getsockname()[1]}", file]
+        with subprocess.Popen(command) as first, silent.accept()[0]:
+            pause(first)
+            second = varve("export", source, file, check=False)
+            first.kill()
+    assert (second.returncode, file.read_text()) == (1, EARLIER)
+    assert "another export" in second.stderr
+    # What the killed one left is no obstacle.
+    varve("export", source, file)
+    assert (lines_in(file), partial.exists()) == (ROWS, False)
+
+
+def test_a_link_stands_for_its_target(source, file, tmp_path):
+    (tmp_path / "links").mkdir()
+    link = tmp_path / "links" / "latest.jsonl"
+    link.symlink_to("../rows.jsonl")
+    assert varve("export", source, link, "--at=1", check=False).returncode == 1
+    assert file.read_text() == EARLIER
+    varve("export", source, link)
+    assert (link.is_symlink(), lines_in(file)) == (True, ROWS)
+    file.unlink()
+    varve("export", source, link)
+    assert (link.is_symlink(), lines_in(file)) == (True, ROWS)
+
+
+@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/1"])
+def test_standard_output_by_name_is_appended_to(source, file, name):
+    with file.open("a") as output:
+        subprocess.run([BINARY, "export", source, name], stdout=output, check=True)
+    assert file.read_text().startswith(EARLIER)
+    assert lines_in(file) == 1 + ROWS
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o400, 0o644])
+def test_the_new_file_has_the_earlier_ones_mode(source, file, mode):
+    file.chmod(mode)
+    varve("export", source, file, umask=0o022)
+    assert stat.S_IMODE(file.stat().st_mode) == mode
+
+
+def test_import_refuses_the_output_of_an_export_that_failed_at_once(source):
+    failed = varve("export", source, "--at=1", check=False)
+    done = varve("import", source, input=failed.stdout, check=False)
+    assert (failed.returncode, done.returncode) == (1, 2)
+    assert "did not finish" in done.stderr
+
+
+def test_import_refuses_the_output_of_an_export_that_failed_part_way(start_cluster, new_store):
+    node = start_cluster(1).nodes[0]
+    for first in range(0, 100_000, 10_000):
+        node.client().mset({f"{key:06}": "v" * 100 for key in range(first, first + 10_000)})
+    command = [BINARY, "export", f"--node={node.address}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as export:
+        first = export.stdout.readline()
+        node.options["store"] = new_store()
+        varve("init", "--store", node.options["store"])
+        node.restart()
+        output = first + export.stdout.read()
+    done = varve("import", f"--node={node.address}", input=output, check=False)
+    assert (export.returncode != 0, done.returncode) == (True, 2)
+    assert "did not finish" in done.stderr
+
+
+def test_a_paused_terminal_holds_up_no_row(source):
+    screen, terminal = pty.openpty()
+    termios.tcflow(terminal, termios.TCOOFF)
+    command = ["timeout", str(PATIENCE), BINARY, "export", source]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=terminal) as export:
+        export.stdout.readline()
+        time.sleep(0.2)  # By then a line of progress is due.
+        lines = [export.stdout.readline() for _ in range(ROWS - 1)]
+        termios.tcflow(terminal, termios.TCOON)
+    os.close(terminal)
+    os.close(screen)
+    assert (lines[-1].endswith(b"}\n"), export.returncode) == (True, 0)
