@@ -59,10 +59,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List lag = {kDown,       kFrozen,   kCutOff,      kLinksNarrow,    kIngestFull,
                     kCatchingUp, kElection, kLeaderUnfit, kLeaderSplitting};
   const List read = lag + List{kReadHeld};
-  const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers};
+  const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers, kSeekingCheckpoint};
   const List upload = {kFrozen, kDataSlow, kDataFailed};
-  // V6: the leader's lookup may wait for a newer checkpoint.
-  const List judge = {kLeaderIngestFull, kLeaderFetching, kLeaderAwaitsPickup};
+  const List judge = {kLeaderIngestFull, kLeaderFetching};
   const List write = lag + upload + judge + List{kWriteHeld, kFetching, kAskingPeers};
   const auto unsent = [&](Code code, std::string_view text) {
     return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};
@@ -93,26 +92,17 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace(PastDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
-      // A wait for a newer checkpoint can leave no time to read from it.
-      {Code::kUnavailable, "answer in time", kReader, fetch + lag + List{kOutdated},
-       kRequestTimeout, 0s, fetch + List{kDataFailed}},
+      {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,
+       fetch + List{kDataFailed}},
       {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},
        kRequestTimeout / 2},
-      // The reads before it may have waited for a newer checkpoint (V6).
-      {Code::kUnavailable, "was not tried", kReader, fetch + List{kOutdated}, kRequestTimeout},
+      {Code::kUnavailable, "was not tried", kReader, fetch, kRequestTimeout},
       {Code::kUnavailable, "behind with large values", kWriter, upload,
        plan.Range(TimeToBeginUpload).min},
       {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
       // A node dates its tickets by its View, so one that is replaying can issue closed ones.
       {Code::kUnavailable, "took too long", kWriter, {kDown, kCatchingUp}},
-      // V6: the node must have waited for a newer checkpoint, or lost the time to try it.
-      {Code::kUnavailable, "is missing", kReader, read + fetch + List{kOutdated}, kRequestTimeout},
       {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},
-      {Code::kUnavailable,
-       "is missing",
-       kWriter,
-       {kLeaderOutdated, kLeaderFetching},
-       kRequestTimeout / 2},
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},
       {Code::kFull, "", kWriter, {kStoreFull}},

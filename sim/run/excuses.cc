@@ -113,6 +113,9 @@ Excuses::Excuses(const History& history, const Plan& plan)
     // A node cannot start until it has read the store.
     At(node, kDown) = Prolonged(At(node, kDown), During(node, {kLogFaulty, kFrozen}),
                                 usual_time_ + kLongestStartPause);
+    // V6: only the time that the store takes, from a miss on, and none spent waiting for a pickup.
+    At(node, kSeekingCheckpoint) = Prolonged(
+        At(node, kSeekingCheckpoint), At(node, kLogFaulty) & At(node, kOutdated), usual_time_);
   }
   AddElections(history, plan);
   AddLinks(history);
@@ -179,9 +182,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kGarbled:
       if (!IsData(subject)) add(kLogFaulty);
       return add(IsData(subject) ? kDataGarbled : kLogGarbled);
-    case Harm::kTableGone:
-      // V6: a leader's lookup then waits this long for a newer checkpoint.
-      return add(kTableGone, kRequestTimeout / 2);
+    case Harm::kDataGone:
+      return add(kSeekingCheckpoint);
     case Harm::kSplitting:
       return AddToAll(kLeaderSplitting, Between(trouble.from, trouble.to));
     case Harm::kFetching:
@@ -301,9 +303,9 @@ void Excuses::AddPeers(const History& history, const Plan& plan) {
 void Excuses::AddLeaders() {
   for (const auto& [node, reign] : reigns_) {
     AddToAll(kLeaderIngestFull, At(node, kIngestFull) & reign);
-    AddToAll(kLeaderOutdated, At(node, kOutdated) & reign);
-    AddToAll(kLeaderAwaitsPickup, At(node, kOutdated) & At(node, kTableGone) & reign);
-    AddToAll(kLeaderFetching, During(node, {kFetching, kAskingPeers, kDataSlow, kFrozen}) & reign);
+    AddToAll(
+        kLeaderFetching,
+        During(node, {kFetching, kAskingPeers, kDataSlow, kFrozen, kSeekingCheckpoint}) & reign);
     AddToAll(kLeaderDataFailed, At(node, kDataFailed) & reign);
     AddToAll(kLeaderDataGarbled, At(node, kDataGarbled) & reign);
   }

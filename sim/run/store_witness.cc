@@ -90,8 +90,9 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
   if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
     Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
   }
-  if (result.Is(ErrorCode::kNotFound) && name.starts_with("tables/")) {
-    history_.troubles.push_back({Harm::kTableGone, node, name, sent, now()});
+  if (result.Is(ErrorCode::kNotFound) &&
+      (name.starts_with("tables/") || name.starts_with("blobs/"))) {
+    history_.troubles.push_back({Harm::kDataGone, node, name, sent, now()});
   }
   if (candidacy != nullptr && (result.ok() || deployment_.store().Read(name))) {
     candidacy->records.push_back(sent);

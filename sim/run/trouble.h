@@ -40,7 +40,7 @@ enum class Harm : uint8_t {
   kStoreSlow,    // A request took longer than a sound store takes.
   kStoreFailed,  // A request failed. It lasts until the node's next try.
   kGarbled,      // A get gave wrong bytes.
-  kTableGone,    // No fault: a get found that a table had been collected.
+  kDataGone,     // No fault: a get found that a table or blob had been collected.
   kSplitting,    // No fault: a batch was going out in several records.
   kFetching,     // No fault: a sound store was answering a get, or a fill awaited its pace.
 };

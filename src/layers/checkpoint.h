@@ -27,6 +27,8 @@ class Checkpoint {
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
   // this checkpoint's new tables. Failures are left for readers to meet.
   Task<> Warm(const Checkpoint& previous) const;
+  // The part of Warm that needs no store.
+  void InheritHashIndexes(const Checkpoint& previous) const;
   // Loads the hash indexes that it lacks, newest first, as far as half the memory cache holds them.
   // It stops at a failure, or once a later checkpoint has been warmed. Lookups use the trees
   // meanwhile. Call it and Warm on one executor.
@@ -41,7 +43,6 @@ class Checkpoint {
 
  private:
   std::vector<const OpenTable*> TablesToIndex() const;
-  void InheritHashIndexes(const Checkpoint& previous) const;
 
   Storage storage_;
   Manifest manifest_;

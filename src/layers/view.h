@@ -11,6 +11,7 @@
 #include "layers/cluster_state.h"
 #include "layers/gaps.h"
 #include "layers/generation.h"
+#include "layers/misses.h"
 
 namespace varve {
 
@@ -57,6 +58,11 @@ struct View {
   std::optional<Error> damage;
   // Shared by all of a node's Views. It changes what a scan costs, and never what it finds.
   std::shared_ptr<Gaps> gaps = std::make_shared<Gaps>();
+  // Shared too.
+  std::shared_ptr<Misses> misses = std::make_shared<Misses>();
+  // After the miss of this number, no root named a later checkpoint than this View's. So whatever
+  // had been missed in this checkpoint by then was lost, and not collected.
+  uint64_t last_loss = 0;
 
   Timestamp horizon() const { return state->horizon; }
   Timestamp applied_ts() const { return applied.ts; }

@@ -56,13 +56,14 @@ Task<> Admission::LookAgain(Connection connection) {
           co_await Within(deadline, Gather(views_.Load(), std::get<Commit>(proposal.command)));
       if (evidence.Is(ErrorCode::kNotFound)) {
         // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
-        // newest.
+        // newest. If the log has no newer one, either the object is lost, or this leader is deposed
+        // and can confirm no refusal.
+        views_.Load()->misses->Report(tried);
+        const auto behind = [&] { return views_.Load()->committed_checkpoint.id > tried; };
         const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
-        while (!moved_on() && views_.Load()->committed_checkpoint.id > tried && Now() < deadline) {
-          co_await Sleep(10ms);
-        }
+        while (!moved_on() && behind() && Now() < deadline) co_await Sleep(10ms);
         if (moved_on()) continue;
-        evidence = Error{ErrorCode::kUnavailable, evidence.error().message};
+        evidence = behind() ? TimedOut() : Error{ErrorCode::kCorrupt, evidence.error().message};
       }
       if (!evidence.ok()) {
         bytes_ -= proposal.bytes();

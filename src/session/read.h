@@ -57,6 +57,11 @@ class Read : public boost::intrusive::list_base_hook<> {
   // The verdict of the empty commit that stands between two writes in place of some reads.
   using Place = std::optional<Result<Timestamp>>;
 
+  struct Trip {
+    Misses::Miss miss;
+    Error damage;  // Its result, if no newer checkpoint exists.
+  };
+
   // Its turn begins anew after a wait for memory.
   virtual void OnWaitForRoom(bool /*over*/) {}
 
@@ -89,8 +94,8 @@ class Read : public boost::intrusive::list_base_hook<> {
   bool overtaken_ = false;
   std::optional<Timestamp> kept_ts_;
   std::shared_ptr<Place> place_;
-  // Its last try met a missing or damaged object in this checkpoint (V6).
-  std::optional<std::pair<CheckpointId, Error>> tripped_;
+  // Its last try met a missing or damaged object (V6).
+  std::optional<Trip> tripped_;
 
   std::optional<ReadBudget::Reservation> own_room_;  // If it runs ahead.
   ReadBudget::Reservation* room_ = nullptr;

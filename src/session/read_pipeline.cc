@@ -250,7 +250,10 @@ Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Inst
     request.queued += Elapsed(std::exchange(request.arrived, now), now);
   }
   Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
-  if (ts.ok() && read.tripped_ && view->checkpoint->id() <= read.tripped_->first) ts = NotYet();
+  if (ts.ok() && read.tripped_ && IsStranded(read, *view)) {
+    if (view->last_loss >= read.tripped_->miss.number) return read.tripped_->damage;
+    ts = NotYet();
+  }
   if (ts.ok()) {
     Result<Snapshot> snapshot = Snapshot::At(view, *ts);
     const bool lost_its_place =
@@ -269,6 +272,10 @@ Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Inst
   }
   awaiting_view_ = true;
   return NotYet();
+}
+
+bool ReadPipeline::IsStranded(const Read& read, const View& view) {
+  return read.tripped_ && view.checkpoint->id() <= read.tripped_->miss.checkpoint;
 }
 
 Task<> ReadPipeline::TakeViewWithPauses() {
@@ -315,11 +322,12 @@ void ReadPipeline::EndTry(Read& read, Status status) {
   } else if (status.Is(ErrorCode::kNotFound) || status.Is(ErrorCode::kCorrupt)) {
     // V6: the object may have been collected because this node was slow to move on.
     REACHED("read.object_missing");
-    const CheckpointId tried = read.snapshot().view().checkpoint->id();
-    again = status.Is(ErrorCode::kNotFound) || gateway_.TakeView()->checkpoint->id() > tried;
-    Error error = status.error();
-    if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
-    read.tripped_ = {tried, std::move(error)};
+    const View& tried = read.snapshot().view();
+    const CheckpointId id = tried.checkpoint->id();
+    const bool missing = status.Is(ErrorCode::kNotFound);
+    read.tripped_ = {missing ? tried.misses->Report(id) : Misses::Miss{.checkpoint = id},
+                     {ErrorCode::kCorrupt, status.error().message}};
+    again = missing || !IsStranded(read, *gateway_.TakeView());
   }
   if (!again) return Finish(read, std::move(status));
   if (to_try_again_ == nullptr || read.number_ < to_try_again_->number_) to_try_again_ = &read;
@@ -400,7 +408,8 @@ void ReadPipeline::CheckTime(Instant now) {
   const Duration behind = Elapsed(turn.began, turn.opened.value_or(deadline));
   Error error = TimedOut();
   if (read.tripped_) {
-    if (!running) error = read.tripped_->second;
+    const ViewPtr view = gateway_.TakeView();
+    if (!running && !IsStranded(read, *view)) error = Lagging(Elapsed(turn.began, now), *view);
   } else if (!turn.opened ||
              (behind > kRequestTimeout / 2 && now >= turn.began + kRequestTimeout)) {
     error = Lagging(behind, *gateway_.TakeView());

@@ -98,6 +98,8 @@ class ReadPipeline final : public Gateway::Customer {
   bool OpenNext(SearchGroup& group, const ViewPtr& view, Instant now);
   bool FollowsWrites(Read& read);
   Result<Snapshot> Choose(Read& read, const ViewPtr& view, Instant now);
+  // Whether it has tripped, and the View has no newer checkpoint to try.
+  static bool IsStranded(const Read& read, const View& view);
   ReadBudget::Reservation& RoomFor(Read& read);
   void Continue(Read& read);
   Task<> Fetch(Read& read);

@@ -43,7 +43,7 @@ def test_a_lost_value_fails_only_its_own_read(start_cluster, connect, tmp_path):
     keys = ["large", "small", "lost", "large", "small"]
     replies = connect(cluster.add_node()).pipeline(*(["GET", key] for key in keys))
     words = [reply.word if isinstance(reply, Failure) else reply for reply in replies]
-    assert words == [b"x" * 75_000, b"value", "UNAVAILABLE", b"x" * 75_000, b"value"]
+    assert words == [b"x" * 75_000, b"value", "CORRUPT", b"x" * 75_000, b"value"]
 
 
 def test_reads_of_every_kind_overlap_and_keep_their_order(start_cluster, connect):

@@ -34,7 +34,7 @@ from .history import (
 from .judge_cluster import stalled
 from .oracle import Oracle
 from .timeline import Timeline, by_second
-from .troubles import PAUSES, STORE_CUTS, Need, Trouble
+from .troubles import PAUSES, Need, Trouble
 
 MAX_LAG = 5 * SECOND
 _MAX_WAIT = 4 * SECOND
@@ -150,14 +150,14 @@ class ErrorJudge:
 
     def _causes(self, trouble: Trouble, event: Exchange) -> bool:
         call, lacks = event.call, trouble.lacks
+        if "missing" in call.message:
+            return False  # No fault loses an object.
         if call.error == "FULL":
             return _takes_room(event) and Need.ROOM in lacks
         if isinstance(event, Info) or call.done - min(call.sent, trouble.start) < _LEAST_PATIENCE:
             return False
         if call.error == "UNAVAILABLE":
             return _leaves_unavailable(trouble, event)
-        if "missing" in call.message:
-            return False  # No fault loses an object.
         if call.error == "LAGGING":
             return bool(lacks & self._needs_to_be_fresh(event))
         refusals = ("NOLEADER", "OVERLOADED", "UNKNOWN")
@@ -192,10 +192,6 @@ def _leaves_unavailable(trouble: Trouble, event: Exchange) -> bool:
     waited = call.done - call.sent >= _LEAST_PATIENCE
     if "No such file" in call.message:
         return False  # Nothing may remove the temporary file of an upload that is under way.
-    if "missing" in call.message:
-        # No fault loses an object. One that was collected fails a read only if the others went on
-        # while this node alone was held up, for all the time that it had to try again.
-        return waited and (interrupted or bool(own and own.kind in STORE_CUTS))
     if isinstance(event, Checkpoint) or (_may_write(event) and call.moved >= _UPLOADED_BYTES):
         # An upload needs the store, and is refused if its node was behind when it began.
         return trouble.lacks != Need.ROOM

@@ -36,7 +36,7 @@ _STOPS = {"kill", "kill-leader", "kill-all", "terminate-leader", "power-cut"}
 _STOPS |= {"wipe-cache", "roll-back-cache"}
 PAUSES = {"pause", "pause-leader", "pause-leader-long", "pause-follower-long", "pause-and-wipe"}
 _CUTS = {"split", "one-way", "cut-off-follower", "cut-off-leader"}
-STORE_CUTS = {"lose-store", "strand-leader"}
+_STORE_CUTS = {"lose-store", "strand-leader"}
 _CURRENT = Need.LEADER | Need.LOG
 _OF_EVERY_NODE = {
     "stepdown": _CURRENT,
@@ -62,7 +62,7 @@ def troubles(harness: list[Event], timeline: Timeline) -> Iterator[Trouble]:
 def _of_fault(fault: Fault, recovered: int, timeline: Timeline) -> Iterator[Trouble]:
     kind = fault.kind
     # TCP doubles its wait after each loss, so it may stay silent for as long as it was cut.
-    silence = fault.healed - fault.start if kind in _CUTS | STORE_CUTS else 0
+    silence = fault.healed - fault.start if kind in _CUTS | _STORE_CUTS else 0
     overdue = fault.healed + silence + _RECOVERY
     end = min(overdue, recovered + _LAST_ANSWERS)
     led = timeline.may_have_led(fault.nodes, fault.start, min(overdue, recovered))
@@ -74,12 +74,12 @@ def _of_fault(fault: Fault, recovered: int, timeline: Timeline) -> Iterator[Trou
         elif kind in _CUTS:
             # Either side of a cut may come to lead, and both follow the log in the store.
             spans.append((Need.LEADER if victim or led else Need.NOTHING, end))
-        elif kind not in _STOPS | PAUSES | STORE_CUTS:
+        elif kind not in _STOPS | PAUSES | _STORE_CUTS:
             raise ValueError(f"what {kind} may cause is not known")
         elif victim:
             spans.append((_CURRENT, end))
             # One of its connections to the store may still be silent while the others serve.
-            spans.append((Need.STORE if kind in STORE_CUTS else Need.NOTHING, overdue))
+            spans.append((Need.STORE if kind in _STORE_CUTS else Need.NOTHING, overdue))
         elif led:
             spans.append((_CURRENT, min(end, timeline.replaced(fault) + _LAST_ANSWERS)))
         # A node that is still filling its disk waits for a silent peer before it asks the store.

@@ -138,14 +138,14 @@ int CountFailedReads(TestCluster& cluster, TestNode& node) {
     const Entry entry = cluster.oracle().Get(end, key);
     const std::string right = entry.present() ? std::string(entry.value.view()) : kAbsent;
     const std::string found = node.Get(key);
-    EXPECT_THAT(found, AnyOf(right, "CORRUPT", "UNAVAILABLE")) << key;
+    EXPECT_THAT(found, AnyOf(right, "CORRUPT")) << key;
     failed += found == right ? 0 : 1;
   }
   for (const bool reverse : {false, true}) {
     const Rows right = cluster.Expected(end, {.reverse = reverse});
     Rows found = node.Scan({}, {.reverse = reverse, .limit = 1});
     if (found == right) continue;
-    EXPECT_THAT(found.back(), AnyOf("CORRUPT", "UNAVAILABLE"));
+    EXPECT_EQ(found.back(), "CORRUPT");
     found.pop_back();
     EXPECT_TRUE(std::ranges::mismatch(found, right).in1 == found.end());
     ++failed;

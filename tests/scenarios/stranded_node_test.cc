@@ -20,33 +20,45 @@ class StrandedNode : public testing::Test {
     }
   }
 
-  void PickUpAfter(Duration delay) {
-    cluster_.RunFor(delay);
-    pickup_.reset();
+  // The node then cannot load a newer checkpoint, until `manifests_` is reset.
+  void HoldManifests() {
+    manifests_.emplace(cluster_.store(), StoreFilter{StoreOp::kGet, "manifests/", node_.name()},
+                       Fate::kHold);
   }
 
   TestCluster cluster_{{.node = {.tuning = {.retire_patience = 10ms}, .cache_bytes = 1}}};
   TestNode& node_ = cluster_.follower();
   std::optional<Pause> pickup_;
+  std::optional<SimStore::Trap> manifests_;
 };
 
+TEST_F(StrandedNode, AnswersWithoutWaitingForItsPickup) {
+  EXPECT_EQ(node_.Get("old"), "v");
+  EXPECT_GT(cluster_.times_reached("read.object_missing"), 0);
+}
+
 TEST_F(StrandedNode, HoldsAReadForAsLongAsItHasTime) {
+  HoldManifests();
   auto read = node_.GetAsync("old");
-  PickUpAfter(3s);
+  cluster_.RunFor(3s);
+  manifests_.reset();
   EXPECT_EQ(read.get(), "v");
   EXPECT_GT(cluster_.times_reached("read.object_missing"), 0);
 }
 
-TEST_F(StrandedNode, ThatLeadsHoldsAConditionalWriteUntilItsPickup) {
+TEST_F(StrandedNode, ThatLeadsJudgesAConditionalWriteWithoutWaitingForItsPickup) {
   ASSERT_TRUE(cluster_.leader().StepDown(node_.name()).ok());
-  auto insert = node_.SubmitAsync(Write(OpKind::kInsert, "old", "again"));
-  PickUpAfter(1s);
-  EXPECT_EQ(Outcome(insert.get()), "CONFLICT");
+  EXPECT_EQ(Outcome(node_.Submit(Write(OpKind::kInsert, "old", "again"))), "CONFLICT");
 }
 
 // Its first read finds its table gone, and is tried again after the pickup.
 class PipelineOnAStrandedNode : public StrandedNode {
  protected:
+  void SetUp() override {
+    StrandedNode::SetUp();
+    HoldManifests();
+  }
+
   void ChangeBothAndPickUp() {
     cluster_.WaitUntil([&] { return cluster_.times_reached("read.object_missing") > 0; }, "a miss");
     ASSERT_TRUE(cluster_.leader()
@@ -54,7 +66,7 @@ class PipelineOnAStrandedNode : public StrandedNode {
                                     {OpKind::kPut, "a", Bytes(std::string("second"))}}})
                     .ok());
     cluster_.RunFor(500ms);
-    pickup_.reset();
+    manifests_.reset();
   }
 
   TestClient client_ = node_.Connect();
@@ -67,13 +79,13 @@ TEST_F(PipelineOnAStrandedNode, NeverReadsEarlierThanTheReadBefore) {
   EXPECT_THAT((std::array{old.get(), hot.get()}), testing::Each("second"));
 }
 
-TEST_F(PipelineOnAStrandedNode, NamesTheMissingObjectThoughItFirstHadToCatchUp) {
+TEST_F(PipelineOnAStrandedNode, BlamesTheSlowStoreThoughItFirstHadToCatchUp) {
   cluster_.Block(cluster_.leader(), node_);
   cluster_.RunFor(100ms);
-  auto old = client_.GetAsync("old");
+  auto old = client_.Call([](Session& session) { return session.Get({}, {"old"}); });
   cluster_.RunFor(2s);
   cluster_.Heal();
-  EXPECT_EQ(old.get(), "UNAVAILABLE");
+  EXPECT_EQ(old.get().error().message, TimedOut().message);
 }
 
 TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
@@ -81,6 +93,43 @@ TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
   ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
   ChangeBothAndPickUp();
   EXPECT_EQ(old.get(), "v");
+}
+
+// It knows of no newer checkpoint, and cannot read the log that would tell it.
+TEST(NodeLeftBehind, FindsTheNewestCheckpointForAPinnedRead) {
+  for (const bool leads : {false, true}) {
+    TestCluster cluster({.settings = kShortRetention, .node = {.cache_bytes = 1}});
+    const Timestamp pinned = cluster.Put("k", "pinned");
+    cluster.Pin(pinned);
+    cluster.Cycle();
+    const std::string table = cluster.store().Names("tables/").front();
+    TestNode& node = leads ? cluster.leader() : cluster.follower();
+    node.Isolate();
+    const std::string unread = fmt::format("log/{:016x}", EpochOf(node) + (leads ? 1 : 0));
+    const SimStore::Trap log(cluster.store(), {StoreOp::kGet, unread, node.name()}, Fate::kHold);
+    node.Freeze();
+    for (int i = 0; cluster.store().Read(table); ++i) {
+      ASSERT_LT(i, 100) << "compaction replaces the table";
+      cluster.Put("k", "newer");
+      CollectWithoutStragglers(cluster);
+    }
+    auto read = node.GetAsync("k", pinned);
+    node.Thaw();
+    EXPECT_EQ(read.get(), "pinned");
+  }
+}
+
+TEST(LostTable, IsCorruptAtOnce) {
+  TestCluster cluster({.node = {.cache_bytes = 1}});
+  cluster.Put("k", "v");
+  cluster.Cycle();
+  for (const std::string& name : cluster.store().Names("tables/")) cluster.store().Remove(name);
+  const WorldTime began = cluster.world().now();
+  for (TestNode& node : cluster.nodes()) {
+    EXPECT_EQ(node.Get("k"), "CORRUPT");
+    EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kInsert, "k", "v"))), "CORRUPT");
+  }
+  EXPECT_LT(cluster.world().now() - began, 1s);
 }
 
 }  // namespace

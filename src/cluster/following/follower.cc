@@ -39,7 +39,11 @@ void Follower::OnLogMoved() {
 
 Task<> Follower::Run() {
   const auto& on_light_work = node_.shared.environment.on_light_work;
-  const absl::Cleanup leave_role = [&] { on_light_work(false); };
+  node_.replica.SetFollowing(true);
+  const absl::Cleanup leave_role = [&] {
+    on_light_work(false);
+    node_.replica.SetFollowing(false);
+  };
   const Backoff first_pauses(10ms, 500ms);
   for (Backoff backoff = first_pauses; !elected();) {
     if (std::exchange(log_moved_, false)) {

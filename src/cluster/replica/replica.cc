@@ -15,6 +15,8 @@ Counter pickup_time("pickup_microseconds", "Time spent loading and warming check
 Counter jumps("checkpoint_jumps",
               "Times this node skipped part of the log by loading a checkpoint");
 
+constexpr Duration kRescuePatience = 10s;
+
 // Another handle on `object`, with its own count. When the last copy goes, `executor` lets go of
 // the object, so that no serving thread pays for freeing it (V3).
 template <typename T>
@@ -31,15 +33,16 @@ Task<> LoadHashIndexes(CheckpointPtr checkpoint) {
 }
 
 // `prepared` and `previous` may be null.
-Task<Result<CheckpointPtr>> OpenWarm(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
-                                     CheckpointPtr previous) {
+Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
+                                 CheckpointPtr previous, bool warm) {
   CheckpointPtr checkpoint = std::move(prepared);
   if (!checkpoint || checkpoint->manifest().ref != ref) {
     CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());
-  if (previous) co_await checkpoint->Warm(*previous);
+  if (previous && warm) co_await checkpoint->Warm(*previous);
+  if (previous && !warm) checkpoint->InheritHashIndexes(*previous);
   Executor::Current().tasks().Spawn(LoadHashIndexes(checkpoint));
   co_return checkpoint;
 }
@@ -59,6 +62,7 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
           environment.storage.cache),
       gap_finder_(views, *environment.flush, environment.storage.tuning) {
   tasks_.Spawn(PickupLoop());
+  tasks_.Spawn(RescueLoop());
 }
 
 bool Replica::full() const {
@@ -75,6 +79,11 @@ void Replica::SetLeading(bool leading) {
   view_.leading = leading;
   view_.freshness.lease_until = kLongAgo;
   Publish();
+}
+
+void Replica::SetFollowing(bool following) {
+  following_ = following;
+  role_changed_.Notify();
 }
 
 void Replica::SetDamage(std::optional<Error> damage) {
@@ -158,10 +167,45 @@ Task<> Replica::PickupLoop() {
   }
 }
 
-Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref) {
-  return RunOn(*environment_.flush, [storage = environment_.storage, ref,
+// V6: a reader is waiting, so this waits for no leader, no replay and no warming.
+Task<> Replica::RescueLoop() {
+  for (Misses::Miss miss;;) {
+    miss = co_await view_.misses->After(miss.number);
+    const auto stranded = [&] {
+      return view_.checkpoint->id() <= miss.checkpoint && view_.last_loss < miss.number;
+    };
+    for (Backoff backoff(5ms, 200ms); stranded();) {
+      if (!(co_await Within(Now() + kRescuePatience, Rescue(miss))).ok()) co_await backoff.Wait();
+    }
+  }
+}
+
+Task<Status> Replica::Rescue(Misses::Miss miss) {
+  if (view_.committed_checkpoint.id > view_.checkpoint->id()) {
+    REACHED("rescue.from_log");
+    const auto checkpoint = co_await Load(view_.committed_checkpoint, /*warm=*/false);
+    if (checkpoint.ok()) co_return Adopt(*checkpoint);
+  }
+  CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
+  if (root.checkpoint.id <= view_.checkpoint->id()) {
+    // A root is written before the deletes that it allows (L4).
+    view_.last_loss = miss.number;
+    Publish();
+    co_return kOk;
+  }
+  REACHED("rescue.from_root");
+  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint, /*warm=*/false));
+  // A leader that has not heard of this checkpoint is deposed, as its next record will tell it.
+  while (!following_ && root.checkpoint.id > view_.committed_checkpoint.id) {
+    co_await role_changed_.Wait();
+  }
+  co_return MoveTo(checkpoint, root);
+}
+
+Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
+  return RunOn(*environment_.flush, [storage = environment_.storage, ref, warm,
                                      prepared = std::move(prepared_), previous = view_.checkpoint] {
-    return OpenWarm(storage, ref, prepared, previous);
+    return Open(storage, ref, prepared, previous, warm);
   });
 }
 
@@ -169,9 +213,13 @@ Task<Status> Replica::LoadNewestRoot() {
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
   if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
   CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint));
-  if (view_.checkpoint && root.cut_slot <= applied_slot_) co_return Adopt(checkpoint);
+  co_return MoveTo(checkpoint, root);
+}
+
+Status Replica::MoveTo(const CheckpointPtr& checkpoint, const Root& root) {
+  if (view_.checkpoint && root.cut_slot <= applied_slot_) return Adopt(checkpoint);
   Jump(checkpoint, root);
-  co_return kOk;
+  return kOk;
 }
 
 Status Replica::Adopt(const CheckpointPtr& checkpoint) {

@@ -38,6 +38,8 @@ class Replica {
   // Adopts the newest root's checkpoint, jumping ahead in the log if need be. The first call gives
   // the node its first View. Not for a leader, whose position must not move under it.
   Task<Status> LoadNewestRoot();
+  // Whether the node is a follower, so that it may do the same when a reader misses an object.
+  void SetFollowing(bool following);
 
   // Spares the pickup of this checkpoint from reading its manifest back.
   void Prepare(CheckpointPtr checkpoint) { prepared_ = std::move(checkpoint); }
@@ -65,7 +67,10 @@ class Replica {
   void StartGeneration(std::shared_ptr<const Cut> cut);
 
   Task<> PickupLoop();
-  Future<Result<CheckpointPtr>> Load(CheckpointRef ref);
+  Task<> RescueLoop();
+  Task<Status> Rescue(Misses::Miss miss);
+  Future<Result<CheckpointPtr>> Load(CheckpointRef ref, bool warm = true);
+  Status MoveTo(const CheckpointPtr& checkpoint, const Root& root);
   Status Adopt(const CheckpointPtr& checkpoint);
   void Jump(const CheckpointPtr& checkpoint, const Root& root);
   void Prune(CheckpointPtr checkpoint, size_t covered_generations);
@@ -86,7 +91,9 @@ class Replica {
   CheckpointPtr prepared_;
   std::deque<std::pair<CheckpointId, std::weak_ptr<const Checkpoint>>> adopted_;
   bool pickup_failing_ = false;
+  bool following_ = false;
   Signal committed_;
+  Signal role_changed_;
   TaskScope tasks_;
 };
 

@@ -125,7 +125,8 @@ def never_trips(e: Evidence, v: Verdict) -> None:
         if read.ts is not None:
             v.expect(True, tested=not e.young(read.ts, request.sent))
         elif request.error == "UNAVAILABLE" and not _damaged(e, request):
-            v.expect(causes.without_store(e.timeline, request, writes=False), read, tested=False)
+            cut_off = causes.without_store(e.timeline, request, writes=False)
+            v.expect(cut_off and "missing" not in request.reply["error"], read, tested=False)
 
 
 @promise()
