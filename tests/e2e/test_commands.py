@@ -272,6 +272,6 @@ def test_a_damaged_or_missing_value_is_never_absent(start_cluster, connect, tmp_
     db = connect(node)
     assert db("GET", "k").word == "CORRUPT"
     before, damaged, after = db.pipeline(("GET", "a"), ("GET", "k"), ("GET", "z"))
-    assert (before, damaged.word, after) == (None, word, None)
+    assert (before, damaged.word, after) == (None, "CORRUPT", None)
     assert db.pipeline(["MULTI"], ("SET", "other", 1), ("GET", "k"), ["EXEC"])[-1].word == "CORRUPT"
     assert db("EXISTS", "other") == 0
