@@ -25,8 +25,27 @@ inline constexpr Duration kLongPause = 5s;
 constexpr Duration TransferTime(uint64_t bytes) { return 500ms * (bytes / kMiB); }
 // The longest that a write with large values is held.
 inline constexpr Duration kTransferTimeout = 40s;
-// Tokens are promised for 60 s. The rest covers a copy that is on its way when they end.
-inline constexpr Duration kTokenLifetime = 60s + kLongPause + kTransferTimeout;
+
+// The life of a copy of a write, stage by stage. Each is enforced by the clock, and a token lives
+// for their sum, so no copy outlasts it (W6).
+//
+// A client starts no copy later than this after its first,
+inline constexpr Duration kResendWindow = 60s;
+// and within this much more it has delivered the copy or reset the connection.
+inline constexpr Duration kDeliveryTime = 45s;
+// For clients that do not, a node resets a connection whose other machine is silent this long.
+inline constexpr Duration kLongSilence = 6s;
+// A connection waits at the port while its node starts, and then for two threads in turn.
+inline constexpr Duration kPortTime = kRequestTimeout + 2 * kLongPause;
+// A write waits for its turn behind earlier requests and unread replies.
+inline constexpr Duration kBacklogTime = 40s;
+// That wait is looked at this often, so a pause can put off both its start and its end.
+inline constexpr Duration kInspectionInterval = 1s;
+// From its turn, kTransferTimeout covers its upload, a failover and the leader's queue.
+inline constexpr Duration kTokenLifetime = kResendWindow + kDeliveryTime + kPortTime +
+                                           kBacklogTime + 2 * (kInspectionInterval + kLongPause) +
+                                           kTransferTimeout;
+
 // Within this, the cluster's clock counts as showing the date.
 inline constexpr Duration kClockTolerance = 1s;
 // A timestamp further than this ahead of the cluster's clock is refused, not waited for.

@@ -23,6 +23,22 @@ size_t FitConnections(size_t wanted) {
   return room;
 }
 
+// A node that its peers would refuse must not get the lead. But a lone node needs no authority.
+Status CheckCertificate(const ServeOptions& options, const Member& self) {
+  if (!options.server.tls) return kOk;
+  ASSIGN_OR_RETURN(const Address address, ParseAddress(self.peer_address));
+  const Status checked = options.server.tls->CheckOwnCertificate(address.host);
+  if (checked.ok()) return kOk;
+  const Error refusal = MakeError(
+      ErrorCode::kInvalid,
+      "other nodes would refuse the TLS certificate {}: {}. It must be signed by --tls-ca, and "
+      "name {}, which --advertise can change",
+      Quoted(options.tls.certificate_file), checked.error().message, address.host);
+  if (!checked.Is(ErrorCode::kNotFound) || !options.tls.authority_file.empty()) return refusal;
+  spdlog::warn("{}", refusal.message);
+  return kOk;
+}
+
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   Status started = co_await process.Start(std::move(ports));
   if (started.ok()) started = co_await process.FinishTrial();
@@ -64,6 +80,7 @@ Task<Status> Serve(ServeOptions options) {
     CO_ASSIGN_OR_RETURN(options.server.tls, TlsContext::Load(options.tls));
   }
   CO_ASSIGN_OR_RETURN(NodePorts ports, NodePorts::Open(options));
+  CO_RETURN_IF_ERROR(CheckCertificate(options, ports.self));
   options.server.max_connections = FitConnections(options.server.max_connections);
 
   StopSignals signals;

@@ -1,5 +1,8 @@
 #include "net/listener.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
@@ -10,6 +13,9 @@ namespace {
 // A storm of connections must leave the loop time for those that it already has.
 constexpr int kAcceptsPerTurn = 32;
 constexpr int kBacklog = 16'384;
+// A handshake that was cut short is forgotten after 7 s. By default a request that its client gave
+// up a minute ago could still complete it.
+constexpr int kHandshakeRetries = 2;
 
 }  // namespace
 
@@ -19,6 +25,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
       socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int on = 1;
   if (!port.valid() || setsockopt(port.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0 ||
+      setsockopt(port.number(), IPPROTO_TCP, TCP_SYNCNT, &kHandshakeRetries, sizeof(int)) != 0 ||
       bind(port.number(), endpoint.raw(), endpoint.size) != 0 ||
       listen(port.number(), kBacklog) != 0 ||
       getsockname(port.number(), endpoint.raw(), &endpoint.size) != 0) {

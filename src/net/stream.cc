@@ -9,6 +9,7 @@
 #include <array>
 
 #include "base/quick_resends.h"
+#include "net/tcp_state.h"
 
 namespace varve {
 namespace {
@@ -17,6 +18,9 @@ constexpr size_t kReceiveBytes = 256 * kKiB;
 // A large value gives way to other connections after this much.
 constexpr size_t kSendBytesPerTurn = 1 * kMiB;
 constexpr size_t kPartsPerSend = 64;
+// A client that only has no more to send closes its half at once. One that closes after this long
+// with no traffic has run out of patience.
+constexpr Duration kLeastPatience = 100ms;
 
 Error Broken(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
 
@@ -124,6 +128,12 @@ void Stream::ResetOnClose() {
   setsockopt(descriptor().number(), SOL_SOCKET, SO_LINGER, &none, sizeof(none));
 }
 
+void Stream::WatchOtherEnd(Duration silence) {
+  watches_other_end_ = true;
+  ResetWhenSilent(socket_number(), silence);
+  Await(awaited() | EPOLLRDHUP);
+}
+
 void Stream::Join(Descriptor socket) {
   Attach(std::move(socket), awaited());
   DeferToTurnEnd();
@@ -133,6 +143,7 @@ void Stream::ResumeReading() {
   paused_ = false;
   if (reading() && (state_ == State::kConnected || state_ == State::kOpen)) {
     Await(awaited() | EPOLLIN);
+    if (heard_goodbye()) DeferToTurnEnd();
   }
 }
 
@@ -140,6 +151,10 @@ size_t Stream::UnreadBytes() const {
   int count = 0;
   ioctl(descriptor().number(), FIONREAD, &count);
   return count;
+}
+
+size_t Stream::UndeliveredBytes() const {
+  return queued_bytes() + UnacknowledgedBytes(socket_number());
 }
 
 bool Stream::backed_up() const {
@@ -180,6 +195,9 @@ void Stream::OnReady(uint32_t events) {
     Await(awaited() & ~EPOLLOUT);
     DeferToTurnEnd();
   }
+  if ((events & EPOLLRDHUP) != 0) NoteHangUp();
+  // The kernel would still hand over what came before a reset.
+  if (watches_other_end_ && (events & EPOLLERR) != 0) events &= ~EPOLLIN;
   // The TLS handshake goes on even if the handler wants no input.
   const bool handshaking = tls_ && state_ == State::kConnected;
   if ((events & EPOLLIN) != 0 && (reading() || handshaking)) {
@@ -190,6 +208,14 @@ void Stream::OnReady(uint32_t events) {
   } else if ((events & EPOLLIN) != 0) {
     Await(awaited() & ~EPOLLIN);
   }
+}
+
+// The close is the last packet. TLS's goodbye may have come with it, and counts as data, so there
+// it is enough that the close has lain unseen.
+void Stream::NoteHangUp() {
+  Await(awaited() & ~EPOLLRDHUP);
+  const Quiet quiet = QuietOf(socket_number());
+  if (quiet.since_data - (tls_ ? 0s : quiet.since_packet) >= kLeastPatience) handler_.OnGivenUp();
 }
 
 void Stream::Receive() {
@@ -206,21 +232,28 @@ void Stream::Receive() {
     decrypted.clear();
     if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) return Fail(read.error());
     bytes = decrypted;
-    DeferToTurnEnd();  // The handshake may have an answer to send.
+    DeferToTurnEnd();  // The handshake may have an answer to send, or a goodbye have come.
   }
   if (!AnnounceIfOpen()) return;
   if (!bytes.empty()) return handler_.OnData(bytes);
-  if (count > 0) return;
+  if (count == 0) EndInput();
+}
+
+bool Stream::EndInput() {
   input_ended_ = true;
   bool stay_open = false;
-  if (state_ == State::kOpen && !Survives([&] { stay_open = handler_.OnEndOfInput(); })) return;
+  if (state_ == State::kOpen && !Survives([&] { stay_open = handler_.OnEndOfInput(); })) {
+    return false;
+  }
   if (!stay_open) Fail(Broken("the other end closed the connection"));
+  return true;
 }
 
 Status Stream::Send() {
   if ((awaited() & EPOLLOUT) != 0) return kOk;
   for (size_t sent = 0; sent < kSendBytesPerTurn;) {
     if (tls_ && wire_.empty()) RETURN_IF_ERROR(tls_->Encrypt(plain_, wire_));
+    if (tls_ && plain_.empty() && (closing_ || ending_output_)) tls_->SayGoodbye(wire_);
     if (wire_.empty()) return kOk;
     const ssize_t count = SendSome(descriptor(), wire_);
     if (count < 0 && errno != EAGAIN) return Broken(SystemMessage());
@@ -238,6 +271,7 @@ void Stream::OnTurnEnd() {
     return handler_.OnClose(reason);
   }
   if (state_ == State::kDialling || !AnnounceIfOpen() || state_ == State::kClosed) return;
+  if (heard_goodbye() && reading() && (!EndInput() || state_ == State::kClosed)) return;
   if (const Status sent = Send(); !sent.ok()) return Fail(sent.error());
   if (queued_bytes() > 0) return;
   if (closing_) return Fail(Broken("this end closed the connection"));

@@ -38,6 +38,9 @@ class Stream final : private Pollable {
     virtual void OnDrained() {}
     // The other end will send nothing more. To go on writing, return true, and Close later.
     virtual bool OnEndOfInput() { return false; }
+    // The other end closed after a wait, as one does that gives up. Comes before the input that is
+    // still unread, and only after WatchOtherEnd. It must not destroy the stream.
+    virtual void OnGivenUp() {}
   };
 
   // Takes over a socket from a Listener. `handler` outlives the stream, and usually owns it.
@@ -60,6 +63,9 @@ class Stream final : private Pollable {
   // Makes closing an open stream, or the end of the process, discard what the kernel has not yet
   // delivered. It would otherwise go on trying for minutes.
   void ResetOnClose();
+  // For an accepted stream whose input must not be acted on long after it was sent. Asks for
+  // OnGivenUp, drops unread input at a reset, and ends an idle connection that is silent this long.
+  void WatchOtherEnd(Duration silence);
   // For the socket's options. Negative while there is no connection.
   int socket_number() const { return descriptor().number(); }
 
@@ -74,6 +80,10 @@ class Stream final : private Pollable {
 
   // Bytes written that the network has not yet taken.
   size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  // The memory that those keep alive.
+  size_t held_bytes() const { return plain_.held_bytes() + wire_.held_bytes(); }
+  // Bytes written that the other machine has not yet acknowledged. It costs a system call.
+  size_t UndeliveredBytes() const;
   // Whether the kernel holds bytes that it has not yet been able to send.
   bool backed_up() const;
   // Whether bytes are waiting in the socket. It costs a system call.
@@ -91,15 +101,18 @@ class Stream final : private Pollable {
   void Adopt(Descriptor socket, uint32_t events);
   void OnReady(uint32_t events) override;
   void OnTurnEnd() override;
+  void NoteHangUp();
   void Receive();
   Status Send();
   void Fail(Error reason);
   // These return false if the handler destroyed the stream.
   bool AnnounceIfOpen();
+  bool EndInput();
   template <typename Function>
   bool Survives(Function notify);
 
   bool reading() const { return !paused_ && !closing_ && !input_ended_; }
+  bool heard_goodbye() const { return tls_ && tls_->heard_goodbye(); }
   WriteQueue& output() { return tls_ ? plain_ : wire_; }
 
   Handler& handler_;
@@ -107,6 +120,7 @@ class Stream final : private Pollable {
   WriteQueue plain_;  // Only with TLS.
   WriteQueue wire_;
   State state_ = State::kDialling;
+  bool watches_other_end_ = false;
   bool paused_ = false;
   bool ending_output_ = false;
   bool closing_ = false;

@@ -31,8 +31,8 @@ TcpLink::TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdic
     : role_(PeerHandshake::Role::kAcceptor),
       security_(security),
       verdict_(std::move(verdict)),
-      stream_(
-          std::make_unique<Stream>(static_cast<Handler&>(*this), std::move(socket), security.tls)) {
+      stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), std::move(socket),
+                                       security.tls ? security.tls->Mutual() : nullptr)) {
   peer_ = stream_->RemoteAddress();
   LimitHandshake();
 }

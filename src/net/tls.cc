@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
@@ -14,6 +15,10 @@ namespace {
 
 constexpr size_t kRecordBytes = 16 * kKiB;
 constexpr size_t kEncryptAheadBytes = 256 * kKiB;
+// A buffer for output never shrinks, so one that has held more than this is not kept.
+constexpr size_t kKeptOutputBytes = 1 * kKiB;
+// What the other end may make this one say, in handshakes and alerts, and leave unread.
+constexpr size_t kMostUnsentBytes = 64 * kKiB;
 
 // The first cause in this thread's queue of OpenSSL errors, which it empties.
 std::string TakeCause() {
@@ -54,11 +59,41 @@ Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
   return std::make_shared<const TlsContext>(std::move(owner));
 }
 
+TlsContextPtr TlsContext::Mutual() const {
+  return std::make_shared<const TlsContext>(context_, /*mutual=*/true);
+}
+
+Status TlsContext::CheckOwnCertificate(const std::string& host) const {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_.get()),
+                      SSL_CTX_get0_certificate(context_.get()), chain);
+  X509_STORE_CTX_set_default(check.get(), "ssl_server");
+  X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str()) != 1) {
+    X509_VERIFY_PARAM_set1_host(wanted, host.data(), host.size());
+  }
+  if (X509_verify_cert(check.get()) == 1) return kOk;
+  const int verdict = X509_STORE_CTX_get_error(check.get());
+  const bool untrusted = verdict == X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT ||
+                         verdict == X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN ||
+                         verdict == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
+  return Error{untrusted ? ErrorCode::kNotFound : ErrorCode::kInvalid,
+               X509_verify_cert_error_string(verdict)};
+}
+
 TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_host)
     : ssl_(SSL_new(context.context_.get()), SSL_free) {
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (dialled_host.empty()) {
     SSL_set_accept_state(ssl_.get());
+    if (!context.mutual_) return;
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    // A node has one certificate, which need only be fit for a server.
+    SSL_set_purpose(ssl_.get(), X509_PURPOSE_SSL_SERVER);
+    SSL_set_trust(ssl_.get(), X509_TRUST_SSL_SERVER);
     return;
   }
   SSL_set_connect_state(ssl_.get());
@@ -68,20 +103,32 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
 
 bool TlsSession::established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
+bool TlsSession::heard_goodbye() const {
+  return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
+// OpenSSL reads `wire` in place. It stops short of the end only when it will never read again.
 Status TlsSession::Decrypt(std::string_view wire, std::string& plain) {
   ERR_clear_error();
-  BIO_write(SSL_get_rbio(ssl_.get()), wire.data(), static_cast<int>(wire.size()));
+  BIO* input = BIO_new_mem_buf(wire.data(), static_cast<int>(wire.size()));
+  BIO_set_mem_eof_return(input, -1);
+  SSL_set0_rbio(ssl_.get(), input);
   std::array<char, kRecordBytes> record;  // NOLINT(*-member-init)
-  while (true) {
-    const int count = SSL_read(ssl_.get(), record.data(), record.size());
-    if (count <= 0) return Check(count);
+  int count = 0;
+  while ((count = SSL_read(ssl_.get(), record.data(), record.size())) > 0) {
     plain.append(record.data(), count);
   }
+  RETURN_IF_ERROR(Check(count));
+  // A hello fits in a record. For one that goes on, OpenSSL would hold 170 KiB.
+  if (SSL_get_state(ssl_.get()) == TLS_ST_SR_CLNT_HELLO ||
+      BIO_ctrl_pending(SSL_get_wbio(ssl_.get())) > kMostUnsentBytes) {
+    return Error{ErrorCode::kUnavailable, "TLS failed: the handshake is too long"};
+  }
+  return kOk;
 }
 
 Status TlsSession::Encrypt(WriteQueue& plain, WriteQueue& wire) {
   ERR_clear_error();
-  BIO* output = SSL_get_wbio(ssl_.get());
   if (!established()) RETURN_IF_ERROR(Check(SSL_do_handshake(ssl_.get())));
   do {
     if (established() && !plain.empty()) {
@@ -92,12 +139,24 @@ Status TlsSession::Encrypt(WriteQueue& plain, WriteQueue& wire) {
       if (count <= 0) return Check(count);
       plain.Consume(count);
     }
-    char* bytes = nullptr;
-    const size_t size = BIO_get_mem_data(output, &bytes);
-    wire.Append(std::string_view(bytes, size));
-    std::ignore = BIO_reset(output);
+    TakeOutput(wire);
   } while (established() && !plain.empty() && wire.size() < kEncryptAheadBytes);
   return kOk;
+}
+
+void TlsSession::SayGoodbye(WriteQueue& wire) {
+  if (!established() || (SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) != 0) return;
+  SSL_shutdown(ssl_.get());
+  TakeOutput(wire);
+}
+
+void TlsSession::TakeOutput(WriteQueue& wire) {
+  BIO* output = SSL_get_wbio(ssl_.get());
+  char* bytes = nullptr;
+  const size_t size = BIO_get_mem_data(output, &bytes);
+  wire.Append(std::string_view(bytes, size));
+  std::ignore = BIO_reset(output);
+  if (size > kKeptOutputBytes) SSL_set0_wbio(ssl_.get(), BIO_new(BIO_s_mem()));
 }
 
 std::string TlsSession::ChannelBinding() const {
@@ -112,7 +171,6 @@ std::string TlsSession::ChannelBinding() const {
 
 Status TlsSession::Check(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);
-  // After the other end's goodbye, the socket's own end closes the stream.
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
     return kOk;
   }

@@ -15,7 +15,7 @@ namespace varve {
 struct TlsOptions {
   std::string certificate_file;
   std::string key_file;
-  // Who may sign the certificate of a host that is dialled. Empty for the system's authorities.
+  // Who may sign the certificate of the other end. Empty for the system's authorities.
   std::string authority_file;
 };
 
@@ -24,12 +24,20 @@ class TlsContext {
  public:
   static Result<std::shared_ptr<const TlsContext>> Load(const TlsOptions& options);
 
-  explicit TlsContext(std::shared_ptr<SSL_CTX> context) : context_(std::move(context)) {}
+  explicit TlsContext(std::shared_ptr<SSL_CTX> context, bool mutual = false)
+      : context_(std::move(context)), mutual_(mutual) {}
+
+  // The same, but an end that accepts a connection demands a trusted certificate too.
+  std::shared_ptr<const TlsContext> Mutual() const;
+  // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
+  // if no trusted authority signed it.
+  Status CheckOwnCertificate(const std::string& host) const;
 
  private:
   friend class TlsSession;
 
   std::shared_ptr<SSL_CTX> context_;
+  bool mutual_;
 };
 
 // Null for plain TCP.
@@ -41,17 +49,22 @@ class TlsSession {
   // With a `dialled_host`, this end is the client and checks that host's certificate.
   TlsSession(const TlsContext& context, const std::string& dialled_host);
 
-  // Appends to `plain` what the bytes from the wire complete.
+  // Appends to `plain` what the bytes from the wire complete. It keeps at most one record's worth,
+  // and ignores what follows the other end's goodbye.
   Status Decrypt(std::string_view wire, std::string& plain);
   // Appends to `wire` what the handshake has to say or, after it, a bounded part of `plain`.
   Status Encrypt(WriteQueue& plain, WriteQueue& wire);
+  // Appends to `wire` that this end will send nothing more, unless it has said so already.
+  void SayGoodbye(WriteQueue& wire);
 
   bool established() const;
+  bool heard_goodbye() const;
   // A value that both ends of this connection derive, and those of no other. Needs established().
   std::string ChannelBinding() const;
 
  private:
   Status Check(int result) const;
+  void TakeOutput(WriteQueue& wire);
 
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };

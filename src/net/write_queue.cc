@@ -93,7 +93,9 @@ void WriteQueue::Consume(size_t count) {
   sealed_bytes_ -= count;
   for (; count > 0 && count >= sealed_[first_].size(); ++first_) {
     count -= std::exchange(sealed_[first_], {}).size();
+    consumed_of_first_ = 0;
   }
+  consumed_of_first_ += count;
   if (count > 0) sealed_[first_] = sealed_[first_].Slice(count);
   if (first_ > sealed_.size() / 2) {
     sealed_.erase(sealed_.begin(), sealed_.begin() + static_cast<ptrdiff_t>(first_));

@@ -38,6 +38,8 @@ class WriteQueue {
   void Consume(size_t count);
 
   size_t size() const { return sealed_bytes_ + tail_.size; }
+  // The memory that it keeps alive. A piece is freed only when all of it is consumed.
+  size_t held_bytes() const { return size() + consumed_of_first_; }
   bool empty() const { return size() == 0; }
 
  private:
@@ -64,6 +66,7 @@ class WriteQueue {
 
   std::vector<Bytes> sealed_;
   size_t first_ = 0;  // The pieces before this one are consumed.
+  size_t consumed_of_first_ = 0;
   size_t sealed_bytes_ = 0;
   Buffer tail_;  // Follows the sealed pieces.
 };

@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/limits.h"
+#include "net/tcp_state.h"
 #include "server/worker.h"
 
 namespace varve::resp {
@@ -43,7 +44,9 @@ Connection::Connection(Worker& worker, Descriptor socket)
     : worker_(worker),
       share_(worker.service().memory),
       stream_(*this, std::move(socket), worker.service().options.tls),
-      interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {}
+      interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {
+  stream_.WatchOtherEnd(kLongSilence);
+}
 
 void Connection::DistrustInput() {
   stale_before_ = kOpenEnded;
@@ -71,11 +74,11 @@ bool Connection::IsStale() {
 // A write that has waited for its turn this long could outlast its token, as after a pause.
 void Connection::WatchBacklog() {
   const uint64_t next_to_run = parsed_ == Outcome::kRequest ? request_start_ : consumed_;
-  std::erase_if(arrived_by_second_, [&](uint64_t arrived) { return arrived <= next_to_run; });
-  if (std::ssize(arrived_by_second_) >= kTransferTimeout / 1s) {
+  std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.bytes <= next_to_run; });
+  if (!arrivals_.empty() && Now() >= arrivals_.front().by + kBacklogTime) {
     DistrustInput();
   } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
-    arrived_by_second_.push_back(received_ + stream_.UnreadBytes());
+    arrivals_.push_back({Now(), received_ + stream_.UnreadBytes()});
   }
 }
 
@@ -86,7 +89,14 @@ std::string_view Connection::Inspect() {
   WatchBacklog();
   if (interpreter_.client().session.reservation().held() > 0) Account();
 
-  const uint64_t activity = received_ + consumed_ - stream_.queued_bytes();
+  const size_t undelivered = delivering_ ? stream_.UndeliveredBytes() : 0;
+  delivering_ = undelivered > 0;
+  if (delivering_ && LeavesBytesUnanswered(stream_.socket_number(), kLongSilence)) {
+    stream_.ResetOnClose();
+    return "its machine has stopped answering";
+  }
+
+  const uint64_t activity = received_ + consumed_ - undelivered;
   const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();
   seconds_still_ = still ? seconds_still_ + 1 : 0;
   if (seconds_still_ <= kStallSeconds) return {};
@@ -114,6 +124,7 @@ void Connection::OnDrained() {
 
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
+  if (finished_) stream_.Close();
   Pump();
   return true;
 }
@@ -134,7 +145,10 @@ void Connection::Pump(std::string_view fresh) {
   finished_ = over && interpreter_.done();
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
-  if (client.reply.size() > 0) stream_.Write(client.reply.bytes());
+  if (client.reply.size() > 0) {
+    stream_.Write(client.reply.bytes());
+    delivering_ = true;
+  }
   if (finished_) tasks_.Spawn(Finish());
   if (ReadPatience& patience = client.session.patience(); patience.worn() && caught_up()) {
     patience.Reset();
@@ -220,10 +234,10 @@ void Connection::Settle() {
 // their replies are taken.
 void Connection::Account() {
   const size_t before = held_bytes();
-  share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.queued_bytes());
+  share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.held_bytes());
   if (held_bytes() > before && worker_.service().memory.exceeded()) worker_.ShedSoon();
   if (interpreter_.holds_room()) return;
-  interpreter_.client().session.reservation().Release(crowds_others() ? stream_.queued_bytes() : 0);
+  interpreter_.client().session.reservation().Release(crowds_others() ? stream_.held_bytes() : 0);
 }
 
 Task<> Connection::PumpNextTurn() {
@@ -234,14 +248,14 @@ Task<> Connection::PumpNextTurn() {
   Pump();
 }
 
-// Closing a socket that has unread input resets it, and the client may lose the last replies. So
-// input is first thrown away until it stops. The client is told at once, or it might go on sending.
+// Input that meets a closed socket resets it, and the client may lose the last replies. So input is
+// thrown away until those have arrived and it stops. The client is told at once, or it might go on.
 Task<> Connection::Finish() {
   input_ = {};
   stream_.EndOutput();
   const Instant deadline = Now() + kLingerLimit;
   bool talking = consumed_ < received_ || !parser_.between_requests() || stream_.HasUnreadInput();
-  while (talking && !input_ended_ && Now() < deadline) {
+  while (!input_ended_ && ((talking && Now() < deadline) || stream_.UndeliveredBytes() > 0)) {
     const uint64_t before = received_;
     co_await Sleep(kLingerQuiet);
     talking = received_ > before;

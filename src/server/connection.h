@@ -26,16 +26,22 @@ class Connection final : private Stream::Handler {
 
   std::string address() const { return stream_.RemoteAddress(); }
   size_t held_bytes() const { return share_.bytes(); }
-  // Call once a second. Says why the connection should be closed, or is empty.
+  // Call every kInspectionInterval. Says why the connection should be closed, or is empty.
   std::string_view Inspect();
 
  private:
   static constexpr uint64_t kOpenEnded = UINT64_MAX;
 
+  struct Arrival {
+    Instant by;
+    uint64_t bytes;
+  };
+
   void OnReadable() const override { Prefetch(this, sizeof(*this)); }
   void OnData(std::string_view bytes) override;
   void OnDrained() override;
   bool OnEndOfInput() override;
+  void OnGivenUp() override { interpreter_.client().gave_up = true; }
   void OnClose(const Error& reason) override;
 
   // Runs requests from `input_`, and then from `fresh`, whose remainder it keeps.
@@ -82,8 +88,9 @@ class Connection final : private Stream::Handler {
 
   // For Inspect.
   uint64_t last_activity_ = 0;
-  // How much input had reached the machine at each recent second, while some of it has yet to run.
-  std::vector<uint64_t> arrived_by_second_;
+  // How much input had reached the machine at each recent look, while some of it has yet to run.
+  std::vector<Arrival> arrivals_;
+  bool delivering_ = false;  // Some replies may not have reached the client's machine.
   int seconds_still_ = 0;
   int seconds_logged_out_ = 0;
 

@@ -10,11 +10,10 @@
 namespace varve::resp {
 namespace {
 
-constexpr Duration kInspectionInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
 
 Counter evicted_connections("evicted_connections",
-                            "Connections closed for holding memory, stalling or not logging in");
+                            "Connections closed for holding memory, stalling, silence or no login");
 
 }  // namespace
 

@@ -25,6 +25,20 @@ bool KnowsStoreIsFull(const View& view) {
   return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
 }
 
+// A write that found no room may have committed before.
+bool WantsEvidence(const Commit& commit, const Status& prepared) {
+  if (prepared.ok()) return NeedsEvidence(commit);
+  return prepared.Is(ErrorCode::kFull) && !commit.token.empty();
+}
+
+// The receipt of an earlier copy of the same write, if the evidence shows one.
+std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view) {
+  const std::optional<TokenUse>& use = proposal.evidence.token;
+  const bool repeats = use && use->fingerprint == proposal.fingerprint &&
+                       use->receipt.ts > view.state->token_horizon;
+  return repeats ? std::optional(use->receipt) : std::nullopt;
+}
+
 // A blob's ticket is dated by the View. One that is out of date, as just after a pause, may give a
 // ticket that a new leader has already closed (B2).
 Task<> AwaitRecentView(Gateway& gateway) {
@@ -91,7 +105,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
                                  Separate(proposal, threshold, start_by));
       PAUSE_POINT("write.uploaded");
     }
-    if (prepared.ok() && NeedsEvidence(*commit)) {
+    if (WantsEvidence(*commit, prepared)) {
       ReadBudget::Reservation reservation(budget_);
       Result<Evidence> evidence = co_await Within(
           std::min(submission.deadline, Now() + node.tuning.pipeline.lookup_patience),
@@ -99,15 +113,21 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
-    // But a retry of a write that has already committed goes on, to get its receipt.
+    // With a token that is in use, the leader's answer takes no room for values.
     if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
   }
 
   const auto answer = submission.answer.future();
   turn.prepared = true;
-  if (prepared.ok()) turn.submission = std::move(submission);
+  if (!prepared.ok()) {
+    Release();
+    // A write that has already committed needs no room.
+    if (const auto receipt = EarlierReceipt(submission.proposal, *gateway_.TakeView()))
+      co_return *receipt;
+    co_return prepared.error();
+  }
+  turn.submission = std::move(submission);
   Release();
-  CO_RETURN_IF_ERROR(prepared);
   co_return co_await answer;
 }
 

@@ -1,7 +1,10 @@
 """A bare RESP client, for tests that care about exact replies and about the socket itself."""
 
 import contextlib
+import fcntl
 import socket
+import struct
+import termios
 
 from harness import PATIENCE
 from rig.resp import frame, frames, read_reply
@@ -10,8 +13,12 @@ from rig.resp import frame, frames, read_reply
 class Wire:
     """Simple strings come back as str, bulk strings as bytes, and errors as Failure."""
 
-    def __init__(self, port):
+    def __init__(self, port, tls=None):
         self.socket = socket.create_connection(("127.0.0.1", port), PATIENCE)
+        if tls:
+            self.socket = tls.wrap_socket(
+                self.socket, server_hostname="127.0.0.1", suppress_ragged_eofs=False
+            )
         self._input = self.socket.makefile("rb")
         self.transcript = None  # Make it a bytearray to record what is received.
 
@@ -37,6 +44,9 @@ class Wire:
             while piece := self._input.read1():
                 data += piece
         return data
+
+    def unacknowledged_bytes(self):
+        return struct.unpack("i", fcntl.ioctl(self.socket, termios.TIOCOUTQ, bytes(4)))[0]
 
     def close(self):
         self._input.close()

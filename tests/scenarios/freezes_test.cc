@@ -33,7 +33,7 @@ TEST_P(LongFreeze, DoesNotApplyAWriteAgainAfterItsTokenIsForgotten) {
   cluster_.RunFor(5s);
   ASSERT_EQ(Outcome(cluster_.leader().Submit(PutWithToken("old"))), "OK");
   cluster_.Put("k", "newer");
-  cluster_.RunFor(135s);
+  cluster_.RunFor(kTokenLifetime + 30s);
   frozen_.Thaw();
 
   EXPECT_NE(Outcome(first_copy.get()), "OK");

@@ -56,6 +56,7 @@ struct Client {
   bool logged_in = false;
   bool read_only = false;
   bool quitting = false;
+  bool gave_up = false;  // It has closed the connection after waiting in vain.
   std::optional<Multi> multi;
   Watches watches;
 };

@@ -21,7 +21,14 @@ Error StaleWrite() {
   return MakeError(ErrorCode::kLagging,
                    "the write may have waited over {} s while this node was paused, or {} s behind "
                    "an earlier request; nothing was applied, so send it again",
-                   kLongPause / 1s, kTransferTimeout / 1s);
+                   kLongPause / 1s, kBacklogTime / 1s);
+}
+
+Error AbandonedWrite() {
+  stale_writes.Add();
+  return {ErrorCode::kLagging,
+          "the connection was closed while the write waited for its turn; nothing was applied, so "
+          "send it again"};
 }
 
 }  // namespace
@@ -90,6 +97,8 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request,
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
   } else if (spec->changes() && is_stale()) {
     return StaleWrite();
+  } else if (spec->changes() && client_.gave_up) {
+    return AbandonedWrite();
   }
   return spec;
 }

@@ -47,10 +47,16 @@ class HttpServer::Exchange : private Stream::Handler {
 
  private:
   void OnData(std::string_view bytes) override {
+    // The parser's own limit is only for each piece.
+    bytes = bytes.substr(0, room_);
+    room_ -= bytes.size();
     received_.append(bytes);
     boost::beast::error_code error;
     received_.erase(0, parser_.put(boost::asio::buffer(received_), error));
-    if (error == http::error::need_more) return;
+    if (error == http::error::need_more) {
+      if (room_ > 0) return;
+      error = http::error::header_limit;
+    }
     stream_.PauseReading();
     if (error) return Reply({400, error.message() + "\n"});
     tasks_.Spawn(Answer());
@@ -82,6 +88,7 @@ class HttpServer::Exchange : private Stream::Handler {
   }
 
   HttpServer& server_;
+  size_t room_ = kMaxRequestBytes;
   std::string received_;
   http::request_parser<http::empty_body> parser_;
   Stream stream_;

@@ -1,0 +1,48 @@
+#include "net/tcp_state.h"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace varve {
+namespace {
+
+tcp_info InfoOf(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+size_t UnacknowledgedBytes(int socket) {
+  int count = 0;
+  ioctl(socket, SIOCOUTQ, &count);
+  return count;
+}
+
+void ResetWhenSilent(int socket, Duration patience) {
+  constexpr int kIdleSeconds = 2;
+  constexpr int kIntervalSeconds = 1;
+  const int probes = static_cast<int>(patience / 1s) - kIdleSeconds;
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &kIntervalSeconds, sizeof(int));
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof(int));
+}
+
+bool LeavesBytesUnanswered(int socket, Duration patience) {
+  return InfoOf(socket).tcpi_unacked > 0 && QuietOf(socket).since_packet >= patience;
+}
+
+Quiet QuietOf(int socket) {
+  const tcp_info info = InfoOf(socket);
+  return {.since_data = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent),
+          .since_packet = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv)};
+}
+
+}  // namespace varve

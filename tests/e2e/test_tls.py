@@ -1,0 +1,141 @@
+"""Certificates, the end of a TLS connection, and what strangers can make a node hold."""
+
+import contextlib
+import os
+import socket
+import ssl
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import PATIENCE, varve, wait_until
+from rig.resp import frame
+from wire import Wire
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def certify(tmp_path):
+    """Call it for the TLS options of a node. Unless `signed` is false, one authority signs all."""
+
+    def make(name, *extra):
+        files = tmp_path / f"{name}.pem", tmp_path / f"{name}.key"
+        command = f"openssl req -x509 -newkey ed25519 -noenc -subj /CN={name}".split()
+        command += ["-out", files[0], "-keyout", files[1], *extra]
+        subprocess.run(command, check=True, capture_output=True)
+        return files
+
+    authority, authority_key = make("authority")
+
+    def options(name, host="IP:127.0.0.1", signed=True):
+        signer = ["-CA", authority, "-CAkey", authority_key] if signed else []
+        uses = ["-addext", f"subjectAltName={host}", "-addext", "extendedKeyUsage=serverAuth"]
+        certificate, key = make(name, *uses, *signer)
+        return {"tls_cert": certificate, "tls_key": key, "tls_ca": authority}
+
+    return options
+
+
+@pytest.fixture
+def secured(start_cluster, certify):
+    """A cluster of one node, and a client's context for it."""
+    options = certify("good")
+    authority = str(options["tls_ca"])
+    cluster = start_cluster(1, client_options={"ssl": True, "ssl_ca_certs": authority}, **options)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(authority)
+    return cluster, context
+
+
+@pytest.mark.parametrize(
+    ("flaw", "cause"),
+    [({"signed": False}, "self-signed"), ({"host": "DNS:other.test"}, "mismatch")],
+)
+def test_a_node_with_a_bad_certificate_does_not_start(new_store, certify, free_port, flaw, cause):
+    options = [f"--{name.replace('_', '-')}={file}" for name, file in certify("x", **flaw).items()]
+    store = new_store()
+    varve("init", "--store", store)
+    serve = ["serve", "--store", store, "--name=x", "--cache-disk=0", *options]
+    result = varve(*serve, f"--listen=127.0.0.1:{free_port}", check=False, timeout=20)
+    assert result.returncode == 2
+    assert cause in result.stderr
+
+
+def test_a_peer_that_trusts_itself_is_refused_all_the_same(secured, certify, tmp_path):
+    cluster, _ = secured
+    leader, own = cluster.leader(), certify("odd", signed=False)
+    both = tmp_path / "both.pem"
+    both.write_text(own["tls_ca"].read_text() + own["tls_cert"].read_text())
+    cluster.add_node(wait=False, never_lead=True, **own | {"tls_ca": both})
+    wait_until(lambda: "self-signed certificate" in leader.log(), timeout=20)
+    assert len(leader.call("NODES")) == 1
+    cluster.add_node()
+    wait_until(lambda: len(leader.call("NODES")) == 2)
+
+
+def test_a_goodbye_is_answered(secured):
+    cluster, context = secured
+    with contextlib.closing(Wire(cluster.leader().port, context)) as wire:
+        assert wire("SET", "k", "v") == "OK"
+        wire.socket.settimeout(20)
+        wire.socket.unwrap()
+    with contextlib.closing(Wire(cluster.leader().port, context)) as wire:
+        wire.send(frame("QUIT"))
+        assert wire.rest() == b"+OK\r\n"
+
+
+@pytest.mark.parametrize("port", ["port", "peer_port"])
+def test_bytes_after_a_goodbye_are_not_taken(secured, certify, port):
+    cluster, context = secured
+    own = certify("peer")
+    context.load_cert_chain(own["tls_cert"], own["tls_key"])
+    with contextlib.closing(Wire(getattr(cluster.leader(), port), context)) as wire:
+        wire.socket.setblocking(False)
+        with contextlib.suppress(ssl.SSLError):
+            wire.socket.unwrap()
+        with socket.socket(fileno=os.dup(wire.socket.fileno())) as bare:
+            bare.settimeout(PATIENCE)
+            with pytest.raises(ConnectionError):
+                bare.sendall(bytes(64 * MIB))
+
+
+def test_a_hello_that_goes_on_is_refused(secured, connect):
+    wire = connect(secured[0].leader())
+    wire.socket.settimeout(20)
+    # One record, with the start of a hello of 128 KiB.
+    wire.send(b"\x16\x03\x01\x00\x08" + b"\x01\x02\x00\x00" + b"\x03\x03\x00\x00")
+    assert wire.rest() == b""
+
+
+def test_idle_connections_keep_no_buffers(secured):
+    cluster, context = secured
+    node, value = cluster.leader(), bytes(MIB // 2)
+    if "jemalloc" not in Path(f"/proc/{node.process.pid}/maps").read_text():
+        pytest.skip("a sanitizer's allocator keeps what is freed")
+    with contextlib.ExitStack() as wires:
+
+        def open_and_use(count):
+            for _ in range(count):
+                wire = wires.enter_context(contextlib.closing(Wire(node.port, context)))
+                node.pause()  # So that it reads much at once.
+                wire.send(frame("EXISTS", *[bytes(4000)] * 15))
+                node.resume()
+                assert (wire.read(), wire("ECHO", value)) == (0, value)
+            return node.info()["used_memory_rss"]
+
+        before = open_and_use(100)
+        assert (open_and_use(400) - before) / 400 < 60_000
+
+
+def test_an_http_header_that_comes_in_pieces_is_limited(start_cluster, connect):
+    wire = connect(int(start_cluster(1).nodes[0].url.rpartition(":")[2]))
+    wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    wire.send(b"GET /livez HTTP/1.1\r\nx")
+    with contextlib.suppress(ConnectionError):
+        for _ in range(20):
+            wire.send(b": 1\r\n" + b"x: 1\r\n" * 500 + b"x")
+            time.sleep(0.02)  # So that it is likely to be read by itself.
+        wire.send(b": 1\r\n\r\n")
+    assert wire.rest().startswith(b"HTTP/1.1 400")
