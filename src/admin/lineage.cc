@@ -13,7 +13,7 @@ namespace varve {
 namespace {
 
 template <typename... Args>
-Error Refusal(fmt::format_string<Args...> cause, Args&&... args) {
+Error Refuse(fmt::format_string<Args...> cause, Args&&... args) {
   return MakeError(ErrorCode::kInvalid,
                    "this store holds backups of another cluster: {}. Nothing was changed. Back up "
                    "to an empty store, or use `varve restore` to get this store's rows back",
@@ -92,6 +92,23 @@ Task<Status> AddRows(client::Client& client, Timestamp ts, Comparison& compariso
   co_return co_await comparison.Finish();
 }
 
+// Versions up to this could have come from a backup that lacks version `newest`.
+Timestamp Inherited(Lineage lineage, const Checkpoint& backups, Timestamp newest) {
+  const Manifest& manifest = backups.manifest();
+  const std::vector<Pin>& kept = manifest.cut.state.pins;
+  const bool some_are_gone = manifest.ref.id.value > std::ssize(kept);
+  Timestamp inherited;
+  if (some_are_gone && kept.front().ts >= newest) inherited = newest - 1us;
+  for (const Pin& earlier : kept) {
+    if (earlier.ts < newest) inherited = earlier.ts;
+  }
+  const std::optional<Origin>& origin = lineage.origin;
+  if (origin && (origin->ts < newest || origin->backup_store != backups.storage().cluster)) {
+    inherited = std::max(inherited, origin->ts);
+  }
+  return inherited;
+}
+
 // Whether the cluster's rows show that its past includes the backup.
 Task<Result<bool>> RowsProve(client::Client& client, Lineage lineage, const Checkpoint& backups,
                              Pin backup) {
@@ -102,18 +119,14 @@ Task<Result<bool>> RowsProve(client::Client& client, Lineage lineage, const Chec
   std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
   CO_RETURN_IF_ERROR(compared);
 
-  const bool named = SourceOf(backup, backups.manifest()).has_value();
-  if (comparison.newest() == Timestamp{} && !named) co_return true;  // It has nothing to lose.
+  const Manifest& manifest = backups.manifest();
+  const Timestamp newest = comparison.newest();
+  // It has nothing to lose.
+  if (newest == Timestamp{} && !SourceOf(backup, manifest)) co_return true;
   if (comparison.contradicted() || (at == backup.ts && comparison.keys_were_deleted())) {
     co_return false;
   }
-  // Rows up to here could have come from elsewhere: from the cluster's known origin, or, when it is
-  // known not to be the backup's source, from an earlier backup.
-  Timestamp inherited = lineage.origin ? lineage.origin->ts : Timestamp{};
-  for (const Pin& earlier : backups.manifest().cut.state.pins) {
-    if (named && earlier.ts < comparison.newest()) inherited = std::max(inherited, earlier.ts);
-  }
-  co_return comparison.newest_shared() > inherited;
+  co_return comparison.newest_shared() > Inherited(lineage, backups, newest);
 }
 
 // Whether a backup keeps one of the rows of the one before it, or else all of its keys.
@@ -142,7 +155,7 @@ Task<Status> CheckEarlierBackups(client::Client& client, Lineage lineage,
     if (carries_on) continue;
     CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, backup));
     if (!proved) {
-      co_return Refusal(
+      co_return Refuse(
           "the one at {} has no row in common with the next, at {}, or with cluster {:016x}",
           backup.ts, kept[next].ts, lineage.id.value);
     }
@@ -150,19 +163,24 @@ Task<Status> CheckEarlierBackups(client::Client& client, Lineage lineage,
   co_return kOk;
 }
 
-// Fails if the records show that the cluster is not the heir of the newest backup's source.
-Status CheckRecords(Lineage lineage, const Checkpoint& backups, ClusterId source) {
+// Why a cluster is not the heir of the newest backup's source.
+Error NotTheHeir(Lineage lineage, const Checkpoint& backups, ClusterId source) {
   const Manifest& manifest = backups.manifest();
   const auto made_it = [&](const Pin& pin) { return SourceOf(pin, manifest) == lineage.id; };
   if (std::ranges::any_of(manifest.cut.state.pins, made_it)) {
-    return Refusal("cluster {:016x} was restored from it, and has taken over from cluster {:016x}",
-                   source.value, lineage.id.value);
+    return Refuse("cluster {:016x} was restored from it, and has taken over from cluster {:016x}",
+                  source.value, lineage.id.value);
   }
-  if (!lineage.origin) return kOk;
+  if (!lineage.origin) {
+    return Refuse(
+        "the last, at {}, is of cluster {:016x}, and cluster {:016x} has no record of having been "
+        "restored from it",
+        backups.cut_ts(), source.value, lineage.id.value);
+  }
   if (lineage.origin->backup_store != backups.storage().cluster) {
-    return Refusal("cluster {:016x} was restored from a different backup store", lineage.id.value);
+    return Refuse("cluster {:016x} was restored from a different backup store", lineage.id.value);
   }
-  return Refusal(
+  return Refuse(
       "cluster {:016x} was restored from the one at {}, but cluster {:016x} has since made the one "
       "at {}",
       lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
@@ -188,16 +206,15 @@ Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpo
   if (source == lineage.id || lineage.origin == Origin{backups.storage().cluster, newest.ts}) {
     co_return kOk;
   }
-  if (source) CO_RETURN_IF_ERROR(CheckRecords(lineage, backups, *source));
+  // Rows are no proof here, since a cluster shares them with the one that has replaced it.
+  if (source) co_return NotTheHeir(lineage, backups, *source);
 
   CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, newest));
   if (!proved) {
-    co_return Refusal(
-        "the last, at {}, {}, and the rows of cluster {:016x} do not show that it comes from that "
-        "backup",
-        newest.ts,
-        source ? fmt::format("is of cluster {:016x}", source->value) : "names no cluster",
-        lineage.id.value);
+    co_return Refuse(
+        "the last, at {}, names no cluster, and the rows of cluster {:016x} do not show that it "
+        "comes from that backup",
+        newest.ts, lineage.id.value);
   }
   co_return co_await CheckEarlierBackups(client, lineage, backups);
 }

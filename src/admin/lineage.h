@@ -19,8 +19,8 @@ struct Lineage {
 Result<Lineage> ParseLineage(const client::Info& info);
 
 // Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.
-// Where release 0.1.0 left no record of that, the cluster's rows must prove it. Fails with
-// kInvalid, giving the cause and the remedy.
+// Where release 0.1.0 made that backup, and so named no cluster, the cluster's rows must prove it.
+// Fails with kInvalid, giving the cause and the remedy.
 Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups);
 
 }  // namespace varve

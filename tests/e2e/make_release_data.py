@@ -11,6 +11,7 @@ Run it once for each release, and never again: the point is that no later build 
 | restored-older | The same for the second                                                  |
 | stranger       | A cluster that has nothing to do with those                              |
 | mixed-backups  | `backups` and then one of `stranger`, if the release lets that through   |
+| quiet-backups  | `backups` and then one of `restored`, with the same rows as the last     |
 """
 
 import contextlib
@@ -100,6 +101,14 @@ def tell(story):
     node.kill()
 
 
+def add_quiet_backups(data):
+    backups = shutil.copytree(data / "backups", data / "quiet-backups")
+    with tempfile.TemporaryDirectory() as directory:
+        store = shutil.copytree(data / "restored", Path(directory) / "store")
+        with contextlib.closing(Cluster(Path(directory), store, {}, {})) as cluster:
+            varve("backup", "--node", cluster.add_node().address, "--to", backups)
+
+
 def main(data):
     backups = data / "backups"
     with new_cluster(data / "store") as node:
@@ -115,6 +124,7 @@ def main(data):
         mixed = shutil.copytree(backups, data / "mixed-backups")
         if varve("backup", "--node", node.address, "--to", mixed, check=False).returncode != 0:
             shutil.rmtree(mixed)
+    add_quiet_backups(data)
     for temporaries in data.glob("*/.*"):
         shutil.rmtree(temporaries)
 

@@ -92,6 +92,17 @@ def test_each_restored_cluster_takes_over_from_the_one_before(source, backups, r
     back_up(nodes[-1], backups)
 
 
+@pytest.mark.parametrize("rows", [{}, {"third": "value"}])
+def test_replaced_cluster_is_refused_once_its_backups_are_gone(source, backups, restore, rows):
+    heir = restore(backups)
+    for key, value in rows.items():
+        heir.call("PUT", key, value)
+    back_up(heir, backups, "--keep", 1)
+    forget_history(source)
+    expect_refused(source, backups, "another cluster")
+    back_up(heir, backups)
+
+
 def test_only_one_of_two_restored_clusters_takes_over(source, backups, restore):
     first, second = restore(backups), restore(backups)
     first.call("PUT", "third", "value")
@@ -153,6 +164,17 @@ def test_unnamed_backups_refuse_a_recent_restore_of_an_older_one(release, start_
     clock.set_wall_error(release.expected["backups"][-1] / 1e6 + 60 - time.time())
     cluster = start_cluster(nodes=0, store=release / "restored-older")
     expect_refused(cluster.add_node(prefix=clock.prefix), release / "backups", "names no cluster")
+
+
+def test_unnamed_backups_refuse_an_old_restore_of_an_older_one(release, serve):
+    node = serve(release / "restored-older")
+    forget_history(node)
+    expect_refused(node, release / "backups", "names no cluster")
+
+
+def test_unnamed_backup_takes_the_quiet_cluster_that_made_it(release, restore):
+    backups = release / "quiet-backups"
+    back_up(restore(backups, "--at", timestamps(backups)[-2]), backups)
 
 
 def test_backups_that_a_stranger_has_already_joined_are_not_pushed_out(release, serve):
