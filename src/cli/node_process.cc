@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/limits.h"
 #include "cli/store_wait.h"
+#include "cli/store_watch.h"
 #include "net/host_clock.h"
 
 namespace varve {
@@ -92,15 +93,8 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
   co_return identity;
 }
 
-Task<Status> NodeProcess::FinishTrial() {
-  for (Backoff backoff(1s, 5s); !tried_out_;) {
-    co_await backoff.Wait();
-    const Status tried = co_await TryOutStore(*store_);
-    if (tried.Is(ErrorCode::kInvalid)) co_return tried;
-    tried_out_ = tried.ok();
-    if (tried_out_) spdlog::info("the store has passed its trial");
-  }
-  co_return kOk;
+Task<Status> NodeProcess::KeepTryingStore() {
+  co_return co_await WatchStore(*store_, tried_out_, [this] { return node_->view()->leading; });
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
@@ -110,7 +104,6 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   CO_ASSIGN_OR_RETURN(const Identity identity,
                       co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
-  if (!store_->caveat().empty()) spdlog::warn("{}", store_->caveat());
   const Tuning tuning{.fan_out = options_.fan_out,
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {

@@ -23,9 +23,8 @@ class NodeProcess {
 
   // Succeeds once clients are served, however long the store is down. It may be cancelled.
   Task<Status> Start(NodePorts ports);
-  // For after Start. If the store was too full for its trial then, tries it out once it has room,
-  // and fails if it is unsafe. It may be cancelled.
-  Task<Status> FinishTrial();
+  // For after Start. Fails once the store is no longer fit for use. It may be cancelled.
+  Task<Status> KeepTryingStore();
   // Hands over leadership, answers what clients have sent, and closes their connections.
   Task<> Drain();
   // Ends all threads. Await it before destroying the process, however far Start got.

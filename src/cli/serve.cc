@@ -41,7 +41,7 @@ Status CheckCertificate(const ServeOptions& options, const Member& self) {
 
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   Status started = co_await process.Start(std::move(ports));
-  if (started.ok()) started = co_await process.FinishTrial();
+  if (started.ok()) started = co_await process.KeepTryingStore();
   if (!started.ok()) end.Set(started);
 }
 

@@ -8,8 +8,8 @@
 
 namespace varve {
 
-// A store for as long as it is one cluster's, or one chain of backups' (O4). It reads the store's id
-// back for every create and delete. Once that is missing or another, they all fail for good with
+// A store for as long as it is one cluster's, or one chain of backups' (O4). It reads the store's
+// id back for every create and delete. Once that is missing or another, they all fail for good with
 // kCorrupt. Callers must be on an executor.
 //
 // A create succeeds only if the id was read after the call began. A delete reads it first, which
@@ -40,7 +40,8 @@ class OwnedStore : public Store {
   }
   bool outage() const override { return store_.outage(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
-  std::string_view caveat() const override { return store_.caveat(); }
+  Refusal TakeRefusal() override { return store_.TakeRefusal(); }
+  Status CheckSyncs() const override { return store_.CheckSyncs(); }
   void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }
 
  private:

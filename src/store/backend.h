@@ -51,7 +51,8 @@ class Backend {
   virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;
   virtual bool outage() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
-  virtual std::string_view caveat() const { return ""; }
+  virtual Refusal TakeRefusal() { return Refusal::kNone; }
+  virtual Status CheckSyncs() const { return kOk; }
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

@@ -46,8 +46,7 @@ Result<File> File::OpenDirectory(const std::string& path, bool create) {
   if (!missing.has_filename()) missing = missing.parent_path();
   ASSIGN_OR_RETURN(const File parent,
                    OpenDirectory(missing.has_parent_path() ? missing.parent_path() : ".", true));
-  RETURN_IF_ERROR(parent.MakeDirectory(missing.filename()));
-  RETURN_IF_ERROR(parent.Sync());
+  RETURN_IF_ERROR(parent.MakeDurableDirectory(missing.filename()));
   return OpenDirectory(path, false);
 }
 
@@ -76,6 +75,15 @@ std::optional<File> File::OpenIfCached(const char* name) const {
 Status File::MakeDirectory(const std::string& name) const {
   if (mkdirat(fd_, name.c_str(), kDirectoryMode) == 0 || errno == EEXIST) return kOk;
   return SystemError(fmt::format("make the directory {} in", name), path_);
+}
+
+Status File::MakeDurableDirectory(const std::string& name) const {
+  RETURN_IF_ERROR(MakeDirectory(name));
+  const Status synced = Sync();
+  // A second sync would succeed without writing the name, unless that is made anew. Whoever has put
+  // something in the directory had synced it.
+  if (!synced.ok()) unlinkat(fd_, name.c_str(), AT_REMOVEDIR);
+  return synced;
 }
 
 Result<std::vector<File::Entry>> File::Entries() const {

@@ -55,6 +55,8 @@ class File {
   std::optional<File> OpenIfCached(const char* name) const;
   // Succeeds if it exists. Not durable until this directory is synced.
   Status MakeDirectory(const std::string& name) const;
+  // The same, and syncs this directory.
+  Status MakeDurableDirectory(const std::string& name) const;
   // In no order, and without the names that start with a dot. Call once.
   Result<std::vector<Entry>> Entries() const;
 

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include <absl/strings/match.h>
+
 #include "base/counter.h"
 #include "store/backend.h"
 #include "store/directory/directory_backend.h"
@@ -56,7 +58,8 @@ class BackedStore : public Store {
 
   bool outage() const override { return backend_->outage(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
-  std::string_view caveat() const override { return backend_->caveat(); }
+  Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
+  Status CheckSyncs() const override { return backend_->CheckSyncs(); }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:
@@ -88,7 +91,14 @@ Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
   if (url.starts_with("file:///")) {
     return OpenDirectoryBackend(url.substr(kFileScheme.size()), options);
   }
-  if (url.empty() || url.find("://") != std::string::npos) {
+  if (url.starts_with('~')) {
+    return MakeError(ErrorCode::kInvalid,
+                     "{} is not a store, since only a shell expands ~: give the full path",
+                     Quoted(url));
+  }
+  // With a slash missing, these would name a local folder. "./" before one says that it is meant.
+  if (url.empty() || url.find("://") != std::string::npos ||
+      absl::StartsWithIgnoreCase(url, "s3:") || absl::StartsWithIgnoreCase(url, "file:")) {
     return MakeError(ErrorCode::kInvalid,
                      "{} is not a store: give a directory, file:///path or s3://bucket/prefix",
                      Quoted(url));

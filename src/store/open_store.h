@@ -24,8 +24,20 @@ struct StoreOptions {
 // unfinished requests unanswered.
 Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options);
 
-// Fails, saying why, unless the store can be written and honours create-if-absent, even
-// when creates race. kInvalid means that it is unsafe, and kFull that it had no room for the test.
-Task<Status> TryOutStore(Store& store);
+// What a trial writes, which does not make a store any less empty.
+inline constexpr std::string_view kProbePrefix = "probes/";
+
+struct TrialOptions {
+  // Of eight races each.
+  int heats = 4;
+  Lane lane = Lane::kLog;
+  // Whether to check that listings show its objects, and lose them once they are deleted.
+  bool lists = true;
+};
+
+// Fails, saying why, unless the store can be written, listed and deleted from, and honours
+// create-if-absent even when creates race. kInvalid means that it is unsafe, and kFull that it had
+// no room for the test.
+Task<Status> TryOutStore(Store& store, TrialOptions trial = {});
 
 }  // namespace varve

@@ -33,6 +33,13 @@ struct GetOptions {
   bool durable = false;
 };
 
+// What a store has found wrong with the settings that a request was made with.
+enum class Refusal : uint8_t {
+  kNone,
+  kPlace,  // The bucket or the region.
+  kKey,    // It is wrong, has expired, or lacks a permission.
+};
+
 struct ObjectInfo {
   std::string name;
   uint64_t size = 0;
@@ -65,7 +72,8 @@ class Store {
   virtual Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                        Lane lane) = 0;
 
-  // Deleting a missing object succeeds. A power cut may undo a delete.
+  // Deleting a missing object succeeds, and one that cannot be deleted does not save the rest. A
+  // power cut may undo a delete.
   virtual Future<Status> Delete(std::vector<std::string> names) = 0;
 
   // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
@@ -76,9 +84,12 @@ class Store {
   // created.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
 
-  // What the operator must check by hand, since no trial can, or "". It is known once the store has
-  // answered.
-  virtual std::string_view caveat() const { return ""; }
+  // The gravest refusal that a request has met since the last call.
+  virtual Refusal TakeRefusal() { return Refusal::kNone; }
+
+  // Fails with kInvalid if the server is of a kind that answers before it syncs, which no trial can
+  // show, and the operator has not said that this one syncs. It is known once it has answered.
+  virtual Status CheckSyncs() const { return kOk; }
 
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}

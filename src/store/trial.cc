@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/async.h"
 #include "store/create.h"
 #include "store/open_store.h"
@@ -12,7 +14,6 @@ constexpr Duration kPatience = 2s;
 // often than lone ones, and a heat's creates all fit in the log's lane at once.
 constexpr int kRacers = 4;
 constexpr int kRacesInHeat = 8;
-constexpr int kHeats = 4;
 
 Error Unsafe(std::string_view fault) {
   return MakeError(ErrorCode::kInvalid,
@@ -23,7 +24,7 @@ Error Unsafe(std::string_view fault) {
 
 // Makes up a name, and adds it to those that the trial must delete.
 std::string NewName(std::vector<std::string>& names) {
-  return names.emplace_back(fmt::format("probes/{:016x}", Executor::Current().Random()));
+  return names.emplace_back(fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random()));
 }
 
 // Waits for them all, so that none is still under way when the names are deleted. Proof that
@@ -49,51 +50,85 @@ Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
   co_return Unsafe("ignores create-if-absent (If-None-Match: *)");
 }
 
-Task<Status> Enter(Store& store, std::string name, int racer, int& winners) {
+Task<Status> Enter(Store& store, Lane lane, std::string name, int racer, int& winners) {
   const Bytes bytes(fmt::to_string(racer));
-  Status created = co_await store.Create(name, bytes, Lane::kLog);
+  Status created = co_await store.Create(name, bytes, lane);
   // S3 answers 409 to a racer for as long as the race is undecided.
   if (created.Is(ErrorCode::kUnavailable)) {
-    created = co_await CreateExactly(store, name, bytes, Lane::kLog, kPatience);
+    created = co_await CreateExactly(store, name, bytes, lane, kPatience);
   }
   if (created.ok()) ++winners;
   co_return created.Is(ErrorCode::kExists) ? kOk : created;
 }
 
-Task<Status> Race(Store& store, std::string name) {
+Task<Status> Race(Store& store, Lane lane, std::string name) {
   int winners = 0;
   TaskScope scope;
   std::vector<Future<Status>> racers;
   racers.reserve(kRacers);
   for (int racer = 0; racer < kRacers; ++racer) {
-    racers.push_back(Start(scope, Enter(store, name, racer, winners)));
+    racers.push_back(Start(scope, Enter(store, lane, name, racer, winners)));
   }
   const Status finished = co_await Worst(std::move(racers));
   if (winners <= 1) co_return finished;
   co_return Unsafe("let racing creates of one name both succeed, as MinIO does with several pools");
 }
 
-Task<Status> RunHeats(Store& store, std::vector<std::string>& names) {
-  for (int heat = 0; heat < kHeats; ++heat) {
+Task<Status> RunHeats(Store& store, TrialOptions trial, std::vector<std::string>& names) {
+  for (int heat = 0; heat < trial.heats; ++heat) {
     TaskScope scope;
     std::vector<Future<Status>> races;
-    while (races.size() < kRacesInHeat) races.push_back(Start(scope, Race(store, NewName(names))));
+    while (races.size() < kRacesInHeat) {
+      races.push_back(Start(scope, Race(store, trial.lane, NewName(names))));
+    }
     CO_RETURN_IF_ERROR(co_await Worst(std::move(races)));
   }
   co_return kOk;
 }
 
+// How many of `names` a listing shows.
+Task<Result<size_t>> CountListed(Store& store, const std::vector<std::string>& names) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kProbePrefix), "", Lane::kBulk));
+  co_return std::ranges::count_if(names, [&](const std::string& name) {
+    return std::ranges::binary_search(objects, name, {}, &ObjectInfo::name);
+  });
+}
+
+Task<Status> CheckAllAreListed(Store& store, const std::vector<std::string>& names) {
+  CO_ASSIGN_OR_RETURN(const size_t listed, co_await CountListed(store, names));
+  if (listed == names.size()) co_return kOk;
+  co_return MakeError(ErrorCode::kInvalid,
+                      "the store lists only {} of {} objects that it has just made, so lost "
+                      "records would go unnoticed: check the prefix, or use another store",
+                      listed, names.size());
+}
+
+// A slow copy of a create may land after the delete, so only a delete that removes nothing fails.
+Task<Status> CheckDeleted(Store& store, const std::vector<std::string>& names) {
+  CO_ASSIGN_OR_RETURN(const size_t listed, co_await CountListed(store, names));
+  if (listed < names.size()) co_return kOk;
+  co_return Error{ErrorCode::kInvalid,
+                  "the store still lists objects that it says it has deleted, so it would only "
+                  "grow: check the prefix for unusual characters, or use another store"};
+}
+
 }  // namespace
 
-Task<Status> TryOutStore(Store& store) {
+Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   std::vector<std::string> names;
   TaskScope scope;
   std::vector<Future<Status>> checks;
   checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
-  checks.push_back(Start(scope, RunHeats(store, names)));
-  const Status verdict = co_await Worst(std::move(checks));
-  const Status deleted = co_await store.Delete(std::move(names));
-  co_return verdict.ok() ? deleted : verdict;
+  checks.push_back(Start(scope, RunHeats(store, trial, names)));
+  Status verdict = co_await Worst(std::move(checks));
+  const bool lists = trial.lists && verdict.ok();
+  if (lists) verdict = co_await CheckAllAreListed(store, names);
+  const Status deleted = co_await store.Delete(names);
+  if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(store.CheckSyncs());
+  CO_RETURN_IF_ERROR(verdict);
+  CO_RETURN_IF_ERROR(deleted);
+  co_return lists ? co_await CheckDeleted(store, names) : kOk;
 }
 
 }  // namespace varve

@@ -2,22 +2,19 @@
 
 import contextlib
 import errno
-import http.client
-import http.server
 import os
 import struct
 import subprocess
-import threading
 import time
 import uuid
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
 from harness import PATIENCE, varve, wait_until
 from minio_server import BUCKET, running_minio
 from rig.clocks import Clock
 from rig.nodes import BINARY
+from s3_proxy import failure, running_proxy
 
 STORE = f"s3://{BUCKET}"
 FUSE = Path("/dev/fuse")
@@ -55,65 +52,115 @@ def test_minio_with_two_pools_is_refused(grown_minio, free_port, tmp_path):
         assert "racing creates" in result.stderr, command
 
 
-def test_a_node_names_minios_sync_setting_once(minio, start_cluster, tmp_path):
-    for store, mentions in ((f"{minio}/{uuid.uuid4().hex}", 1), (tmp_path / "store", 0)):
-        varve("init", "--store", store)
-        node = start_cluster(1, store=store).nodes[0]
-        node.call("SET", "k", "v")
-        assert node.log().count("MINIO_FS_OSYNC=on") == mentions
+def test_minio_is_refused_until_it_is_said_to_sync(minio, start_cluster, free_port, tmp_path):
+    store, node = f"{minio}/{uuid.uuid4().hex}", start_cluster(1).nodes[0]
+    varve("init", "--store", f"{store}/cluster")
+    varve("backup", "--node", node.address, "--to", tmp_path / "backups")
+    serve = ["serve", "--name=a", f"--listen=127.0.0.1:{free_port}", "--cache-disk=0"]
+    unsaid = {name: value for name, value in os.environ.items() if name != "VARVE_S3_SYNCS"}
+    for command in (
+        ["init", "--store", f"{store}/new"],
+        [*serve, "--store", f"{store}/cluster"],
+        ["backup", "--node", node.address, "--to", f"{store}/new"],
+        ["restore", "--from", tmp_path / "backups", "--store", f"{store}/new"],
+    ):
+        result = varve(*command, check=False, timeout=PATIENCE, env=unsaid)
+        assert result.returncode == 2, command
+        assert "MINIO_FS_OSYNC=on, and then set VARVE_S3_SYNCS=yes" in result.stderr
+    varve("verify", "--store", f"{store}/cluster", env=unsaid)
+
+
+def test_a_prefix_that_minio_cannot_list_is_refused(minio):
+    name = uuid.uuid4().hex
+    result = varve("init", "--store", f"{minio}//{name}", check=False)
+    assert (result.returncode, f"give {minio}/{name}" in result.stderr) == (2, True), result
 
 
 @pytest.fixture
-def proxy(minio, monkeypatch):
-    """Stands before MinIO, and answers the probe's creates with its `status`, unless it is None."""
-    real = urlsplit(os.environ["AWS_ENDPOINT_URL"])
-
-    class Forward(http.server.BaseHTTPRequestHandler):
-        def forward(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            status, answer = server.status, b""
-            if status is None or self.command != "PUT" or "/probes/" not in self.path:
-                with contextlib.closing(http.client.HTTPConnection(real.netloc)) as store:
-                    store.request(self.command, self.path, body, dict(self.headers))
-                    reply = store.getresponse()
-                    status, answer = reply.status, reply.read()
-            self.send_response(status)
-            self.send_header("Content-Length", len(answer))
-            self.end_headers()
-            self.wfile.write(answer)
-
-        do_GET = do_PUT = do_POST = forward
-
-    class Proxy(http.server.ThreadingHTTPServer):
-        request_queue_size = 128
-        status = None
-
-    with Proxy(("127.0.0.1", 0), Forward) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+def proxy(minio):
+    with running_proxy() as server:
         yield server
-        server.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("method", "part", "body", "complaint"),
+    [
+        ("GET", "list-type", b"<ListBucketResult/>", "lists only 0 of"),
+        ("POST", "delete", b"<DeleteResult/>", "says it has deleted"),
+    ],
+)
+def test_the_trial_checks_listings_and_deletes(minio, proxy, method, part, body, complaint):
+    proxy.answer(method, part, 200, body)
+    result = varve("init", "--store", f"{minio}/{uuid.uuid4().hex}", check=False)
+    assert (result.returncode, complaint in result.stderr) == (2, True), result
 
 
 @pytest.fixture
-def node_on_full_store(minio, proxy, start_cluster):
-    store = f"{minio}/{uuid.uuid4().hex}"
-    varve("init", "--store", store)
-    proxy.status = 507
+def store(minio, proxy):
+    url = f"{minio}/{uuid.uuid4().hex}"
+    varve("init", "--store", url)
+    return url
+
+
+@pytest.fixture
+def node_on_full_store(store, proxy, start_cluster):
+    proxy.answer("PUT", "/probes/", 507)
     return start_cluster(1, store=store).nodes[0]
+
+
+def exit_code(node):
+    """Of a node that is to end by itself."""
+    code = node.process.wait(PATIENCE)
+    node.process = None
+    return code
 
 
 def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
     assert "the store is full" in node_on_full_store.log()
-    proxy.status = None
+    proxy.intercept = lambda *_: None
     wait_until(lambda: "passed its trial" in node_on_full_store.log(), "the probe")
 
 
 def test_a_node_ends_if_that_late_probe_fails(proxy, node_on_full_store):
-    proxy.status = 200
-    process, node_on_full_store.process = node_on_full_store.process, None
-    assert process.wait(PATIENCE) != 0
+    proxy.answer("PUT", "/probes/", 200)
+    assert exit_code(node_on_full_store) != 0
     assert "racing creates" in node_on_full_store.log()
+
+
+@pytest.mark.parametrize("outage", [True, False])
+def test_a_leader_ends_once_its_store_has_become_unsafe(store, proxy, start_cluster, outage):
+    node = start_cluster(1, store=store).leader()
+    if outage:
+        before = node.info()["varve_store_retries"]
+        proxy.answer("PUT", "/log/", *failure(503, "SlowDown"))
+        wait_until(lambda: node.info()["varve_store_retries"] > before + 8, "the outage")
+    proxy.answer("PUT", "/probes/", 200)
+    assert exit_code(node) == 2
+    assert "racing creates" in node.log()
+
+
+@pytest.mark.parametrize(
+    ("methods", "answer", "cause"),
+    [
+        (("GET", "PUT", "POST"), failure(400, "ExpiredToken"), "has expired (AWS_SESSION_TOKEN)"),
+        (("POST",), failure(403, "AccessDenied"), "s3:DeleteObject"),
+    ],
+    ids=["expired", "may not delete"],
+)
+def test_a_node_ends_if_its_key_stays_refused(store, proxy, start_cluster, methods, answer, cause):
+    node = start_cluster(1, store=store).leader()
+    node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
+    proxy.intercept = lambda method, _: answer if method in methods else None
+    assert exit_code(node) == 1
+    assert cause in node.log().splitlines()[-1]
+
+
+def test_a_node_outlasts_a_passing_refusal_of_its_key(store, proxy, start_cluster):
+    node = start_cluster(1, store=store).leader()
+    proxy.intercept = lambda *_: failure(403, "AccessDenied")
+    wait_until(lambda: "s3:GetObject" in node.log(), "the refusal")
+    proxy.intercept = lambda *_: None
+    wait_until(lambda: node.call("PUT", "key", "value"), "a write")
 
 
 def serve_empty_fuse_directory(device):

@@ -35,6 +35,7 @@ class MinioServer:
             "AWS_ENDPOINT_URL": f"http://{self.host}:{self.port}",
             "AWS_ACCESS_KEY_ID": _USER,
             "AWS_SECRET_ACCESS_KEY": self.secret,
+            "VARVE_S3_SYNCS": "yes",  # Whoever cuts its power starts it with MINIO_FS_OSYNC=on.
         }
 
     def wait_until_ready(self) -> None:

@@ -42,6 +42,22 @@ TEST_F(DirectoryStore, BadUrlsAreRefused) {
   }
 }
 
+TEST_F(DirectoryStore, RemovedFolderIsMadeAgainUnlessItHeldRecords) {
+  ASSERT_TRUE(store_.Create("blobs/a", "bytes").ok() && store_.Delete({"blobs/a"}).ok());
+  fs::remove(directory_ / "blobs");
+  EXPECT_EQ(Message(store_.Create("blobs/b", "bytes")), "OK");
+
+  ASSERT_TRUE(store_.Create("log/1-a/1", "bytes").ok());
+  fs::remove_all(directory_ / "log/1-a");
+  EXPECT_TRUE(store_.Create("log/1-a/2", "bytes").Is(ErrorCode::kUnavailable));
+}
+
+TEST_F(DirectoryStore, DeleteGoesOnPastAnObjectThatStays) {
+  ASSERT_TRUE(store_.Create("blobs/a/b", "bytes").ok() && store_.Create("blobs/c", "bytes").ok());
+  EXPECT_THAT(Message(store_.Delete({"blobs/a", "blobs/c"})), HasSubstr("blobs/a"));
+  EXPECT_THAT(store_.Names(""), ElementsAre("blobs/a/b"));
+}
+
 TEST_F(DirectoryStore, OthersHaveNoAccess) {
   ASSERT_TRUE(store_.Create("log/1/2", "bytes").ok());
   for (const auto& entry : fs::recursive_directory_iterator(directory_.path())) {

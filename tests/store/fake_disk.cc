@@ -11,6 +11,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <string>
 
@@ -28,13 +29,22 @@ std::string InodeOf(const fs::path& path) {
   return std::to_string(status.st_ino);
 }
 
-std::string Entries(const fs::path& directory) {
+std::set<std::string> LinesOf(std::istream&& text) {
+  std::set<std::string> lines;
+  for (std::string line; std::getline(text, line);) lines.insert(line);
+  return lines;
+}
+
+// Less those that a failed sync has `dropped`.
+std::string Entries(const fs::path& directory, const std::set<std::string>& dropped = {}) {
   std::ostringstream entries;
   DIR* stream = opendir(directory.c_str());
   while (const dirent* entry = readdir(stream)) {  // NOLINT(concurrency-mt-unsafe): its own stream.
     const std::string name = entry->d_name;
     if (name == "." || name == "..") continue;
-    entries << (entry->d_type == DT_DIR) << ' ' << entry->d_ino << ' ' << name << '\n';
+    const std::string line =
+        (entry->d_type == DT_DIR ? "1 " : "0 ") + std::to_string(entry->d_ino) + ' ' + name;
+    if (!dropped.contains(line)) entries << line << '\n';
   }
   closedir(stream);
   return entries.str();
@@ -47,13 +57,32 @@ void NoteSynced(const fs::path& notes, const fs::path& path) {
   flock(lock, LOCK_EX);
   const std::string note = notes / InodeOf(path);
   if (fs::is_directory(path)) {
-    std::ofstream(notes / "draft") << Entries(path);
+    std::ofstream(notes / "draft") << Entries(path, LinesOf(std::ifstream(note + ".dropped")));
   } else {
     linkat(AT_FDCWD, path.c_str(), AT_FDCWD, (note + ".bytes").c_str(), AT_SYMLINK_FOLLOW);
     std::ofstream(notes / "draft") << fs::file_size(path);
   }
   fs::rename(notes / "draft", note);
   close(lock);
+}
+
+// Whether this sync of a directory is one that was set to fail.
+bool Fails(const fs::path& notes, const fs::path& directory) {
+  const std::string note = notes / InodeOf(directory);
+  if (!fs::remove(note + ".failing")) return false;
+  const std::string unsynced = Entries(directory, LinesOf(std::ifstream(note)));
+  std::ofstream(note + ".dropped", std::ios::app) << unsynced;
+  // Held open, a removed directory's inode is not used again, so a new one makes a new entry.
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    std::ignore = open(entry.path().c_str(), O_PATH | O_CLOEXEC);
+  }
+  return true;
+}
+
+// Empty for a path that is not on a fake disk.
+fs::path NotesFor(const std::string& path) {
+  const size_t disk = (path + '/').find(std::string(kDiskName) + '/');
+  return disk == std::string::npos ? fs::path() : NotesOf(path.substr(0, disk + kDiskName.size()));
 }
 
 void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& directory) {
@@ -77,11 +106,18 @@ void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& di
 
 extern "C" int fsync(int fd) {
   const fs::path handle = "/proc/self/fd/" + std::to_string(fd);
-  const std::string path = fs::read_symlink(handle).string() + '/';
-  const size_t disk = path.find(std::string(kDiskName) + '/');
-  if (disk == std::string::npos) return static_cast<int>(syscall(SYS_fsync, fd));
-  NoteSynced(NotesOf(path.substr(0, disk + kDiskName.size())), handle);
+  const fs::path notes = NotesFor(fs::read_symlink(handle));
+  if (notes.empty()) return static_cast<int>(syscall(SYS_fsync, fd));
+  if (Fails(notes, handle)) {
+    errno = EIO;
+    return -1;
+  }
+  NoteSynced(notes, handle);
   return 0;
+}
+
+extern "C" void FailNextSync(const char* directory) {
+  std::ofstream(NotesFor(directory) / (InodeOf(directory) + ".failing")).flush();
 }
 
 extern "C" int fdatasync(int fildes) { return fsync(fildes); }

@@ -5,5 +5,9 @@
 // so makes its deletes final too. A sync of a file keeps the bytes so far, and not its name.
 #pragma once
 
+// Fails the next sync of this directory as Linux does: the names that it should have written count
+// as written, so no later sync writes them unless they change.
+extern "C" void FailNextSync(const char* directory);
+
 // Puts the disk back to what was synced. Whatever used it must have ended.
 extern "C" void CutPower(const char* fake_disk);

@@ -27,6 +27,11 @@ class Machine {
     Boot();
   }
 
+  void FailNextSync(const std::string& folder) const {
+    ::FailNextSync((url_ + '/' + folder).c_str());
+  }
+  void RestartNode() { Boot(); }
+
   // What another node leaves if it dies just after its object appears.
   void LeaveUnsynced(const std::string& name) const {
     std::filesystem::create_directories(std::filesystem::path(url_ + '/' + name).parent_path());
@@ -96,6 +101,29 @@ TEST(PowerCut, CreateInAnotherNodesUnsyncedDirectorySurvives) {
   ASSERT_TRUE(machine->Create("log/2-b/8", "log/2-b/8").ok());
   machine.CutPower();
   EXPECT_THAT(machine.Lost({"log/2-b/8"}), IsEmpty());
+}
+
+TEST(PowerCut, ObjectWhoseSyncFailedSurvivesOnceAnyNodeHasFoundIt) {
+  for (const bool by_its_writer : {true, false}) {
+    Machine machine;
+    ASSERT_TRUE(machine->Create("blobs/a", "blobs/a").ok());
+    machine.FailNextSync("blobs");
+    ASSERT_TRUE(machine->Create("blobs/b", "blobs/b").Is(ErrorCode::kUnavailable));
+    if (!by_its_writer) machine.RestartNode();
+    ASSERT_EQ(machine->Text("blobs/b", {.durable = true}), "blobs/b");
+    machine.CutPower();
+    EXPECT_THAT(machine.Lost({"blobs/a", "blobs/b"}), IsEmpty());
+  }
+}
+
+TEST(PowerCut, FolderWhoseSyncFailedIsNotTrusted) {
+  Machine machine;
+  ASSERT_TRUE(machine->Create("log/1-a/1", "log/1-a/1").ok());
+  machine.FailNextSync("log");
+  ASSERT_TRUE(machine->Create("log/2-b/2", "log/2-b/2").Is(ErrorCode::kUnavailable));
+  ASSERT_TRUE(machine->Create("log/2-b/2", "log/2-b/2").ok());
+  machine.CutPower();
+  EXPECT_THAT(machine.Lost({"log/1-a/1", "log/2-b/2"}), IsEmpty());
 }
 
 TEST(PowerCut, LargeObjectComesBackWhole) {

@@ -122,6 +122,7 @@ struct MockS3::Server {
       out.result(response.status);
       out.body() = response.body;
       if (!response.date.empty()) out.set(http::field::date, response.date);
+      if (!response.server.empty()) out.set(http::field::server, response.server);
       out.prepare_payload();
       http::write(socket, out, error);
     }

@@ -39,6 +39,7 @@ struct S3Variables {
   Variable token{"AWS_SESSION_TOKEN", ""};
   Variable region{"AWS_REGION", ""};
   Variable addressing{"VARVE_S3_ADDRESSING", ""};
+  Variable syncs{"VARVE_S3_SYNCS", "yes"};
   Variable no_proxy{"no_proxy", "*"};
 };
 
@@ -82,6 +83,7 @@ class MockS3 {
     int status = 200;
     std::string body;
     std::string date;
+    std::string server;
   };
 
   using Handler = std::function<Response(const Request&)>;

@@ -42,11 +42,10 @@ TEST(S3Settings, AddressingFollowsTheEndpointAndTheBucketsName) {
 TEST(S3Settings, BadSettingsAreNamed) {
   EXPECT_THAT(Message(Parse("s3://")), HasSubstr("names no bucket"));
   EXPECT_THAT(Message(Parse("s3://b--usw2-az1--x-s3")), HasSubstr("directory bucket"));
-  const std::map<std::string, std::string> bad = {{"AWS_SECRET_ACCESS_KEY", ""},
-                                                  {"AWS_SESSION_TOKEN", "a\r\nb"},
-                                                  {"AWS_REGION", "a/b"},
-                                                  {"AWS_ENDPOINT_URL", "localhost:9000"},
-                                                  {"VARVE_S3_ADDRESSING", "both"}};
+  const std::map<std::string, std::string> bad = {
+      {"AWS_SECRET_ACCESS_KEY", ""}, {"AWS_SESSION_TOKEN", "a\r\nb"},
+      {"AWS_REGION", "a/b"},         {"AWS_ENDPOINT_URL", "localhost:9000"},
+      {"VARVE_S3_SYNCS", "maybe"},   {"VARVE_S3_ADDRESSING", "both"}};
   for (const auto& [name, value] : bad) {
     EXPECT_THAT(Message(Parse("s3://b", {{name, value}})), HasSubstr(name));
   }
@@ -118,6 +117,33 @@ TEST(S3, CreateSendsTheSameBytesThroughPassingFailures) {
     EXPECT_EQ(request.body, "bytes");
     EXPECT_EQ(request.headers.at("if-none-match"), "*");
   }
+}
+
+TEST(S3, ConnectionThatTimedOutIsNotUsedAgain) {
+  for (const Response& spoiled : {Response::Failure(503, "RequestTimeout"), Response{499}}) {
+    const MockS3 server(Script{spoiled, {200}});
+    EXPECT_EQ(Message(Connect().Create("a", "bytes", Lane::kBulk)), "OK");
+    EXPECT_EQ(server.connections(), 2);
+  }
+}
+
+TEST(S3, MinioIsFullOnlyIfItSaysSo) {
+  Response failed = Response::Failure(400, "IncompleteBody");
+  failed.server = "MinIO";
+  const auto create = [&](const Response& then) {
+    const MockS3 server(Script{failed, then});
+    return Connect().Create("a", "bytes");
+  };
+  EXPECT_EQ(Message(create({200})), "OK");
+  EXPECT_TRUE(create(failed).Is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(create(Response::Failure(507, "XMinioStorageFull")).Is(ErrorCode::kFull));
+}
+
+TEST(S3, StalledListingIsOvertakenByASecondCopy) {
+  const MockS3 server(Script{{Response::kStall}, {200, "<ListBucketResult/>"}});
+  const uint64_t retries = CounterTotal("store_retries");
+  EXPECT_EQ(Message(Connect().List("log/")), "OK");
+  EXPECT_EQ(CounterTotal("store_retries"), retries);
 }
 
 TEST(S3, ThrottlingByAnyServiceBehindTheStoreIsRetried) {

@@ -5,6 +5,7 @@
 namespace varve {
 namespace {
 
+using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using Request = MockS3::Request;
@@ -19,9 +20,18 @@ class Trial : public testing::Test {
     return exists ? Response::Failure(412, "PreconditionFailed") : Response{};
   }
 
+  Response Listing() const {
+    std::string contents;
+    for (const auto& [key, bytes] : objects_) {
+      contents += fmt::format("<Contents><Key>{}</Key></Contents>", key);
+    }
+    return {200, fmt::format("<ListBucketResult>{}</ListBucketResult>", contents)};
+  }
+
   std::string Verdict(const Judge& judge) {
     const MockS3 server([&](const Request& request) {
       const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
+      if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "POST") {
         std::erase_if(objects_, [&](const auto& object) {
@@ -33,6 +43,7 @@ class Trial : public testing::Test {
       if (response.status == 200) objects_[key] = request.body;
       return response;
     });
+    const Variable unsaid("VARVE_S3_SYNCS", "");
     return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
   }
 
@@ -55,6 +66,17 @@ TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
                 return second && contested.size() == 30 ? Response{} : Honestly(exists);
               }),
               HasSubstr("racing creates"));
+}
+
+TEST_F(Trial, RefusesServersThatAnswerBeforeTheySync) {
+  for (const std::string name : {"MinIO", "SeaweedFS"}) {
+    EXPECT_THAT(Verdict([&](const Request&, bool exists) {
+                  Response response = Honestly(exists);
+                  response.server = name;
+                  return response;
+                }),
+                AllOf(HasSubstr(name), HasSubstr("VARVE_S3_SYNCS=yes")));
+  }
 }
 
 TEST_F(Trial, OutlastsConflictsThatS3AsksItToRetry) {

@@ -1,12 +1,14 @@
 #include "store/directory/directory.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
 
 #include <absl/time/time.h>
+#include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
 #include "store/object_id.h"
@@ -48,6 +50,33 @@ Status WriteDurably(const File& file, std::string_view bytes, Lane lane) {
   return kOk;
 }
 
+// Marks an object's file, for every process to see, once a sync of its name has failed. Linux then
+// takes the folder's block for written, so later syncs succeed without writing it.
+constexpr mode_t kNameInDoubt = S_ISVTX;
+
+Status SetNameInDoubt(const File& object, bool in_doubt) {
+  ASSIGN_OR_RETURN(const struct stat status, object.Stat());
+  const mode_t mode = (status.st_mode & ACCESSPERMS) | (in_doubt ? kNameInDoubt : 0);
+  return fchmod(object.fd(), mode) == 0 ? Status(kOk) : SystemError("mark", object.path());
+}
+
+Status SyncName(const File& folder, const File& object) {
+  const Status synced = folder.Sync();
+  if (synced.ok()) return kOk;
+  // Where this fails, the file is another user's, who marks it, or no later sync succeeds either.
+  std::ignore = SetNameInDoubt(object, true);
+  spdlog::warn("{}", synced.error().message);
+  return synced.error();
+}
+
+// Such as squashfs, which has no sync at all. A writable file system that an error has made
+// read-only gives EROFS.
+bool IsReadOnlyImage(const File& root) {
+  struct statvfs status{};
+  return fstatvfs(root.fd(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0 &&
+         fsync(root.fd()) != 0 && errno == EINVAL;
+}
+
 Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
   ASSIGN_OR_RETURN(const struct stat status, file.Stat());
   const auto size = static_cast<uint64_t>(status.st_size);
@@ -57,10 +86,13 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
 
 }  // namespace
 
-Directory::Directory(File root) : root_(std::move(root)) {}
+Directory::Directory(File root) : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
-  RETURN_IF_ERROR(Establish(ParentOf(name)));
+  const std::string folder = ParentOf(name);
+  RETURN_IF_ERROR(Establish(folder));
+  // Linux reports a failed write to whoever had the folder open by then, and to only one other.
+  ASSIGN_OR_RETURN(const File parent, OpenFolder(folder));
 
   for (int attempt = 1;; ++attempt) {
     ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
@@ -69,15 +101,14 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
     }
     Status placed = WriteDurably(temporary.file, bytes, lane);
     if (placed.ok()) placed = Publish(temporary.name, name);
-    if (placed.ok()) break;
+    if (placed.ok()) {
+      return PLANTED_BUG("skip_directory_sync") ? kOk : SyncName(parent, temporary.file);
+    }
     // Another process takes the file for abandoned if this one stands still for long.
     const bool swept = temporary.file.Deleted();
     unlinkat(root_.fd(), temporary.name.c_str(), 0);
     if (!swept || attempt == kMaxWrites) return placed;
   }
-
-  if (PLANTED_BUG("skip_directory_sync")) return kOk;
-  return SyncDirectory(ParentOf(name));
 }
 
 Status Directory::Publish(const std::string& temporary, const std::string& name) const {
@@ -98,26 +129,60 @@ Status Directory::Establish(const std::string& directory) {
     return kOk;
   }
   RETURN_IF_ERROR(Establish(ParentOf(directory)));
-  RETURN_IF_ERROR(root_.MakeDirectory(directory));
-  RETURN_IF_ERROR(SyncDirectory(ParentOf(directory)));
+  ASSIGN_OR_RETURN(const File parent, OpenFolder(ParentOf(directory)));
+  RETURN_IF_ERROR(parent.MakeDurableDirectory(directory.substr(ParentOf(directory).size())));
   const std::lock_guard lock(mutex_);
   if (established_.size() >= kMaxEstablished) established_.clear();
   established_.insert(directory);
   return kOk;
 }
 
-Status Directory::SyncDirectory(const std::string& directory) const {
-  const Result<File> file = root_.Open(directory, O_RDONLY | O_DIRECTORY);
-  if (!file.ok()) return Error{ErrorCode::kUnavailable, file.error().message};
-  return file->Sync();
+Result<File> Directory::OpenFolder(const std::string& directory) {
+  const auto open = [&]() -> Result<File> {
+    Result<File> folder = root_.Open(directory, O_RDONLY | O_DIRECTORY);
+    if (folder.ok()) return folder;
+    return Error{ErrorCode::kUnavailable, folder.error().message};
+  };
+  // Clean-up jobs remove empty folders. But an epoch's is never empty, so if that has gone it has
+  // taken records with it, and the log must not go on as if it had not.
+  if (Result<File> folder = open();
+      folder.ok() || directory.empty() || !ParentOf(directory).empty()) {
+    return folder;
+  }
+  if (const std::lock_guard lock(mutex_); established_.erase(directory) == 0) return open();
+  RETURN_IF_ERROR(Establish(directory));
+  return open();
+}
+
+// The bytes were synced before the name appeared, so only the names are in doubt.
+Status Directory::MakeDurable(const std::string& name, const File& object) {
+  if (read_only_) return kOk;
+  RETURN_IF_ERROR(Establish(ParentOf(name)));
+  ASSIGN_OR_RETURN(const File parent, OpenFolder(ParentOf(name)));
+  RETURN_IF_ERROR(SyncName(parent, object));
+  ASSIGN_OR_RETURN(const struct stat status, object.Stat());
+  if ((status.st_mode & kNameInDoubt) == 0) return kOk;
+
+  // Trading places with a copy writes the name anew, and leaves no moment without the object.
+  open_files_.Forget(name);
+  ASSIGN_OR_RETURN(const Bytes bytes, ReadRange(object, {}));
+  ASSIGN_OR_RETURN(const Staging::Temporary copy, staging_.Create());
+  RETURN_IF_ERROR(SetNameInDoubt(copy.file, true));
+  RETURN_IF_ERROR(WriteDurably(copy.file, bytes.view(), Lane::kLog));
+  // NFS has no such rename, and needs none: its server syncs a name before it answers.
+  if (renameat2(root_.fd(), copy.name.c_str(), root_.fd(), name.c_str(), RENAME_EXCHANGE) != 0 &&
+      errno != EINVAL) {
+    return SystemError(fmt::format("renew {} in", name), root_.path());
+  }
+  RETURN_IF_ERROR(parent.Sync());
+  unlinkat(root_.fd(), copy.name.c_str(), 0);
+  return SetNameInDoubt(copy.file, false);
 }
 
 Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options) {
   ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenObject(name));
-  // The bytes were synced before the name appeared, so only the names are in doubt.
   if (options.durable && !PLANTED_BUG("trust_unsynced_object")) {
-    RETURN_IF_ERROR(Establish(ParentOf(name)));
-    RETURN_IF_ERROR(SyncDirectory(ParentOf(name)));
+    RETURN_IF_ERROR(MakeDurable(name, *file));
   }
   Result<Bytes> bytes = ReadRange(*file, options);
   if (!bytes.ok()) open_files_.Forget(name);
@@ -173,13 +238,14 @@ Status Directory::ListInto(const std::string& prefix, const std::string& after,
 }
 
 Status Directory::Delete(const std::vector<std::string>& names) {
+  Status deleted = kOk;
   for (const std::string& name : names) {
     open_files_.Forget(name);
-    if (unlinkat(root_.fd(), name.c_str(), 0) != 0 && errno != ENOENT) {
-      return SystemError(fmt::format("delete {} from", name), root_.path());
+    if (unlinkat(root_.fd(), name.c_str(), 0) != 0 && errno != ENOENT && deleted.ok()) {
+      deleted = SystemError(fmt::format("delete {} from", name), root_.path());
     }
   }
-  return kOk;
+  return deleted;
 }
 
 void Directory::Tidy(Instant now) {

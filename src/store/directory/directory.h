@@ -40,13 +40,16 @@ class Directory {
  private:
   // Makes `directory` ("" or ending in "/") exist, and the path to it survive a power cut.
   Status Establish(const std::string& directory);
-  Status SyncDirectory(const std::string& directory) const;
+  Result<File> OpenFolder(const std::string& directory);
+  // Makes the name of an object that was found by looking survive a power cut.
+  Status MakeDurable(const std::string& name, const File& object);
   Status Publish(const std::string& temporary, const std::string& name) const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
   Status ListInto(const std::string& prefix, const std::string& after,
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;
+  const bool read_only_;
   Staging staging_{root_};
   OpenFiles open_files_;
   StoreClock clock_;

@@ -4,6 +4,7 @@
 
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
+#include "store/directory/mount_point.h"
 #include "store/workers.h"
 
 namespace varve {
@@ -78,6 +79,7 @@ class DirectoryBackend : public Backend {
 
 Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
                                                       const StoreOptions& options) {
+  if (options.create_directory) RETURN_IF_ERROR(CheckVolumeIsMounted(path));
   Result<File> root = File::OpenDirectory(path, options.create_directory);
   if (!root.ok()) {
     return Error{options.may_be_unmounted ? ErrorCode::kUnavailable : ErrorCode::kInvalid,

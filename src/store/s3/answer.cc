@@ -24,13 +24,22 @@ bool AsksToSlowDown(const S3Answer& answer) {
 }
 
 // A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403. When MinIO's disk fills part
-// way through an upload, it blames the body, or passes on the system's words in a 500.
+// way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
   return answer.http.status == 507 ||
          (answer.http.server.starts_with("MinIO") &&
-          (answer.code == "IncompleteBody" ||
-           absl::StrContains(answer.message, "no space left on device"))) ||
+          absl::StrContains(answer.message, "no space left on device")) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
+}
+
+bool TokenIsBad(std::string_view code) {
+  return IsOneOf(code, {"ExpiredToken", "InvalidToken", "InvalidTokenId"});
+}
+bool BucketIsMissing(std::string_view code) {
+  return IsOneOf(code, {"NoSuchBucket", "InvalidBucketName"});
+}
+bool RegionIsWrong(std::string_view code) {
+  return IsOneOf(code, {"PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidRegion"});
 }
 
 std::string Advice(const S3Answer& answer, const S3Settings& settings) {
@@ -41,20 +50,21 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   }
   if (code == "InvalidAccessKeyId") return "the access key is unknown (AWS_ACCESS_KEY_ID)";
   if (code == "SignatureDoesNotMatch") return "the secret key is wrong (AWS_SECRET_ACCESS_KEY)";
-  if (IsOneOf(code, {"ExpiredToken", "InvalidToken", "InvalidTokenId"})) {
-    return "the session token is wrong or has expired (AWS_SESSION_TOKEN)";
-  }
-  if (IsOneOf(code, {"NoSuchBucket", "InvalidBucketName"})) {
+  if (TokenIsBad(code)) return "the session token is wrong or has expired (AWS_SESSION_TOKEN)";
+  if (BucketIsMissing(code)) {
     return fmt::format("there is no bucket {} at {}", settings.bucket, endpoint);
   }
-  if (IsOneOf(code, {"PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidRegion"})) {
+  if (RegionIsWrong(code)) {
     return fmt::format("the bucket is not in the region {} (AWS_REGION)", settings.region);
   }
   if (IsFull(answer)) return "the store has no room";
+  // MinIO blames the body for any write that fails. A full disk gives a 507 to a later attempt.
+  if (code == "IncompleteBody") return "the upload was cut short, or the store's disk failed it";
   if (code == "AccessDenied") {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket";
   }
   if (AsksToSlowDown(answer)) return "the store is throttling requests";
+  if (answer.spoils_connection()) return "the store gave up waiting for the request";
   if (code == kNotS3 && answer.http.status < 500) {
     return fmt::format("the endpoint {} does not speak S3 (AWS_ENDPOINT_URL)", endpoint);
   }
@@ -89,12 +99,23 @@ bool S3Answer::passing() const {
   if (ok() || IsFull(*this)) return false;
   // A 409 is a race with another request for the same key.
   return http.status == 0 || http.status == 200 || http.status == 408 || http.status == 409 ||
-         throttled() || (http.status >= 500 && http.status != 501) ||
-         IsOneOf(code, {"RequestTimeout", "RequestTimeoutException", "RequestTimeTooSkewed",
-                        "IncompleteBody", "PriorRequestNotComplete"});
+         throttled() || spoils_connection() || (http.status >= 500 && http.status != 501) ||
+         IsOneOf(code, {"RequestTimeoutException", "RequestTimeTooSkewed", "IncompleteBody",
+                        "PriorRequestNotComplete"});
 }
 
 bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }
+
+// After such a timeout MinIO keeps the connection open, and answers all else on it with a 499.
+bool S3Answer::spoils_connection() const { return code == "RequestTimeout" || http.status == 499; }
+
+Refusal S3Answer::refusal() const {
+  if (TokenIsBad(code) ||
+      IsOneOf(code, {"InvalidAccessKeyId", "SignatureDoesNotMatch", "AccessDenied"})) {
+    return Refusal::kKey;
+  }
+  return BucketIsMissing(code) || RegionIsWrong(code) ? Refusal::kPlace : Refusal::kNone;
+}
 
 Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {
   std::string detail = message;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "store/s3/signer.h"
+#include "store/store.h"
 
 namespace varve {
 
@@ -15,6 +16,9 @@ struct S3Answer {
   bool passing() const;
   // Whether the store asks for fewer requests.
   bool throttled() const;
+  // Whether the connection that it came on is of no more use.
+  bool spoils_connection() const;
+  Refusal refusal() const;
   // A failure as kUnavailable or kFull, with what the user should check.
   Error Explain(const S3Settings& settings, const S3Request& request) const;
 

@@ -13,6 +13,11 @@ Counter retries("store_retries", "S3 requests that were sent again after a failu
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
+const char* SyncAdvice(std::string_view server) {
+  if (server.starts_with("MinIO")) return "Run MinIO with MINIO_FS_OSYNC=on";
+  return server.starts_with("SeaweedFS") ? "Make SeaweedFS sync every write" : nullptr;
+}
+
 }  // namespace
 
 S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning,
@@ -67,7 +72,8 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
-    if (answer.http.server.starts_with("MinIO")) saw_minio_ = true;
+    if (const char* advice = SyncAdvice(answer.http.server)) sync_advice_ = advice;
+    if (answer.refusal() > refusal_) refusal_ = answer.refusal();
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.
     if (request.pace && attempt == 1) deadline = Now() + tuning_.longest_retrying;
@@ -85,8 +91,9 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   const Instant start = Now();
   const bool may_copy = options_.hedged && request.body.size() <= tuning_.hedged_bytes;
-  const bool hedged = may_copy && !request.key.empty();
-  HedgeTimer& timer = request.method == "GET" ? get_timer_ : create_timer_;
+  const bool hedged = may_copy && request.method != "POST";
+  HedgeTimer& read_timer = request.key.empty() ? list_timer_ : get_timer_;
+  HedgeTimer& timer = request.method == "GET" ? read_timer : create_timer_;
   Race race;
   TaskScope copies;
   copies.Spawn(SendCopy(request, race));
@@ -105,6 +112,7 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   const absl::Cleanup ended = [&race] { --race.running; };
   S3Answer answer = S3Answer::Read(
       request, co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
+  if (answer.spoils_connection()) loop_.DropConnections();
   if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
 }
 

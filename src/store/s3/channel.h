@@ -36,8 +36,11 @@ class S3Channel {
   // Whether the last attempt to end failed in a way that may pass. Any thread may call.
   bool failing() const { return failing_; }
   const StoreClock& clock() const { return clock_; }
-  // Whether an answer has come from MinIO. Any thread may call.
-  bool saw_minio() const { return saw_minio_; }
+  // As Store's. Any thread may call.
+  Refusal TakeRefusal() { return refusal_.exchange(Refusal::kNone); }
+  // If an answer has come from a server that by default does not sync, what makes that one sync.
+  // Any thread may call.
+  const char* sync_advice() const { return sync_advice_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
@@ -72,11 +75,13 @@ class S3Channel {
   size_t active_ = 0;
   std::deque<Waiter> waiting_;
   HedgeTimer get_timer_{tuning_.hedge};
+  HedgeTimer list_timer_{tuning_.hedge};
   HedgeTimer create_timer_{tuning_.hedge};
   Duration clock_error_{};  // How far the store's clock is ahead of ours.
   StoreClock clock_;
   std::atomic<bool> failing_ = false;
-  std::atomic<bool> saw_minio_ = false;
+  std::atomic<Refusal> refusal_ = Refusal::kNone;
+  std::atomic<const char*> sync_advice_ = nullptr;
   HttpLoop loop_;
 };
 

@@ -213,13 +213,15 @@ void HttpLoop::Stop() {
 
 Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
   Endpoint::Route route = endpoint_.CurrentRoute(Now());
-  if (std::exchange(pool_route_, route.number) != route.number) pool_ = NewPool();
+  if (std::exchange(pool_route_, route.number) != route.number) DropConnections();
   Transfer transfer(multi_, {endpoint_, std::move(route.addresses), pool_}, request, ca_file_,
                     quick_resends_);
   TaskScope pacing;
   if (request.pace) pacing.Spawn(transfer.Pace());
   co_return co_await transfer.response();
 }
+
+void HttpLoop::DropConnections() { pool_ = NewPool(); }
 
 void HttpLoop::Post(Callback callback) {
   std::unique_lock lock(mutex_);

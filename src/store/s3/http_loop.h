@@ -48,6 +48,8 @@ class HttpLoop final : public Executor {
   // Call on this executor. Fails with kUnavailable if no whole response comes. Cancelling it closes
   // its connection.
   Task<Result<HttpResponse>> Send(HttpRequest request);
+  // Call on this executor. Later requests use none of the connections made so far.
+  void DropConnections();
   // Ends the thread and cancels its tasks.
   void Stop();
 

@@ -1,6 +1,7 @@
 #include "store/s3/s3_backend.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <sstream>
 
@@ -101,6 +102,12 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
   while (true) {
     const S3Answer answer = co_await channel.Call(request);
     if (!answer.ok()) co_return answer.Explain(settings, request);
+    if (settings.prefix.starts_with('/') && answer.http.server.starts_with("MinIO")) {
+      co_return MakeError(ErrorCode::kInvalid,
+                          "MinIO lists nothing under a prefix that starts with a slash: give "
+                          "s3://{}{}, which holds the same objects",
+                          settings.bucket, settings.prefix);
+    }
     CO_ASSIGN_OR_RETURN(const std::string token,
                         ReadPage(answer.http.body, settings.prefix, objects));
     if (token.empty()) break;
@@ -114,6 +121,7 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
 }
 
 Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
+  Status deleted = kOk;
   for (size_t next = 0; next < names.size();) {
     pugi::xml_document document;
     pugi::xml_node batch = document.append_child("Delete");
@@ -130,9 +138,11 @@ Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
         .headers = {{"content-md5", ContentMd5(xml.view())}, {"content-type", "application/xml"}},
         .body = Bytes(xml.str())};
     const S3Answer answer = co_await channel.Call(request);
-    if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+    if (answer.ok()) continue;
+    deleted = answer.Explain(channel.settings(), request);
+    if (answer.http.status != 200) break;  // In a 200, only some of the keys have failed.
   }
-  co_return kOk;
+  co_return deleted;
 }
 
 template <typename T>
@@ -195,10 +205,20 @@ class S3Backend : public Backend {
 
   bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
   std::optional<Timestamp> date() const override { return log_.clock().Read(); }
-  std::string_view caveat() const override {
-    if (!log_.saw_minio()) return "";
-    return "the store is MinIO: check that it runs with MINIO_FS_OSYNC=on, or a power cut can lose "
-           "acknowledged writes";
+  Refusal TakeRefusal() override {
+    Refusal gravest = Refusal::kNone;
+    for (S3Channel* channel : channels_) gravest = std::max(gravest, channel->TakeRefusal());
+    return gravest;
+  }
+  Status CheckSyncs() const override {
+    for (const S3Channel* channel : channels_) {
+      if (channel->sync_advice() == nullptr || channel->settings().server_syncs) continue;
+      return MakeError(ErrorCode::kInvalid,
+                       "this kind of store by default answers before it syncs, so a power cut "
+                       "loses acknowledged writes. {}, and then set VARVE_S3_SYNCS=yes for Varve",
+                       channel->sync_advice());
+    }
+    return kOk;
   }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
@@ -228,6 +248,8 @@ class S3Backend : public Backend {
   S3Channel large_pieces_;
   S3Channel uploads_;
   S3Channel bulk_;
+  const std::array<S3Channel*, 6> channels_{&log_,          &client_,  &pieces_,
+                                            &large_pieces_, &uploads_, &bulk_};
 };
 
 }  // namespace

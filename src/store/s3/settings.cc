@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include <absl/strings/numbers.h>
+
 namespace varve {
 namespace {
 
@@ -79,6 +81,11 @@ Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& en
   S3Settings settings{.ca_file = environment("AWS_CA_BUNDLE")};
   RETURN_IF_ERROR(ParseBucket(url, settings));
   RETURN_IF_ERROR(ParseCredentials(environment, settings));
+
+  const std::string syncs = environment("VARVE_S3_SYNCS");
+  if (!syncs.empty() && !absl::SimpleAtob(syncs, &settings.server_syncs)) {
+    return MakeError(ErrorCode::kInvalid, "VARVE_S3_SYNCS is {}, not yes or no", Quoted(syncs));
+  }
 
   std::string endpoint = environment("AWS_ENDPOINT_URL");
   std::string addressing = environment("VARVE_S3_ADDRESSING");

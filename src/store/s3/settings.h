@@ -23,6 +23,8 @@ struct S3Settings {
   std::string host;         // With the port, and with the bucket under virtual addressing.
   std::string bucket_path;  // "/bucket" under path addressing, and otherwise empty.
   std::string ca_file;      // Empty for the system's.
+  // The operator's word that the server has an object on its disks before it answers.
+  bool server_syncs = false;
 
   std::string region;
   std::string access_key;

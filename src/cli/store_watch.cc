@@ -1,0 +1,55 @@
+#include "cli/store_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/async.h"
+#include "store/open_store.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kLookInterval = 100ms;
+constexpr Duration kRetryInterval = 2s;
+constexpr Duration kTrialInterval = 30s;
+// A change of policy may be undone, or take a moment to reach every server.
+constexpr Duration kRefusalPatience = 10s;
+
+// These stay out of the log's way. A listing that falls short for a moment, as while a drive fails,
+// is no reason to stop a running cluster.
+constexpr TrialOptions kSmallTrial{.heats = 1, .lane = Lane::kClient, .lists = false};
+constexpr TrialOptions kTrialAfterOutage{.lane = Lane::kClient, .lists = false};
+
+// Returns once the store takes the key again, or fails.
+Task<Status> OutwaitRefusal(Store& store) {
+  for (const Instant began = Now();; co_await Sleep(kRetryInterval)) {
+    const Status tried = co_await TryOutStore(store, kSmallTrial);
+    if (tried.Is(ErrorCode::kInvalid)) co_return tried;
+    if (tried.ok() || store.TakeRefusal() != Refusal::kKey) co_return kOk;
+    if (Now() >= began + kRefusalPatience) co_return tried;
+    spdlog::warn("{}", tried.error().message);
+  }
+}
+
+}  // namespace
+
+Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leading) {
+  // MinIO must restart to take another pool, so an outage is when a store is likeliest to change.
+  bool was_down = false;
+  for (Instant tried_at = Now();; co_await Sleep(kLookInterval)) {
+    if (store.TakeRefusal() == Refusal::kKey) CO_RETURN_IF_ERROR(co_await OutwaitRefusal(store));
+    was_down = was_down || store.outage();
+    const Duration interval = tried_out && !was_down ? kTrialInterval : kRetryInterval;
+    if (Now() < tried_at + interval || (tried_out && !leading())) continue;
+
+    TrialOptions trial;
+    if (tried_out) trial = was_down ? kTrialAfterOutage : kSmallTrial;
+    const Status tried = co_await TryOutStore(store, trial);
+    tried_at = Now();
+    if (tried.Is(ErrorCode::kInvalid)) co_return tried.error();
+    if (!tried.ok()) continue;
+    was_down = false;
+    if (!std::exchange(tried_out, true)) spdlog::info("the store has passed its trial");
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,79 @@
+#include "store/directory/mount_point.h"
+
+#include <mntent.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <memory>
+
+#include "base/envelope.h"
+
+namespace varve {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The deepest mount point in a table like /etc/fstab that `path` lies under. Both end in "/".
+std::string MountPointOf(const std::string& path, const char* table) {
+  std::string deepest = "/";
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(table, "re"), endmntent);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): one thread opens stores.
+  while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
+    const std::string point = (fs::path(entry->mnt_dir) / "").lexically_normal();
+    if (path.starts_with(point) && point.size() > deepest.size()) deepest = point;
+  }
+  return deepest;
+}
+
+// The file that says which mount point the store at `path` was last under. Empty for a user with no
+// home.
+fs::path NoteOf(const std::string& path) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets any.
+  const char* state = std::getenv("XDG_STATE_HOME");
+  const char* home = std::getenv("HOME");
+  // NOLINTEND(concurrency-mt-unsafe)
+  const std::string name = fmt::format("varve/mounts/{:016x}", Checksum(path));
+  if (state != nullptr && *state == '/') return fs::path(state) / name;
+  return home == nullptr ? fs::path() : fs::path(home) / ".local/state" / name;
+}
+
+bool HoldsNothing(const fs::path& path) {
+  std::error_code missing;
+  return std::ranges::all_of(fs::directory_iterator(path, missing), [](const auto& entry) {
+    return entry.path().filename().native().starts_with('.');
+  });
+}
+
+}  // namespace
+
+Status CheckVolumeIsMounted(const std::string& path) {
+  std::error_code error;
+  const std::string place = fs::weakly_canonical(fs::absolute(path, error), error) / "";
+  const bool is_new = HoldsNothing(place);  // First, since looking sets off an automount.
+  const std::string mounted = MountPointOf(place, "/proc/self/mounts");
+  const fs::path note = NoteOf(place);
+  std::string noted = "/";
+  std::getline(std::ifstream(note), noted);
+
+  const auto refuse = [&](const std::string& point, const std::string& witness) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "{} holds no store, and nothing is mounted on {}, so none was made. Mount the "
+                     "volume. If it is gone for good, remove {}",
+                     path, point, witness);
+  };
+  if (const std::string listed = MountPointOf(place, "/etc/fstab");
+      is_new && listed.size() > mounted.size()) {
+    return refuse(listed, "it from /etc/fstab");
+  }
+  if (is_new && noted.size() > mounted.size()) return refuse(noted, note);
+  if (noted != mounted && !note.empty()) {
+    // A user who cannot write there still has /etc/fstab.
+    fs::create_directories(note.parent_path(), error);
+    std::ofstream(note) << mounted << '\n';
+  }
+  return kOk;
+}
+
+}  // namespace varve

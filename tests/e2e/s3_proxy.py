@@ -1,0 +1,88 @@
+"""A proxy before MinIO, with which a test can answer or hold up chosen requests."""
+
+import contextlib
+import http.client
+import http.server
+import os
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+from harness import PATIENCE
+
+
+def failure(status, code):
+    return status, f"<Error><Code>{code}</Code></Error>".encode()
+
+
+class _Forward(http.server.BaseHTTPRequestHandler):
+    def forward(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, answer = self.server.intercept(self.command, self.path) or self.ask_store(body)
+        self.send_response(status)
+        self.send_header("Content-Length", len(answer))
+        with contextlib.suppress(ConnectionError):  # Its other copy was answered first.
+            self.end_headers()
+            self.wfile.write(answer)
+
+    def ask_store(self, body):
+        with contextlib.closing(http.client.HTTPConnection(self.server.store.netloc)) as store:
+            store.request(self.command, self.path, body, dict(self.headers))
+            reply = store.getresponse()
+            return reply.status, reply.read()
+
+    def log_message(self, *_):
+        pass
+
+    do_GET = do_PUT = do_POST = forward
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), _Forward)
+        self.store = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+        # The environment of a process that goes around the proxy.
+        self.direct = dict(os.environ)
+        # Takes a method and a path. Gives a status and a body, or None to pass the request on.
+        self.intercept = lambda *_: None
+
+    def answer(self, method, part, status, body=b""):
+        """From now on, to each request whose path has this part."""
+        self.intercept = lambda m, path: (status, body) if m == method and part in path else None
+
+    @contextlib.contextmanager
+    def holding(self, method, part):
+        """Holds up such requests meanwhile. Gives a function that waits for the first."""
+        arrived, released, first_copies = threading.Event(), threading.Event(), {}
+
+        def hold(its_method, path):
+            if its_method != method or part not in path or released.is_set():
+                return None
+            copy = first_copies.setdefault(path, threading.get_ident())
+            arrived.set()
+            released.wait()
+            # Only one copy goes on, so that none lands after its sender has moved on.
+            return None if copy == threading.get_ident() else failure(500, "InternalError")
+
+        def wait():
+            assert arrived.wait(PATIENCE), f"no {method} of {part} came"
+
+        self.intercept = hold
+        try:
+            yield wait
+        finally:
+            released.set()
+
+
+@contextlib.contextmanager
+def running_proxy():
+    """The AWS_ variables point at it meanwhile."""
+    with Proxy() as server, pytest.MonkeyPatch.context() as patch:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        patch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        try:
+            yield server
+        finally:
+            server.shutdown()
