@@ -6,6 +6,7 @@
 #include "base/quantities.h"
 #include "client/pin.h"
 #include "compaction/jobs.h"
+#include "log/owned_store.h"
 #include "log/roots.h"
 
 namespace varve {
@@ -26,32 +27,65 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
   co_return settings;
 }
 
-// Every attempt at one backup has the same ticket, so the one that succeeds sweeps up after the
-// others.
-Manifest NextManifest(Manifest manifest, ClusterId source, Timestamp ts, Settings settings,
-                      size_t keep) {
+// Each root closes this many tickets. An attempt draws one of them at random, so it can tell its
+// own uploads from those of others, and the attempt that succeeds sweeps up after them all.
+constexpr Duration kTicketsToARoot{int64_t{1} << 32};
+
+// The same backups, under the next checkpoint's id.
+Manifest Successor(Manifest manifest) {
   manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
-  manifest.closed_job_ticket = manifest.closed_job_ticket + 1us;
+  manifest.closed_job_ticket = manifest.closed_job_ticket + kTicketsToARoot;
+  manifest.cut.state.closed_blob_ticket = manifest.closed_job_ticket;
+  return manifest;
+}
+
+struct Request {
+  ClusterId source;
+  Timestamp ts;
+  Settings settings;
+  size_t keep = 0;
+};
+
+Manifest WithBackup(Manifest manifest, const Request& request) {
+  const auto& [source, ts, settings, keep] = request;
   manifest.cut.time = {ts};
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
-  state.closed_blob_ticket = manifest.closed_job_ticket;
   state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
   while (state.pins.size() > keep) state.pins.erase(state.pins.begin());
   state.horizon = state.pins.front().ts;
   return manifest;
 }
 
-Task<Status> Commit(Root last, std::shared_ptr<const Checkpoint> backups) {
-  const Storage& storage = backups->storage();
-  const CheckpointRef ref = backups->manifest().ref;
-  CO_RETURN_IF_ERROR(co_await SaveManifest(storage, backups->manifest()));
-  Roots roots(*storage.store, storage.cluster, last);
+// Makes a saved manifest the one after `last`'s, which fails every other attempt that began there.
+Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
+  const Storage& storage = last.checkpoint->storage();
+  const CheckpointRef ref = manifest.ref;
+  Roots roots(*storage.store, storage.cluster, last.root);
   CO_ASSIGN_OR_RETURN(const Root standing, co_await roots.Publish({.checkpoint = ref}));
   if (standing.checkpoint != ref) {
     co_return Error{ErrorCode::kConflict, "another backup to this store finished first; try again"};
   }
-  co_return co_await Sweep(backups);
+  const Backups next{standing, std::make_shared<const Checkpoint>(storage, std::move(manifest))};
+  CO_RETURN_IF_ERROR(co_await Sweep(next.checkpoint));
+  co_return next;
+}
+
+// The tables and blobs with tickets from `first` to `last`.
+Task<Result<std::vector<std::string>>> ListUploads(const Checkpoint& backups, Timestamp first,
+                                                   Timestamp last) {
+  std::vector<std::string> names;
+  for (const ObjectKind kind : {ObjectKind::kTable, ObjectKind::kBlob}) {
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await backups.storage().store->List(
+                            std::string(ObjectPrefix(kind)),
+                            ObjectName(kind, {first - 1us, UINT64_MAX}), Lane::kBulk));
+    for (const ObjectInfo& object : objects) {
+      const std::optional<ObjectId> id = ParseObjectName(kind, object.name);
+      if (id && id->ticket <= last) names.push_back(object.name);
+    }
+  }
+  co_return names;
 }
 
 // Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
@@ -66,6 +100,49 @@ Task<Result<Backups>> OpenBackups(Storage storage) {
   co_return backups;
 }
 
+// Saves the manifest too, but writes no root.
+Task<Result<CopyCounts>> Upload(client::Client& client, const Checkpoint& last, Timestamp ticket,
+                                Manifest& next) {
+  Manifest uploading = next;
+  uploading.closed_job_ticket = ticket;
+  TreeWriter writer(last.storage(), std::move(uploading));
+  ChangeCopier copier(client, next.cut.time.ts, last, writer);
+  CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
+  CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish());
+  next.tree = written->manifest().tree;
+  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
+  co_return counts;
+}
+
+// One that fails before its root takes its uploads with it.
+Task<Result<CopyCounts>> Attempt(client::Client& client, Request request, Backups before) {
+  const Checkpoint& last = *before.checkpoint;
+  Manifest next = WithBackup(Successor(last.manifest()), request);
+  const Timestamp ticket =
+      next.closed_job_ticket - Duration(Executor::Current().Random() % kTicketsToARoot.count());
+  const Result<CopyCounts> counts = co_await Upload(client, last, ticket, next);
+  if (counts.ok()) {
+    CO_RETURN_IF_ERROR(co_await Commit(before, std::move(next)));
+  } else if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
+    std::ignore = co_await last.storage().store->Delete(*own);
+  }
+  co_return counts;
+}
+
+// Deletes what killed backups have left, if anything. One of them may only be slow, so a root first
+// makes sure that it fails. That is why this waits until the store is full.
+Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
+  const Checkpoint& last = *before.checkpoint;
+  const Manifest next = Successor(last.manifest());
+  CO_ASSIGN_OR_RETURN(
+      const auto leftovers,
+      co_await ListUploads(last, last.manifest().closed_job_ticket + 1us, next.closed_job_ticket));
+  if (leftovers.empty()) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
+  CO_ASSIGN_OR_RETURN(const Backups cleared, co_await Commit(before, next));
+  co_return cleared;
+}
+
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
                                         Backups before, size_t keep) {
   const Checkpoint& last = *before.checkpoint;
@@ -78,12 +155,17 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   }
   CO_RETURN_IF_ERROR(descends);
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
-  TreeWriter writer(last.storage(), NextManifest(last.manifest(), lineage.id, ts, settings, keep));
-  ChangeCopier copier(client, ts, last, writer);
-  CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
-  CO_ASSIGN_OR_RETURN(auto backups, co_await writer.Finish());
-  CO_RETURN_IF_ERROR(co_await Commit(before.root, std::move(backups)));
-  co_return BackupReport{ts, counts};
+  // The last backup may have been killed between its root and its sweep.
+  CO_RETURN_IF_ERROR(co_await Sweep(before.checkpoint));
+  const Request request{lineage.id, ts, settings, keep};
+
+  Result<CopyCounts> counts = co_await Attempt(client, request, before);
+  if (counts.Is(ErrorCode::kFull)) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Backups> cleared, co_await ClearLeftovers(before));
+    if (cleared) counts = co_await Attempt(client, request, *cleared);
+  }
+  CO_RETURN_IF_ERROR(counts);
+  co_return BackupReport{ts, *counts};
 }
 
 }  // namespace
@@ -93,7 +175,8 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
   CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
   CO_ASSIGN_OR_RETURN(const Lineage lineage, ParseLineage(info));
   CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ClaimBackupStore(store));
-  const OfflineStorage storage(store, id);
+  OwnedStore owned(store, kBackupIdName, id);
+  const OfflineStorage storage(owned, id);
   CO_ASSIGN_OR_RETURN(Backups before, co_await OpenBackups(storage.get()));
 
   client::Pin pin(client);
@@ -101,6 +184,9 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
   Result<BackupReport> report =
       co_await BackupPinned(client, lineage, ts, std::move(before), options.keep);
   std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
+  // If the store has been replaced, that is why an object was missing, or why the backup is gone.
+  const Status still_owned = co_await owned.Check();
+  if (still_owned.Is(ErrorCode::kCorrupt)) co_return still_owned.error();
   co_return report;
 }
 

@@ -2,8 +2,9 @@
 
 #include <array>
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include "admin/claim.h"
 #include "base/envelope.h"
 #include "log/identity.h"
 #include "store/create.h"
@@ -36,6 +37,23 @@ Task<Status> CheckNeverHadRoot(Store& store) {
   co_return kOk;
 }
 
+Task<Status> CheckIsEmpty(Store& store) {
+  const Result<Identity> cluster = co_await LoadIdentity(store);
+  if (cluster.ok() || cluster.Is(ErrorCode::kInvalid)) {
+    co_return MakeError(ErrorCode::kInvalid,
+                        "a backup needs an empty store or one of backups, but {}",
+                        cluster.ok() ? "this holds a cluster" : cluster.error().message);
+  }
+  if (cluster.Is(ErrorCode::kNotFound)) co_return kOk;
+  co_return cluster.error();
+}
+
+Task<Status> SaveBackupId(Store& store, ClusterId id) {
+  CO_RETURN_IF_ERROR(co_await CheckIsEmpty(store));
+  co_return co_await CreateExactly(store, std::string(kBackupIdName), Seal({}, kBackupIdName, id),
+                                   Lane::kClient, 10s);
+}
+
 }  // namespace
 
 Task<Result<ClusterId>> LoadBackupId(Store& store) {
@@ -56,18 +74,11 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
     if (!tried.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(tried);
   }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
-  const Result<Identity> cluster = co_await LoadIdentity(store);
-  if (cluster.ok() || cluster.Is(ErrorCode::kInvalid)) {
-    co_return MakeError(ErrorCode::kInvalid,
-                        "a backup needs an empty store or one of backups, but this holds {}",
-                        cluster.ok() ? "a cluster" : "something else");
-  }
-  if (!cluster.Is(ErrorCode::kNotFound)) co_return cluster.error();
-
+  // The trial writes, so it must not run in a store that holds something else.
+  CO_RETURN_IF_ERROR(co_await CheckIsEmpty(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   const ClusterId id{Executor::Current().Random()};
-  CO_RETURN_IF_ERROR(co_await CreateExactly(store, std::string(kBackupIdName),
-                                            Seal({}, kBackupIdName, id), Lane::kClient, 10s));
+  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kBackups, store, SaveBackupId(store, id)));
   co_return id;
 }
 
@@ -98,11 +109,13 @@ Task<Result<Backups>> LoadBackups(Storage storage) {
 Task<Status> CheckNothingIsLost(const Backups& backups) {
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await backups.checkpoint->storage().store->List("", "", {}));
-  absl::flat_hash_set<std::string_view> present;
-  for (const ObjectInfo& object : objects) present.insert(object.name);
-  const auto expect = [&](const std::string& name) -> Status {
-    if (present.contains(name)) return kOk;
-    return Lost(name);
+  absl::flat_hash_map<std::string_view, uint64_t> sizes;
+  for (const ObjectInfo& object : objects) sizes[object.name] = object.size;
+  const auto expect = [&](const std::string& name, std::optional<uint64_t> size = {}) -> Status {
+    const auto found = sizes.find(name);
+    if (found == sizes.end()) return Lost(name);
+    if (!size || found->second == *size) return kOk;
+    return Lost(fmt::format("{}: it has {} bytes in place of {}", name, found->second, *size));
   };
 
   for (int64_t number = 1; number <= backups.root.number; ++number) {
@@ -111,11 +124,11 @@ Task<Status> CheckNothingIsLost(const Backups& backups) {
   const Tree& tree = backups.checkpoint->manifest().tree;
   for (const Run& run : tree.row_runs) {
     for (const TableInfo& table : run.tables) {
-      CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kTable, table.id)));
+      CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kTable, table.id), table.size));
     }
   }
   for (const BlobInfo& blob : tree.blobs) {
-    CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kBlob, blob.id)));
+    CO_RETURN_IF_ERROR(expect(ObjectName(ObjectKind::kBlob, blob.id), blob.size));
   }
   co_return kOk;
 }

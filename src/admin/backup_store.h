@@ -30,8 +30,8 @@ struct Backups {
 // Fails with kCorrupt, naming the object, if the store has lost either. Older roots do not matter.
 Task<Result<Backups>> LoadBackups(Storage storage);
 
-// Fails with kCorrupt, naming the object, if the store lacks any root, table or blob. A new backup
-// shares most of those without reading them.
+// Fails with kCorrupt, naming the object, if the store lacks any root, table or blob, or has one of
+// the wrong size. A new backup shares most of those without reading them.
 Task<Status> CheckNothingIsLost(const Backups& backups);
 
 // The cluster that one of a manifest's backups is of. Release 0.1.0 did not record it.

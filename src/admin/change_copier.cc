@@ -122,7 +122,9 @@ Task<ChangeCopier::Fetched> ChangeCopier::Fetch(client::Client& client,
   }
   const size_t values = request.size() - 2;
   if (values == 0) co_return Fetched{std::move(changes), Bytes()};
-  Result<Bytes> reply = co_await client.Call(std::move(request));
+  // Several values may be too much for the node, however often it is asked. So they get one try.
+  Result<Bytes> reply = values > 1 ? co_await client.connection().Call(request)
+                                   : co_await client.Call(std::move(request));
   const size_t fitting = reply.ok() ? values * kFetchBytes / reply->size() : 1;
   keys_per_fetch_ =
       std::clamp(fitting, size_t{1}, std::min(2 * keys_per_fetch_, kMostKeysPerFetch));
@@ -130,8 +132,7 @@ Task<ChangeCopier::Fetched> ChangeCopier::Fetch(client::Client& client,
 }
 
 Task<Status> ChangeCopier::Write(Fetched fetched) {
-  if (fetched.reply.Is(ErrorCode::kInvalid) && fetched.changes.size() > 1) {
-    // They are more than one reply may hold.
+  if (!fetched.reply.ok() && fetched.changes.size() > 1) {
     for (const Change& change : fetched.changes) {
       CO_RETURN_IF_ERROR(co_await Write(co_await Fetch(client_, {change})));
     }

@@ -43,11 +43,11 @@ class StateCursor final : public RowCursor {
 }  // namespace
 
 std::unique_ptr<RowCursor> NewStateCursor(const Checkpoint& checkpoint, Timestamp ts,
-                                          bool keys_only) {
+                                          bool keys_only, const CursorStart& start) {
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (const Run& run : checkpoint.manifest().tree.row_runs) {
     cursors.push_back(
-        NewRunCursor(checkpoint.storage(), run.tables, {}, {.keys_only = keys_only, .at = ts}));
+        NewRunCursor(checkpoint.storage(), run.tables, start, {.keys_only = keys_only, .at = ts}));
   }
   return std::make_unique<StateCursor>(NewMergingCursor(std::move(cursors)), ts);
 }

@@ -32,6 +32,6 @@ class OfflineStorage {
 // The row of each key that is present at `ts`, which lies from the checkpoint's horizon to its cut.
 // The checkpoint must outlive the cursor.
 std::unique_ptr<RowCursor> NewStateCursor(const Checkpoint& checkpoint, Timestamp ts,
-                                          bool keys_only);
+                                          bool keys_only, const CursorStart& start = {});
 
 }  // namespace varve

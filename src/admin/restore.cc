@@ -2,14 +2,19 @@
 
 #include <algorithm>
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 #include <fmt/ranges.h>
 
 #include "admin/backup_store.h"
+#include "admin/claim.h"
 #include "admin/offline_tree.h"
 #include "admin/overlap.h"
 #include "admin/tree_writer.h"
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
+#include "log/owned_store.h"
 #include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
@@ -75,15 +80,22 @@ Task<Result<RowBatch>> WithValues(const Storage& storage, StoredRows stored) {
   co_return batch;
 }
 
-Task<Result<uint64_t>> CopyRows(const Checkpoint& backups, Timestamp ts, TreeWriter& writer) {
-  client::ProgressBar progress("restore", "rows", 0);
-  uint64_t copied = 0;
+struct Copied {
+  uint64_t rows = 0;
+  std::optional<std::string> last_key;
+};
+
+// Goes on after the rows that are `copied`.
+Task<Status> CopyRest(const Checkpoint& backups, Timestamp ts, TreeWriter& writer, Copied& copied,
+                      client::ProgressBar& progress) {
   Overlap<Result<RowBatch>> batches(kValueBatchesAtOnce, kValueBatchesAtOnce * kValueBatchBytes);
-  const auto cursor = NewStateCursor(backups, ts, /*keys_only=*/false);
+  const auto cursor =
+      NewStateCursor(backups, ts, /*keys_only=*/false, {.key = copied.last_key, .ts = {}});
   while (!cursor->done() || !batches.empty()) {
     if (cursor->done() || batches.due()) {
       CO_ASSIGN_OR_RETURN(RowBatch batch, co_await batches.Next());
-      copied += batch.rows.size();
+      if (batch.rows.empty()) continue;
+      copied = {copied.rows + batch.rows.size(), std::string(batch.rows.back().key)};
       progress.Add(batch.rows.size());
       CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));
     } else {
@@ -92,7 +104,52 @@ Task<Result<uint64_t>> CopyRows(const Checkpoint& backups, Timestamp ts, TreeWri
       batches.Add(WithValues(backups.storage(), std::move(stored)), bytes);
     }
   }
-  co_return copied;
+  co_return kOk;
+}
+
+// A backup that ends meanwhile may move the rows to other objects, and delete those being read.
+Task<Result<uint64_t>> CopyRows(std::shared_ptr<const Checkpoint> backups, Timestamp ts,
+                                TreeWriter& writer) {
+  client::ProgressBar progress("restore", "rows", 0);
+  for (Copied copied;;) {
+    const Status status = co_await CopyRest(*backups, ts, writer, copied, progress);
+    if (status.ok()) co_return copied.rows;
+    const Result<Backups> newest = co_await LoadBackups(backups->storage());
+    if (!newest.ok() || newest->checkpoint->id() == backups->id()) co_return status.error();
+    backups = newest->checkpoint;
+    if (ts < backups->manifest().cut.state.horizon) {
+      co_return MakeError(ErrorCode::kTooOld,
+                          "a newer backup has pushed out the one at {} during its restore. Empty "
+                          "the store, and restore a later one",
+                          ts);
+    }
+  }
+}
+
+// The backup that a timestamp or a date names. A date stands for the whole of its second.
+Result<Timestamp> Choose(const std::vector<Timestamp>& kept, const std::string& when) {
+  if (absl::EqualsIgnoreCase(when, "LATEST")) return kept.back();
+  TimeSpan span;
+  if (absl::Time date; absl::SimpleAtoi(when, &span.from.value)) {
+    span.until = std::min(span.from, kept.back()) + 1us;
+  } else if (absl::ParseTime(absl::RFC3339_full, when, &date, nullptr)) {
+    span.from = {absl::ToUnixMicros(date)};
+    span.until = std::min(span.from, kept.back()) + (absl::StrContains(when, '.') ? 1us : 1s);
+  } else {
+    return MakeError(ErrorCode::kInvalid,
+                     "--at is {}, not LATEST, or a timestamp or date that --list prints",
+                     Quoted(when));
+  }
+  std::vector<Timestamp> found;
+  std::ranges::copy_if(kept, std::back_inserter(found),
+                       [&](Timestamp ts) { return span.Contains(ts); });
+  if (found.size() == 1) return found.front();
+  if (found.empty()) {
+    return MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}", when,
+                     fmt::join(kept, ", "));
+  }
+  return MakeError(ErrorCode::kInvalid, "there are several backups at {}: give one of {}", when,
+                   fmt::join(found, ", "));
 }
 
 }  // namespace
@@ -102,26 +159,23 @@ Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups) {
   co_return source.timestamps;
 }
 
-Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts, Store& store,
+Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& store,
                                     Identity identity) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  const Timestamp at = ts.value_or(source.timestamps.back());
-  if (!std::ranges::binary_search(source.timestamps, at)) {
-    co_return MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}", at,
-                        fmt::join(source.timestamps, ", "));
-  }
+  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.timestamps, when));
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
-  CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
-  CO_RETURN_IF_ERROR(co_await SaveOrigin(store, identity.id, {source.storage.get().cluster, at}));
+  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kCluster, store, ClaimStore(store, identity)));
+  OwnedStore owned(store, kIdentityName, identity.id);
+  CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, {source.storage.get().cluster, at}));
 
-  const OfflineStorage storage(store, identity.id);
+  const OfflineStorage storage(owned, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
-  CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(*source.checkpoint, at, writer));
+  CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
   CO_RETURN_IF_ERROR(
-      co_await WriteFirstRoot(store, identity.id, source.checkpoint->manifest().cut.state.settings,
+      co_await WriteFirstRoot(owned, identity.id, source.checkpoint->manifest().cut.state.settings,
                               std::max(at, EarlierDate(store)), at, restored->manifest().tree));
   co_return RestoreReport{at, rows};
 }

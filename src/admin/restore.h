@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/task.h"
@@ -17,9 +17,10 @@ struct RestoreReport {
 // none.
 Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups);
 
-// Makes a new cluster in an empty store, from the backup at `ts` or else the newest (G3). Rows keep
-// their versions, the horizon is the backup's timestamp, and the root is written last.
-Task<Result<RestoreReport>> Restore(Store& backups, std::optional<Timestamp> ts, Store& store,
+// Makes a new cluster in an empty store, from the backup at `when`: LATEST, a timestamp or a date
+// (G3). Rows keep their versions, the horizon is the backup's timestamp, and the root is written
+// last.
+Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& store,
                                     Identity identity);
 
 }  // namespace varve

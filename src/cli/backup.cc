@@ -5,6 +5,7 @@
 #include "base/quantities.h"
 #include "cli/client_options.h"
 #include "cli/options.h"
+#include "cli/store_wait.h"
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"
 #include "net/event_loop.h"
@@ -48,7 +49,7 @@ Action DefineBackup(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));
-    return loop.Run(BackUpAndReport(*store, *options));
+    return BlameSettings(*store, loop.Run(BackUpAndReport(*store, *options)));
   };
 }
 

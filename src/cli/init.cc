@@ -1,10 +1,12 @@
 #include <memory>
 
+#include "admin/claim.h"
 #include "base/quantities.h"
 #include "cli/options.h"
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"
 #include "log/identity.h"
+#include "log/roots.h"
 #include "net/event_loop.h"
 #include "net/proof.h"
 #include "store/open_store.h"
@@ -19,20 +21,39 @@ struct InitOptions {
   bool wait = false;
 };
 
+// A cluster has no root until the command that makes it has finished.
+Task<Status> KeepCluster(Store& store, std::string url) {
+  constexpr Duration kPatienceWithAnotherInit = 5s;
+  for (const Instant deadline = Now() + kPatienceWithAnotherInit; Now() < deadline;
+       co_await Sleep(100ms)) {
+    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> roots, co_await ListRoots(store));
+    if (roots.empty()) continue;
+    fmt::print("{} already holds a cluster, which keeps its settings.\n", url);
+    co_return kOk;
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} holds a cluster with no root: `varve restore` or `varve init` is still "
+                      "running or did not finish, or the store has lost its roots",
+                      url);
+}
+
 Task<Status> Init(Store& store, InitOptions options) {
   const auto load = [&store] { return LoadIdentity(store); };
   const Result<Identity> found =
       co_await (options.wait ? OutwaitOutage<Identity>(store, load) : load());
-  if (found.ok() && options.if_needed) {
-    fmt::print("{} already holds a cluster, which keeps its settings.\n", options.store.url);
-    co_return kOk;
-  }
+  if (found.ok() && options.if_needed) co_return co_await KeepCluster(store, options.store.url);
   // The trial writes, so it must not run in a store that holds something else.
   if (!found.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(found);
+  if (found.ok()) co_return co_await CheckUnclaimed(store);
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
   const Settings& settings = options.settings;
-  CO_RETURN_IF_ERROR(co_await InitCluster(store, identity, settings));
+  const Status made =
+      co_await ClaimFor(Purpose::kCluster, store, InitCluster(store, identity, settings));
+  if (made.Is(ErrorCode::kInvalid) && options.if_needed && (co_await load()).ok()) {
+    co_return co_await KeepCluster(store, options.store.url);
+  }
+  CO_RETURN_IF_ERROR(made);
   fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}.\n",
              identity.id.value, options.store.url, FormatDuration(settings.retention),
              FormatDuration(settings.checkpoint_interval), FormatDuration(settings.lease));
@@ -51,7 +72,7 @@ Action DefineInit(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return loop.Run(Init(*store, *options));
+    return BlameSettings(*store, loop.Run(Init(*store, *options)));
   };
 }
 

@@ -6,6 +6,7 @@
 
 #include "admin/offline_tree.h"
 #include "cli/options.h"
+#include "cli/store_wait.h"
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"
 #include "net/event_loop.h"
@@ -18,7 +19,7 @@ namespace {
 struct Options {
   StoreOptions from;
   StoreOptions store{.create_directory = true};
-  std::optional<int64_t> at;
+  std::string at = "LATEST";
   bool list = false;
 };
 
@@ -35,8 +36,8 @@ Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options)
   if (options.store.url.empty()) return Error{ErrorCode::kInvalid, "--store is required"};
   ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
   const Identity identity{.id = {loop.Random()}, .secret = NewSecret()};
-  const auto at = options.at ? std::optional(Timestamp{*options.at}) : std::nullopt;
-  ASSIGN_OR_RETURN(const RestoreReport report, loop.Run(Restore(backups, at, *store, identity)));
+  ASSIGN_OR_RETURN(const RestoreReport report,
+                   BlameSettings(*store, loop.Run(Restore(backups, options.at, *store, identity))));
   fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
              client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
   return kOk;
@@ -51,13 +52,15 @@ Action DefineRestore(CLI::App& command) {
       ->type_name("URL")
       ->required();
   AddStoreOption(command, options->store.url);
-  command.add_option("--at", options->at, "Which backup; the newest by default")
-      ->type_name("TIMESTAMP");
+  command.add_option("--at", options->at, "LATEST, or a timestamp or date that --list prints")
+      ->type_name("WHEN")
+      ->capture_default_str();
   command.add_flag("--list", options->list, "Only print the backups' timestamps");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto backups, OpenStore(options->from));
-    return options->list ? List(loop, *backups) : RestoreAndReport(loop, *backups, *options);
+    return BlameSettings(*backups, options->list ? List(loop, *backups)
+                                                 : RestoreAndReport(loop, *backups, *options));
   };
 }
 

@@ -34,6 +34,13 @@ def test_backup_names_what_its_store_has_lost(release, source, folder, index):
     expect_refused(source, backups, lose(backups, folder, index), code=1)
 
 
+@pytest.mark.parametrize("folder", ["tables", "blobs"])
+def test_backup_names_an_object_that_was_cut_short(release, source, folder):
+    path = min((release / "backups" / folder).iterdir())
+    path.write_bytes(path.read_bytes()[:-1])
+    expect_refused(source, release / "backups", f"{folder}/{path.name}", "bytes in place", code=1)
+
+
 @pytest.mark.parametrize("folders", [["roots"], ["roots", "manifests"]])
 def test_backup_store_with_no_root_left_is_not_empty(release, source, folders):
     for folder in folders:

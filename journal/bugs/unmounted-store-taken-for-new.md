@@ -1,0 +1,16 @@
+# An unmounted mount point was taken for a new store
+
+State: fixed
+
+Cost: A small file in the user's state directory for each store on a volume.
+
+The documents listed this as a limit, and a review showed it. With the volume missing, `init --if-needed` and `up` made an empty cluster, and `backup` a new chain, on
+the disk below.
+
+Only something outside the store can know that it should be there. The commands that make stores now refuse a missing or empty directory if `/etc/fstab`, or a note from
+an earlier run, puts it under a mount point with nothing on it. The note names the mount point and not the store, so emptying a store to start again
+still works. A flag such as `--new` was rejected: it would break every script, and scheduled commands would soon carry it.
+
+A volume that is not in `/etc/fstab` is not known to a user who has no lasting home, or on the first run of this release. Nothing on such a machine tells it from a new store.
+
+Test: `test_no_store_is_made_where_a_volume_is_missing` in `tests/e2e/test_naming_stores.py`.

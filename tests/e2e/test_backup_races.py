@@ -1,0 +1,151 @@
+"""Backups and restores that meet other commands, or a disk or a node that is short of room."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import uuid
+
+import pytest
+from backups import back_up
+from harness import PATIENCE, varve
+from minio_server import BUCKET, running_minio
+from rig.nodes import BINARY
+from s3_proxy import running_proxy
+from test_full_store import small_disk  # noqa: F401
+
+BACKUPS = f"s3://{BUCKET}/backups"
+
+
+@pytest.fixture
+def serve(start_cluster, tmp_path):
+    """Call it for the one node of a new cluster, or of a directory's."""
+
+    def start(store=None, **options):
+        if store is None:
+            store = tmp_path / uuid.uuid4().hex
+            varve("init", "--store", store)
+        return start_cluster(nodes=1, store=store, **options).nodes[0]
+
+    return start
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """Where MinIO keeps BACKUPS."""
+    (tmp_path / "drive" / BUCKET).mkdir(parents=True)
+    return tmp_path / "drive" / BUCKET / "backups"
+
+
+@pytest.fixture
+def proxy(folder, tmp_path):
+    with running_minio(tmp_path, "drive"), running_proxy() as server:
+        yield server
+
+
+@contextlib.contextmanager
+def held(proxy, method, part, *command):
+    """Runs a command up to such a request. Its `returncode` and `output` are set afterwards."""
+    with contextlib.ExitStack() as steps:
+        with proxy.holding(method, part) as wait_until_held:
+            process = steps.enter_context(
+                subprocess.Popen(
+                    [BINARY, *command], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+                )
+            )
+            steps.callback(process.kill)
+            wait_until_held()
+            yield process
+        process.output = process.communicate(timeout=PATIENCE)[0]
+
+
+def back_up_directly(proxy, node, *options, check=True):
+    command = ("backup", "--node", node.address, "--to", BACKUPS, *options)
+    return varve(*command, env=proxy.direct, check=check)
+
+
+def digest(node):
+    return node.call("DIGEST", "LATEST")[1:]
+
+
+@pytest.mark.parametrize("part", ["/tables/", "/roots/"])
+def test_a_backup_that_outlives_its_store_spares_the_next(serve, proxy, folder, tmp_path, part):
+    node = serve()
+    for key in range(3):
+        node.call("PUT", key, "value")
+        back_up_directly(proxy, node)
+    node.call("PUT", "last", "value")
+    with held(proxy, "PUT", part, "backup", "--node", node.address, "--to", BACKUPS) as old:
+        shutil.rmtree(folder)
+        back_up_directly(proxy, node)
+    assert (old.returncode, "replaced" in old.output) == (1, True), old.output
+    varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
+    assert digest(serve(tmp_path / "restored")) == digest(node)
+
+
+@pytest.mark.parametrize("rival", ["init", "restore"])
+@pytest.mark.parametrize("first", ["cluster", "backup"])
+def test_only_one_command_gets_an_empty_store(serve, proxy, folder, tmp_path, rival, first):
+    node = serve()
+    back_up(node, tmp_path / "others")
+    source = ("--from", tmp_path / "others") if rival == "restore" else ()
+    commands = {
+        "cluster": (rival, *source, "--store", BACKUPS),
+        "backup": ("backup", "--node", node.address, "--to", BACKUPS),
+    }
+    with held(proxy, "PUT", f"/backups/{first}", *commands.pop(first)) as winner:
+        ((second, command),) = commands.items()
+        loser = varve(*command, env=proxy.direct, check=False)
+    assert (winner.returncode, loser.returncode) == (0, 2), (winner.output, loser.stderr)
+    assert not (folder / second).exists()
+    varve("verify", "--store", BACKUPS)
+
+
+@pytest.mark.parametrize("keep", [2, 1])
+def test_a_restore_outlasts_a_backup_that_moves_its_rows(serve, proxy, folder, tmp_path, keep):
+    node, restored = serve(), tmp_path / "restored"
+    node.client().mset({f"old/{key}": os.urandom(1 << 20) for key in range(14)})
+    back_up_directly(proxy, node)
+    (blob,) = (folder / "blobs").iterdir()
+    node.call("DEL", *(f"old/{key}" for key in range(1, 14)))
+    for key in range(3):  # These come first, so the restore must go on from the middle.
+        node.call("PUT", f"new/{key}", os.urandom(3 << 20))
+    back_up_directly(proxy, node)
+    expected = digest(node)
+
+    with held(
+        proxy, "GET", blob.name, "restore", "--from", BACKUPS, "--store", restored
+    ) as restore:
+        node.call("PUT", "newer", "value")
+        back_up_directly(proxy, node, "--keep", keep)
+        assert not blob.exists()
+    if keep == 1:
+        assert (restore.returncode, "pushed out" in restore.output) == (1, True), restore.output
+    else:
+        assert "Restored 4 rows" in restore.output
+        assert digest(serve(restored)) == expected
+
+
+def test_a_killed_backups_leftovers_make_way(serve, small_disk):  # noqa: F811
+    node, backups = serve(), small_disk / "backups"
+    node.call("PUT", "first", os.urandom(100_000))
+    assert "TOOOLD" in back_up(node, backups, "--at", 1, check=False).stderr
+    leftover = backups / "blobs" / f"{1:016x}-{7:016x}"
+    leftover.parent.mkdir()
+    leftover.write_bytes(bytes(40 << 20))
+    for key in range(32):
+        node.call("PUT", key, os.urandom(1 << 20))
+
+    back_up(node, backups)
+    assert not leftover.exists()
+    varve("verify", "--store", backups)
+
+
+def test_changes_are_fetched_in_pieces_that_fit_the_node(serve, tmp_path):
+    node, backups = serve(client_buffers="128MiB"), tmp_path / "backups"
+    node.call("PUT", "first", "value")
+    back_up(node, backups)
+    node.client().mset({f"a/{key}": "small" for key in range(3000)})
+    for key in range(400):
+        node.call("PUT", f"b/{key}", bytes(900_000))
+    assert "3,400 copied" in back_up(node, backups).stdout
