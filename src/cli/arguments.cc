@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <regex>
 
 #include <fmt/format.h>
+
+#include "base/result.h"
 
 namespace varve {
 namespace {
@@ -16,6 +19,21 @@ void ListOptions(CLI::App& app, std::vector<CLI::Option*>& options) {
 
 bool TakesValue(const CLI::Option* option) {
   return option != nullptr && option->get_expected_min() > 0;
+}
+
+bool TakesNumber(const CLI::Option& option) {
+  const std::string type = option.get_type_name();
+  return type == "N" || type == "PORT" || type.starts_with("UINT");
+}
+
+// CLI11 would read 010 as eight and -1 as the largest number, and find NaN within any range.
+std::string PlainDecimal(const std::string& text) {
+  const std::regex decimal(R"(0*((\d{1,20}(\.\d*)?|\.\d+)([eE][-+]?\d+)?))");
+  std::smatch parts;
+  if (text.size() > 100 || !std::regex_match(text, parts, decimal)) {
+    throw CLI::ValidationError(Quoted(text) + " is not a number such as 10");
+  }
+  return parts[1];
 }
 
 // The option that `word` gives, with or without a value, or null.
@@ -78,6 +96,7 @@ void ParseArguments(CLI::App& program, const std::vector<std::string>& words) {
   ListOptions(program, options);
   for (CLI::Option* option : options) {
     if (!TakesValue(option) || option->check_lname("prefix")) continue;
+    if (TakesNumber(*option)) option->transform(PlainDecimal);
     option->check([](const std::string& value) { return value.empty() ? "it is empty" : ""; });
   }
   std::vector<std::string> stack = WithPlainValues(program, words);

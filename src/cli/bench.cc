@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <cmath>
 #include <fstream>
 #include <map>
 #include <memory>
@@ -62,6 +61,7 @@ Task<Result<bench::Target>> FindCluster(const BenchOptions& options) {
   CO_ASSIGN_OR_RETURN(target.credentials, options.client.LoadCredentials());
   client::Client client(given, target.credentials);
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await client.Discover());
+  target.credentials = client.credentials();
   for (const client::NodeEntry& node : nodes) target.addresses.push_back(node.address);
   if (nodes.empty()) co_return Error{ErrorCode::kUnavailable, "the cluster lists no live nodes"};
   if (options.only_given_nodes) target.addresses = given;
@@ -129,12 +129,7 @@ Task<Status> Bench(BenchOptions options) {
 template <typename T>
 CLI::Option* AddNumber(CLI::App& group, const std::string& flag, T& value, double least,
                        double most, const std::string& help) {
-  // No comparison with NaN is true, so it is outside no range.
-  const auto is_number = [](const std::string& text) {
-    return std::isnan(std::strtod(text.c_str(), nullptr)) ? Quoted(text) + " is not a number" : "";
-  };
   return group.add_option(flag, value, help)
-      ->check(is_number)
       ->check(CLI::Range(static_cast<T>(least), static_cast<T>(most)).description(""))
       ->capture_default_str()
       ->type_name("N");

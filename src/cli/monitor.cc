@@ -50,7 +50,11 @@ Task<> Monitor::Survey() {
   for (const Member& member : process_.Members()) {
     nodes.push_back({member.name, member.client_address});
   }
-  report_ = ToJson(co_await surveyor_.Survey(std::move(nodes)));
+  std::string cluster_id;
+  for (const InfoField& field : process_.Info()) {
+    if (field.name == "varve_cluster_id") cluster_id = std::get<std::string>(field.value);
+  }
+  report_ = ToJson(co_await surveyor_.Survey(cluster_id, std::move(nodes)));
   surveyed_at_ = Now();
   surveyed_.Notify();
 }

@@ -37,7 +37,7 @@ Result<std::unique_ptr<Listener>> Listen(std::string_view flag, const Address& a
 }
 
 // The address of the first network interface that other machines might reach.
-std::string OutwardHost() {
+Result<std::string> OutwardHost() {
   ifaddrs* interfaces = nullptr;
   getifaddrs(&interfaces);
   const absl::Cleanup release = [interfaces] { freeifaddrs(interfaces); };
@@ -50,14 +50,18 @@ std::string OutwardHost() {
     std::memcpy(&endpoint.storage, next->ifa_addr, endpoint.size);
     return endpoint.ToAddress().host;
   }
-  return kDefaultHost;
+  // A machine may boot before its switch. Loopback would then have every node dial itself for good.
+  return Error{ErrorCode::kUnavailable,
+               "no network interface is up with an IPv4 address to give to other nodes. Try again "
+               "once one is, or give --advertise"};
 }
 
 Result<std::string> Advertised(const std::string& advertise, const Address& asked,
                                const Listener& listener) {
   Address address{advertise, listener.address().port};
-  if (advertise.empty()) {
-    address.host = listener.endpoint().IsWildcard() ? OutwardHost() : asked.host;
+  if (advertise.empty()) address.host = asked.host;
+  if (advertise.empty() && listener.endpoint().IsWildcard()) {
+    ASSIGN_OR_RETURN(address.host, OutwardHost());
   }
   const bool has_port = std::ranges::count(advertise, ':') == 1;
   if (has_port || !ParseAddress(address.ToString()).ok()) {

@@ -65,7 +65,8 @@ Task<Status> ShowStatus(StatusOptions options) {
   client::Client client(options.client.nodes, credentials);
   CO_ASSIGN_OR_RETURN(std::vector<client::NodeEntry> nodes, co_await client.Discover());
   Surveyor surveyor(credentials);
-  ClusterReport report = co_await surveyor.Survey(std::move(nodes));
+  ClusterReport report =
+      co_await surveyor.Survey(client.credentials().cluster_id, std::move(nodes));
   if (report.nodes.size() < options.expected_nodes) {
     report.problems.push_back(
         fmt::format("only {} of {} nodes are live", report.nodes.size(), options.expected_nodes));

@@ -19,6 +19,18 @@ Duration Lag(const client::Info& info) {
   return std::chrono::milliseconds(info.Integer("varve_lag_ms"));
 }
 
+NodeReport ReportOf(const client::NodeEntry& node, const std::string& cluster_id,
+                    Result<client::Info> info) {
+  if (!info.ok()) return {node.name, node.address, std::move(info)};
+  const bool same_cluster = info->cluster_id() == cluster_id;
+  const std::string name = info->Text("varve_name");
+  if (same_cluster && name == node.name) return {node.name, node.address, std::move(info)};
+  return {node.name, node.address,
+          MakeError(ErrorCode::kUnavailable, "the node {}{} answers", Quoted(name),
+                    same_cluster ? "" : " of another cluster"),
+          /*impostor=*/true};
+}
+
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
   bool full = false;
@@ -28,7 +40,9 @@ void Diagnose(ClusterReport& report) {
       report.problems.push_back("two nodes are named " + node.name);
     }
     if (!node.info.ok()) {
-      report.problems.push_back(node.name + " does not answer");
+      report.problems.push_back(
+          node.impostor ? fmt::format("at {}'s address, {}", node.name, node.info.error().message)
+                        : node.name + " does not answer");
       continue;
     }
     if (node.lagging()) report.problems.push_back(node.name + " is lagging");
@@ -62,8 +76,6 @@ Json ToJson(const NodeReport& node) {
 
 }  // namespace
 
-bool NodeReport::lagging() const { return info->Integer("varve_leader_lag_ms") > kMaxLag / 1ms; }
-
 std::optional<double> NodeReport::cache_hit_rate() const {
   const double hits = info->Real("varve_cache_hits");
   const double misses = info->Real("varve_cache_misses");
@@ -85,7 +97,7 @@ std::string ToJson(const ClusterReport& report) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-Task<ClusterReport> Surveyor::Survey(std::vector<client::NodeEntry> nodes) {
+Task<ClusterReport> Surveyor::Survey(std::string cluster_id, std::vector<client::NodeEntry> nodes) {
   std::ranges::sort(nodes, {}, &client::NodeEntry::name);
   std::erase_if(connections_, [&nodes](const auto& entry) {
     return std::ranges::count(nodes, entry.first, &client::NodeEntry::address) == 0;
@@ -100,7 +112,7 @@ Task<ClusterReport> Surveyor::Survey(std::vector<client::NodeEntry> nodes) {
   }
   ClusterReport report;
   for (size_t i = 0; i < nodes.size(); ++i) {
-    report.nodes.push_back({nodes[i].name, nodes[i].address, co_await answers[i]});
+    report.nodes.push_back(ReportOf(nodes[i], cluster_id, co_await answers[i]));
   }
   if (auto pins = co_await FetchPins(report.nodes); pins.ok()) report.pins = *std::move(pins);
   Diagnose(report);

@@ -15,9 +15,10 @@ struct NodeReport {
   std::string name;
   std::string address;
   Result<client::Info> info;
+  bool impostor = false;  // Some other node answers at its address.
 
   // These need `info` to be ok.
-  bool lagging() const;
+  bool lagging() const { return info->lagging(); }
   // The share of reads that the memory cache served. None before the first read.
   std::optional<double> cache_hit_rate() const;
 };
@@ -47,7 +48,8 @@ class Surveyor {
  public:
   explicit Surveyor(client::Credentials credentials) : credentials_(std::move(credentials)) {}
 
-  Task<ClusterReport> Survey(std::vector<client::NodeEntry> nodes);
+  // An answer counts only if it has this cluster's id and the node's name.
+  Task<ClusterReport> Survey(std::string cluster_id, std::vector<client::NodeEntry> nodes);
 
  private:
   Task<Result<std::vector<PinReport>>> FetchPins(const std::vector<NodeReport>& nodes);

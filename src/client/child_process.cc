@@ -45,7 +45,7 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::Start(const std::filesystem:
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
-    if (!text.starts_with("VARVE_") || text.starts_with("VARVE_STORE_")) {
+    if (!text.starts_with("VARVE_") || text.starts_with("VARVE_S3_")) {
       variables.push_back(*variable);
     }
   }

@@ -17,7 +17,7 @@ namespace varve {
 class ChildProcess {
  public:
   // Appends all of the program's output to `log_file`. Of the VARVE_ variables, it inherits only
-  // those about the store: the others are meant for a node or a cluster that it is not.
+  // those about S3: the others are meant for a node or a cluster that it is not.
   static Result<std::unique_ptr<ChildProcess>> Start(const std::filesystem::path& program,
                                                      std::vector<std::string> arguments,
                                                      const std::filesystem::path& log_file);

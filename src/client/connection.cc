@@ -1,5 +1,9 @@
 #include "client/connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
 #include <array>
 
 #include "base/async.h"
@@ -7,20 +11,27 @@
 #include "base/quantities.h"
 
 namespace varve::client {
+namespace {
+
+// A node that has all the clients that it allows says this, as Redis does, and reads nothing.
+constexpr std::string_view kNoRoom = "-ERR max number of clients reached";
+
+}  // namespace
 
 void Connection::Send(std::span<const std::string_view> words, ReplyHandler handler,
                       Duration timeout) {
   if (waiting_.empty()) silent_since_ = Now();
   if (!stream_) Dial();
+  thread_local std::string request;
+  request.clear();
+  AppendRequest(request, words);
   if (held_) {
-    AppendRequest(*held_, words);
+    *held_ += request;
   } else if (stream_) {
-    thread_local std::string request;
-    request.clear();
-    AppendRequest(request, words);
     stream_->Write(request);
   }
-  waiting_.push_back({std::move(handler), timeout});
+  queued_bytes_ += request.size();
+  waiting_.push_back({std::move(handler), timeout, queued_bytes_});
   if (watching_.empty()) watching_.Spawn(Watch());
 }
 
@@ -79,17 +90,44 @@ void Connection::OnOpen() {
   stream_->ResetOnClose();
 }
 
-// One slow poll for the connection costs far less than a timer for each request.
+// One slow poll for the connection costs far less than a timer for each request. A loop runs its
+// timers before it sends, so after a stop this comes first.
 Task<> Connection::Watch() {
   while (!waiting_.empty()) {
     co_await Sleep(refusal_ ? 0s : std::min<Duration>(waiting_.front().timeout / 4, 500ms));
-    if (refusal_) {
-      Drop(*refusal_);
-    } else if (!waiting_.empty() && Now() - silent_since_ >= waiting_.front().timeout) {
-      Drop(MakeError(ErrorCode::kUnavailable, "no answer within {}",
-                     FormatDuration(waiting_.front().timeout)));
-    }
+    if (const Status sound = CheckProgress(); !sound.ok()) Drop(sound.error());
   }
+}
+
+Status Connection::CheckProgress() {
+  if (refusal_) return *refusal_;
+  if (waiting_.empty()) return kOk;
+  const Instant now = Now();
+  if (std::ranges::any_of(waiting_, [now](const Waiting& each) { return now >= each.deadline; })) {
+    return Error{ErrorCode::kUnavailable, "a write was not answered while its token lasted"};
+  }
+  const Waiting& first = waiting_.front();
+  const bool sending = open_ && !held_;
+  if (int in_kernel = 0; sending && arrived_bytes_ < first.end &&
+                         ioctl(stream_->socket_number(), SIOCOUTQ, &in_kernel) == 0) {
+    const uint64_t unsent = stream_->queued_bytes() + in_kernel;
+    const uint64_t arrived = queued_bytes_ - std::min(queued_bytes_, unsent);
+    if (arrived > arrived_bytes_ && arrived < first.end) silent_since_ = now;
+    arrived_bytes_ = arrived;
+  }
+  const Instant heard = std::clamp(alive_at_, silent_since_, silent_since_ + first.work_time);
+  if (now - heard >= first.timeout) {
+    return MakeError(ErrorCode::kUnavailable, "no answer within {}", FormatDuration(first.timeout));
+  }
+  if (sending && first.work_time > 0s && now - heard >= first.timeout / 3 && pinging_.empty()) {
+    pinging_.Spawn(Ping(first.timeout));
+  }
+  return kOk;
+}
+
+Task<> Connection::Ping(Duration timeout) {
+  Connection other(address_, credentials_);
+  if ((co_await other.Call({"PING"}, timeout)).ok()) alive_at_ = Now();
 }
 
 void Connection::OnData(std::string_view bytes) {
@@ -115,6 +153,9 @@ Result<size_t> Connection::Deliver(std::string_view bytes) {
     ASSIGN_OR_RETURN(const size_t size, framer_.Measure(bytes.substr(delivered)));
     if (size == 0) break;
     const std::string_view reply = bytes.substr(delivered, size);
+    if (reply.starts_with(kNoRoom)) {
+      return refusal_.emplace(ErrorCode::kUnavailable, ReplyOrError(reply).error().message);
+    }
     if (waiting_.empty()) return MakeError(ErrorCode::kInvalid, "unasked reply {}", Quoted(reply));
     ReplyHandler handler = std::move(waiting_.front().handler);
     waiting_.pop_front();
@@ -126,12 +167,14 @@ Result<size_t> Connection::Deliver(std::string_view bytes) {
 }
 
 void Connection::Drop(const Error& reason) {
-  const bool doubtful = open_ && !refusal_;
+  const bool doubtful = open_ && !refusal_ && !held_;
   const Error error = MakeError(doubtful ? ErrorCode::kUnknown : reason.code, "{} {}: {}",
                                 doubtful ? "lost the connection to" : "cannot connect to", address_,
                                 reason.message);
   stream_.reset();
+  pinging_.Cancel();
   open_ = false;
+  arrived_bytes_ = queued_bytes_;
   refusal_.reset();
   held_.reset();
   framer_ = {};

@@ -43,16 +43,20 @@ class Connection : private Stream::Handler {
   Connection(std::string address, Credentials credentials)
       : address_(std::move(address)), credentials_(std::move(credentials)) {}
 
-  // `timeout` limits the node's silence once it is this request's turn. `handler` runs later.
+  // `timeout` limits the node's silence once it is this request's turn, and the network has
+  // stopped taking its bytes. `handler` runs later.
   void Send(std::span<const std::string_view> words, ReplyHandler handler,
             Duration timeout = kReplyTimeout);
   Future<Result<Bytes>> Call(const Request& request, Duration timeout = kReplyTimeout);
   // Gives `head` the first kHeadBytes of the reply to the latest request, if they come before the
   // rest of it.
   void Preview(Promise<Bytes> head) { waiting_.back().head = std::move(head); }
-
-  // Sets the credentials' `cluster_id`, from the next time that it dials.
-  void ExpectCluster(std::string id) { credentials_.cluster_id = std::move(id); }
+  // Lets the node be silent over the latest request for this much longer, as long as it answers on
+  // another connection.
+  void AllowWork(Duration time) { waiting_.back().work_time = time; }
+  // Resets the connection if the latest request is unanswered at `deadline`. Even if the process is
+  // stopped meanwhile, no more of it is sent after that.
+  void ResetAt(Instant deadline) { waiting_.back().deadline = deadline; }
 
   // Starts to bring what Send and the replies touch into the processor's cache.
   void Prefetch() const;
@@ -64,12 +68,17 @@ class Connection : private Stream::Handler {
   struct Waiting {
     ReplyHandler handler;
     Duration timeout;
+    uint64_t end;  // Of its bytes, among all that were queued.
     std::optional<Promise<Bytes>> head;
+    Duration work_time{};
+    Instant deadline = Instant::max();
   };
 
   void Dial();
   void CheckCluster(const Result<std::string_view>& info);
   Task<> Watch();
+  Status CheckProgress();
+  Task<> Ping(Duration timeout);
   // Hands over the whole replies at the start of `bytes`, and gives their size.
   Result<size_t> Deliver(std::string_view bytes);
   void Drop(const Error& reason);
@@ -83,12 +92,16 @@ class Connection : private Stream::Handler {
   Credentials credentials_;
   std::deque<Waiting> waiting_;
   Instant silent_since_;
+  Instant alive_at_ = kLongAgo;  // When the node last answered on another connection.
+  uint64_t queued_bytes_ = 0;
+  uint64_t arrived_bytes_ = 0;       // Of those, as far as is known.
   std::optional<Error> refusal_;     // Why this connection can never work.
   std::optional<std::string> held_;  // Requests that wait for the check of the node's cluster.
   ReplyFramer framer_;
   std::string partial_reply_;
   bool open_ = false;
   std::unique_ptr<Stream> stream_;
+  TaskScope pinging_;
   TaskScope watching_;
 };
 

@@ -6,13 +6,13 @@
 
 namespace varve::client {
 
-// Keeps one timestamp readable on every node, by renewing a pin for as long as it lives. A pin that
-// is destroyed without Release expires within kLifetime.
+// Keeps one timestamp readable on every node, by renewing a pin for as long as it lives. The
+// renewals use connections of their own, so they wait behind no page. A pin that is destroyed
+// without Release expires within its lifetime.
 class Pin {
  public:
-  static constexpr std::chrono::seconds kLifetime = 60s;
-
-  explicit Pin(Client& client) : client_(client) {}
+  explicit Pin(Client& client, std::chrono::seconds lifetime = 60s)
+      : client_(client), lifetime_(lifetime) {}
 
   // Pins `when` (LATEST, a timestamp, -30s...) and gives its timestamp. Call it once.
   Task<Result<Timestamp>> Take(std::string when);
@@ -22,9 +22,11 @@ class Pin {
   bool held() const { return Now() < expiry_; }
 
  private:
-  Task<> Renew();
+  Task<Result<Timestamp>> Place(Client& client, std::string when);
+  Task<> Renew(Timestamp ts);
 
   Client& client_;
+  const std::chrono::seconds lifetime_;
   std::string id_;
   Instant expiry_ = kLongAgo;
   TaskScope renewal_;

@@ -34,11 +34,12 @@ Result<Page> ParsePage(Bytes reply) {
   return page;
 }
 
-Scan::Asked::Asked(Client& client, Request request, std::optional<std::string> from)
+Scan::Asked::Asked(Client& client, Request request, Client::Shrink shrink,
+                   std::optional<std::string> from)
     : past(std::move(from)),
-      reply(Start(scope, client.CallWithPreview(std::move(request), head))) {}
+      reply(Start(scope, client.CallWithPreview(std::move(request), head, std::move(shrink)))) {}
 
-std::unique_ptr<Scan::Asked> Scan::Ask(std::optional<std::string_view> past) {
+Request Scan::MakeRequest(const std::optional<std::string>& past, size_t rows) const {
   ScanOptions rest = options_;
   if (past) {
     (rest.reverse ? rest.to : rest.from).clear();
@@ -54,9 +55,19 @@ std::unique_ptr<Scan::Asked> Scan::Ask(std::optional<std::string_view> past) {
   add_bound("BEFORE", rest.before);
   add_bound("PREFIX", rest.prefix);
   if (rest.reverse) request.emplace_back("REV");
-  request.insert(request.end(), {"LIMIT", fmt::to_string(std::min(page_rows_, rest.page_rows))});
+  request.insert(request.end(), {"LIMIT", fmt::to_string(rows)});
   if (rest.keys_only) request.emplace_back("KEYSONLY");
-  return std::make_unique<Asked>(client_, std::move(request), std::optional<std::string>(past));
+  return request;
+}
+
+std::unique_ptr<Scan::Asked> Scan::Ask(const std::optional<std::string>& past) {
+  const size_t rows = std::min({page_rows_, options_.page_rows, fitting_rows_});
+  fitting_rows_ = std::min(fitting_rows_ + (fitting_rows_ / 64) + 1, kMaxPageRows);
+  const auto halve = [this, past, rows = rows](Request& request) mutable {
+    fitting_rows_ = rows = (rows + 1) / 2;
+    request = MakeRequest(past, rows);
+  };
+  return std::make_unique<Asked>(client_, MakeRequest(past, rows), halve, past);
 }
 
 Task<Result<Page>> Scan::Next() {
@@ -69,7 +80,7 @@ Task<Result<Page>> Scan::Next() {
   Page head{.reply = co_await asked->head.future()};
   ReplyReader reader(head.reply.view());
   ReadHead(reader, head);
-  asked_ = head.next && !head.next->empty() ? Ask(head.next) : nullptr;
+  asked_ = head.next && !head.next->empty() ? Ask(std::string(*head.next)) : nullptr;
   if (asked_) co_await Yield();  // Lets the request leave before the page takes the thread.
 
   CO_ASSIGN_OR_RETURN(Bytes reply, co_await asked->reply);

@@ -41,7 +41,8 @@ Result<Page> ParsePage(Bytes reply);
 // The rows at one timestamp, which the caller should pin. It asks for each page as soon as the one
 // before begins to arrive, and goes on at another node if this one fails. Pages grow while the
 // caller has to wait for them, and shrink while it does not: a large page hides a long round trip,
-// and a small one holds up the node's other clients less.
+// and a small one holds up the node's other clients less. They also shrink while a node has no room
+// for them.
 class Scan {
  public:
   Scan(Client& client, Timestamp ts, ScanOptions options)
@@ -55,7 +56,7 @@ class Scan {
  private:
   // A request for one page. Destroying it ends its retries.
   struct Asked {
-    Asked(Client& client, Request request, std::optional<std::string> from);
+    Asked(Client& client, Request request, Client::Shrink shrink, std::optional<std::string> from);
 
     std::optional<std::string> past;
     Promise<Bytes> head;
@@ -64,13 +65,15 @@ class Scan {
   };
 
   // For the page that goes on past this key, or else for the first.
-  std::unique_ptr<Asked> Ask(std::optional<std::string_view> past);
+  Request MakeRequest(const std::optional<std::string>& past, size_t rows) const;
+  std::unique_ptr<Asked> Ask(const std::optional<std::string>& past);
 
   Client& client_;
   Timestamp ts_;
   const ScanOptions options_;
   size_t page_rows_ = kDefaultPageRows;
-  std::optional<std::string> past_;  // Where the last page that was given ended.
+  size_t fitting_rows_ = kMaxPageRows;  // Halves when a node refuses a page, and creeps back.
+  std::optional<std::string> past_;     // Where the last page that was given ended.
   bool done_ = false;
   std::unique_ptr<Asked> asked_;
 };

@@ -1,5 +1,8 @@
 #include "client/client.h"
 
+#include <sys/socket.h>
+
+#include <array>
 #include <list>
 
 #include <absl/strings/str_join.h>
@@ -32,6 +35,13 @@ class ScriptedNode {
 
   std::string address() const { return listener_->address().ToString(); }
   const std::vector<std::string>& requests() const { return requests_; }
+  std::vector<std::string> pages() const {
+    std::vector<std::string> pages = requests_;
+    std::erase_if(pages, [](const std::string& request) { return !request.starts_with("RANGE"); });
+    return pages;
+  }
+  size_t connections() const { return peers_.size(); }
+  void SayOnFirstConnection(std::string_view reply) { peers_.front().stream.Write(reply); }
 
  private:
   struct Peer : Stream::Handler {
@@ -155,6 +165,25 @@ TEST_F(ClientTest, SilentNodeTimesOut) {
               HasSubstr("no answer within 50ms"));
 }
 
+TEST_F(ClientTest, NodeThatAnswersElsewhereIsWaitedForButNotForEver) {
+  const ScriptedNode node({kStaySilent}, {{"PING", "+PONG\r\n"}});
+  Connection connection(node.address(), {});
+  const Instant start = Now();
+  auto page = connection.Call({"RANGE", "9"}, 2s);
+  connection.AllowWork(500ms);
+  EXPECT_TRUE(Await(std::move(page)).Is(ErrorCode::kUnknown));
+  EXPECT_GE(Now() - start, 2500ms);
+}
+
+TEST_F(ClientTest, DeadlineOfAnyRequestResetsTheConnection) {
+  const ScriptedNode node({kStaySilent, kStaySilent});
+  Connection connection(node.address(), {});
+  auto first = connection.Call({"NOW"}, 1h);
+  auto copy = connection.Call({"COMMIT"}, 1h);
+  connection.ResetAt(Now() + 10ms);
+  EXPECT_THAT(Await(std::move(copy)).error().message, HasSubstr("its token"));
+}
+
 TEST_F(ClientTest, WrongPasswordOrAddressFailsWithoutRetrying) {
   const ScriptedNode node({"-WRONGPASS try again\r\n", "-NOAUTH log in\r\n"});
   Client client({node.address()}, {.password = "wrong"});
@@ -181,17 +210,21 @@ TEST_F(ClientTest, RefusalOfOneCopyDoesNotClearTheDoubtAboutAnother) {
 }
 
 TEST_F(ClientTest, ScanGoesOnAtADiscoveredNodeFromWhereItWas) {
-  const ScriptedNode second({"*3\r\n:9\r\n$-1\r\n*1\r\n*3\r\n+a\r\n+2\r\n:4\r\n"});
-  const ScriptedNode first({fmt::format("*1\r\n*3\r\n+two\r\n+{}\r\n+leader\r\n", second.address()),
-                            "*3\r\n:9\r\n+b\r\n*1\r\n*3\r\n+c\r\n+1\r\n:3\r\n", kHangUp});
+  const std::string info = "+varve_cluster_id:0a\r\n";
+  const ScriptedNode second({"*3\r\n:9\r\n$-1\r\n*1\r\n*3\r\n+a\r\n+2\r\n:4\r\n"},
+                            {{"INFO varve", info}, {"NODES", "*0\r\n"}});
+  const ScriptedNode first(
+      {"*3\r\n:9\r\n+b\r\n*1\r\n*3\r\n+c\r\n+1\r\n:3\r\n", kHangUp},
+      {{"INFO varve", info},
+       {"NODES", fmt::format("*1\r\n*3\r\n+two\r\n+{}\r\n+leader\r\n", second.address())}});
   Client client({first.address()}, {});
   EXPECT_TRUE(Await(client.Discover())->at(0).leader);
   Scan scan(client, Timestamp{9}, {.from = "a", .to = "z", .reverse = true, .page_rows = 1});
   std::string keys;
   while (!scan.done()) keys += Await(scan.Next())->rows.at(0).key;
   EXPECT_EQ(keys, "ca");
-  EXPECT_EQ(first.requests().at(1), "RANGE 9 FROM a TO z REV LIMIT 1");
-  EXPECT_THAT(second.requests(), ElementsAre("RANGE 9 FROM a BEFORE b REV LIMIT 1"));
+  EXPECT_EQ(first.pages().at(0), "RANGE 9 FROM a TO z REV LIMIT 1");
+  EXPECT_THAT(second.pages(), ElementsAre("RANGE 9 FROM a BEFORE b REV LIMIT 1"));
 }
 
 // The start of a page of one row, whose value is cut off at 20,000 bytes.
@@ -236,6 +269,57 @@ TEST_F(ClientTest, PinIsHeldUntilItIsReleased) {
   EXPECT_TRUE(Await(pin.Release()).ok());
   EXPECT_FALSE(pin.held());
   EXPECT_THAT(node.requests(), ElementsAre("PIN -30s 60", "UNPIN 7"));
+}
+
+TEST_F(ClientTest, PinIsRenewedOnAnotherConnectionAndTakenAgainIfItLapsed) {
+  const ScriptedNode node({}, {{"PIN LATEST 1", "*2\r\n:7\r\n:99\r\n"},
+                               {"REPIN 7 1", "-NOPIN 7\r\n"},
+                               {"PIN 99 1", "*2\r\n:8\r\n:99\r\n"},
+                               {"REPIN 8 1", "+OK\r\n"}});
+  Client client({node.address()}, {});
+  Pin pin(client, 1s);
+  ASSERT_TRUE(Await(pin.Take("LATEST")).ok());
+  for (const Instant end = Now() + 30s; node.requests().size() < 4 && Now() < end;) {
+    Await(Sleep(10ms));
+  }
+  EXPECT_THAT(node.requests(), testing::Contains("REPIN 8 1"));
+  EXPECT_GT(node.connections(), 1);
+}
+
+TEST_F(ClientTest, ScanWaitsForAPageThatALiveNodeIsSlowToFetch) {
+  ScriptedNode node({kStaySilent}, {{"PING", "+PONG\r\n"}});
+  Client client({node.address()}, {});
+  Scan scan(client, Timestamp{9}, {});
+  TaskScope scope;
+  auto page = Start(scope, scan.Next());
+  Await(Sleep(kReplyTimeout + 1s));
+  ASSERT_EQ(node.pages().size(), 1);
+  node.SayOnFirstConnection(LastPage("a"));
+  EXPECT_EQ(Await(std::move(page))->rows.at(0).key, "a");
+}
+
+TEST_F(ClientTest, RequestThatIsStillLeavingDoesNotTimeOut) {
+  constexpr int kPieceBytes = 64 * kKiB;
+  constexpr size_t kValueBytes = 12 * kMiB;
+  const Promise<Descriptor> accepted;
+  const auto listener = *Listener::Open({"127.0.0.1", 0});
+  listener->Start([&](Descriptor socket) {
+    setsockopt(socket.number(), SOL_SOCKET, SO_RCVBUF, &kPieceBytes, sizeof(kPieceBytes));
+    accepted.Set(std::move(socket));
+  });
+  Connection connection(listener->address().ToString(), {});
+  // The first is small, so that the node's buffer is narrow before the value comes.
+  auto small = connection.Call({"PING"});
+  const Descriptor node = Await(accepted.future());
+  send(node.number(), "+OK\r\n", 5, MSG_NOSIGNAL);
+  ASSERT_TRUE(Await(std::move(small)).ok());
+  auto large = connection.Call({"PUT", "k", std::string(kValueBytes, 'v')}, 2s);
+  std::array<char, kPieceBytes> piece{};
+  for (size_t taken = 0; taken < kValueBytes && !large.ready(); Await(Sleep(15ms))) {
+    taken += std::max<ssize_t>(recv(node.number(), piece.data(), piece.size(), MSG_DONTWAIT), 0);
+  }
+  send(node.number(), ":1\r\n", 4, MSG_NOSIGNAL);
+  EXPECT_TRUE(Await(std::move(large)).ok());
 }
 
 TEST_F(ClientTest, InfoGivesFieldsByName) {

@@ -39,6 +39,15 @@ def test_any_other_missing_value_is_refused(tmp_path, arguments, complaint):
     assert complaint in refusal(tmp_path, *arguments)
 
 
+def test_a_number_is_decimal(shared_cluster, tmp_path):
+    node = shared_cluster.leader()
+    node.client().mset({f"ten/{number}": "" for number in range(20)})
+    scan = ["scan", f"--node={node.address}", "--prefix=ten/"]
+    assert varve(*scan, "--limit=010").stdout.count("\n") == 10
+    for number in ("-1", "", "9" * 30):
+        assert "--expect" in refusal(tmp_path, "status", scan[1], "--expect", number)
+
+
 def test_a_value_that_only_starts_with_a_dash_is_taken(shared_cluster):
     node = shared_cluster.leader()
     varve("import", f"--node={node.address}", "--prefix", "--dashes=", input=ROW)

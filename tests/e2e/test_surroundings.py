@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from harness import PATIENCE, fetch, running_up, varve, wait_until
+from rig.namespaces import ISOLATED
 from rig.nodes import BINARY
 
 ROW = '{"key":"a","value":"1"}\n'
@@ -41,6 +42,16 @@ def test_a_node_serves_on_after_sighup(start_cluster):
     assert node.process.poll() is None
     assert fetch(node.url + "/livez")[0] == 200
     node.call("PUT", "a", "1")
+
+
+def test_a_node_with_no_network_yet_advertises_no_loopback(tmp_path):
+    (tmp_path / "password").write_text("sesame")
+    varve("init", "--store=store", cwd=tmp_path)
+    serve = ["serve", "--store=store", "--name=a", "--cache-disk=0", "--password-file=password"]
+    command = [*ISOLATED, BINARY, *serve, "--listen=0.0.0.0:7400"]
+    options = {"capture_output": True, "text": True, "timeout": PATIENCE}
+    done = subprocess.run(command, cwd=tmp_path, check=False, **options)
+    assert (done.returncode, "--advertise" in done.stderr) == (1, True), done.stderr
 
 
 def test_the_nodes_of_up_take_no_variables_meant_for_serve(tmp_path, free_port, monkeypatch):

@@ -94,7 +94,6 @@ Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, Ex
 Task<Result<ExportReport>> PinAndExport(client::Client& client, ExportOptions options,
                                         RowWriter& rows, client::ProgressBar* progress) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
-  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
   Result<ExportReport> report =

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/async.h"
+#include "base/limits.h"
 #include "net/event_loop.h"
 
 namespace varve::transfer {
@@ -23,13 +24,8 @@ constexpr size_t kRememberedKeys = 1'000'000;
 // which order they arrive, nor how often each is sent again.
 class Window {
  public:
-  Window(std::vector<std::string> nodes, const client::Credentials& credentials,
-         client::ProgressBar* progress)
-      : progress_(progress) {
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      clients_.emplace_back(nodes, credentials);
-      std::ranges::rotate(nodes, nodes.begin() + 1);
-    }
+  Window(const client::Client& client, client::ProgressBar* progress) : progress_(progress) {
+    for (size_t i = 0; i < client.known_nodes(); ++i) clients_.push_back(client.Another(i));
   }
 
   // Waits for room, and starts the commit. It fails if an earlier one did.
@@ -64,7 +60,11 @@ class Window {
   };
 
   Task<Result<Timestamp>> Commit(client::Client& client, client::Request ops) {
+    const Instant sent = Now();
     Result<Timestamp> ts = co_await client.Commit(std::move(ops));
+    // One that takes longer than a node holds it has waited on the way, where more would wait too.
+    const bool prompt = Now() - sent < kRequestTimeout;
+    width_ = prompt ? std::min(width_ + 1, kCommitsInFlight) : (width_ + 1) / 2;
     failed_ |= !ts.ok();
     if (failed_) awaited_.Set(std::nullopt);
     co_return ts;
@@ -82,7 +82,7 @@ class Window {
   }
 
   bool HasRoomFor(const Batch& batch) const {
-    return flights_.size() < kCommitsInFlight && bytes_ + batch.bytes <= kBytesInFlight &&
+    return flights_.size() < width_ && bytes_ + batch.bytes <= kBytesInFlight &&
            std::ranges::none_of(batch.key_hashes, [&](size_t key) { return keys_.contains(key); });
   }
 
@@ -110,6 +110,7 @@ class Window {
   std::deque<Flight> flights_;
   absl::flat_hash_set<size_t> keys_;
   size_t bytes_ = 0;
+  size_t width_ = 2;  // How many commits may be under way.
   size_t sent_ = 0;
   bool failed_ = false;
   Promise<std::optional<Batch>> awaited_;
@@ -118,23 +119,13 @@ class Window {
   TaskScope commits_;
 };
 
-Task<Result<std::vector<std::string>>> AllNodes(client::Client& client,
-                                                std::vector<std::string> nodes) {
-  CO_ASSIGN_OR_RETURN(const std::vector<client::NodeEntry> members, co_await client.Discover());
-  for (const client::NodeEntry& member : members) {
-    if (std::ranges::count(nodes, member.address) == 0) nodes.push_back(member.address);
-  }
-  co_return nodes;
-}
-
 }  // namespace
 
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
                                   Batcher& batcher, client::ProgressBar* progress) {
   client::Client client(nodes, std::move(credentials));
-  CO_ASSIGN_OR_RETURN(nodes, co_await AllNodes(client, std::move(nodes)));
-  CO_RETURN_IF_ERROR(co_await client.StayWithCluster());
-  Window window(std::move(nodes), client.credentials(), progress);
+  CO_RETURN_IF_ERROR(co_await client.Discover());
+  Window window(client, progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
   reader.Start("reader");
   const absl::Cleanup release_reader = [&] { batcher.Interrupt(); };

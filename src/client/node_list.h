@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+#include "client/connection.h"
+
+namespace varve::client {
+
+struct NodeEntry {
+  std::string name;
+  std::string address;
+  bool leader = false;
+};
+
+// The nodes that some clients may use, and which of them are worth trying. Nodes are numbered as
+// they are learned, and never forgotten: one that is cut off lists too few. It belongs to one loop.
+class NodeList {
+ public:
+  NodeList(const std::vector<std::string>& addresses, Credentials credentials);
+
+  size_t size() const { return nodes_.size(); }
+  const std::string& address(size_t node) const { return nodes_[node].address; }
+  const Credentials& credentials() const { return credentials_; }
+
+  // Asks `node` for its cluster's id and nodes. From now on the credentials name that cluster, and
+  // the list follows it as nodes join.
+  Task<Result<std::vector<NodeEntry>>> Discover(size_t node);
+
+  // The node to try after one that failed. After Discover, it first asks all nodes at once, and
+  // passes over those that are silent or lagging if there is a better one.
+  Task<size_t> After(size_t failed);
+  // `node`, unless it was silent when last asked and another was not.
+  size_t Usable(size_t node) const;
+
+ private:
+  enum class Health : uint8_t { kSilent, kLagging, kFresh };
+
+  struct Node {
+    std::string address;
+    Health health = Health::kFresh;
+  };
+
+  void Learn(const std::string& address);
+  size_t BestAfter(size_t node) const;
+  // Notes the node's health, and learns the nodes that it lists.
+  Task<Result<std::vector<NodeEntry>>> Ask(size_t node, Duration timeout);
+  Task<> AskAll();
+  // Waits until all nodes have been asked lately.
+  Task<> Survey();
+  Task<> Follow();
+
+  Credentials credentials_;
+  std::vector<Node> nodes_;
+  Instant surveyed_at_ = kLongAgo;
+  Signal surveyed_;
+  TaskScope surveying_;
+  TaskScope following_;
+};
+
+}  // namespace varve::client
