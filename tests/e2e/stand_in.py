@@ -10,12 +10,12 @@ INFO = b"$18\r\nvarve_cluster_id:1"
 
 
 class Relay(socketserver.StreamRequestHandler):
-    """Lets `server.script` answer each request that has a token. NODES gives `server.nodes`."""
+    """Lets `server.script` answer writes and reads of keys. NODES gives `server.nodes`."""
 
     def handle(self):
         while header := self.rfile.readline():
             words = [self.read_word() for _ in range(int(header[1:]))]
-            if b"TOKEN" in words or words[0] == b"INCR":
+            if b"TOKEN" in words or words[0] in (b"INCR", b"GETAT", b"CONFIG"):
                 self.server.copies.append(words)
                 reply = self.server.script(words)
             elif words[0] == b"NODES":

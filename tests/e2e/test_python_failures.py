@@ -235,6 +235,46 @@ def test_a_copy_that_may_be_late_is_reset_whatever_the_timeout(relay, monkeypatc
     ended.set()
 
 
+def test_a_resent_copy_that_trickles_is_given_up_within_its_tokens_life(relay, monkeypatch):
+    class Narrow(Relay):
+        def read_word(self):
+            time.sleep(0.01)
+            return super().read_word()
+
+        def handle(self):
+            with contextlib.suppress(ConnectionError, ValueError):
+                super().handle()
+
+    monkeypatch.setattr(varve._writer, "_DELIVERY_SECONDS", 1, raising=False)
+    relay.RequestHandlerClass = Narrow
+    relay.script = lambda _: b":1"
+    with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
+        db.commit((ops.put(str(key), bytes(100_000)) for key in range(200)), token="resent")
+
+
+def test_a_setting_that_may_have_changed_is_not_reported_as_refused(relay):
+    relay.script = lambda _: None if len(relay.copies) == 1 else b"-NOLEADER no"
+    with varve.connect(relay.address, patience=1) as db, pytest.raises(varve.UnknownOutcomeError):
+        db.config_set("retention", "20s")
+
+
+def test_a_read_outlasts_the_timeout_while_its_node_runs(relay):
+    relay.script = lambda _: time.sleep(7) or b"*2\r\n:1\r\n*1\r\n*2\r\n$1\r\nv\r\n:1"
+    with varve.connect(relay.address, patience=0) as db:
+        assert db.get("k").value == b"v"
+
+
+def test_a_digest_moves_on_from_a_paused_node(start_cluster):
+    cluster = start_cluster(2)
+    paused = cluster.follower()
+    with connect_to(cluster, paused) as db, ThreadPoolExecutor(1) as thread:
+        paused.pause()
+        try:
+            assert thread.submit(db.digest).result(PATIENCE / 2).rows == 0
+        finally:
+            paused.kill()
+
+
 def test_a_command_with_no_token_is_never_sent_twice(relay):
     relay.script = lambda _: None
     with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):

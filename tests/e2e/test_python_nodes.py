@@ -57,9 +57,11 @@ def test_recent_sees_the_clients_own_write_at_a_node_that_is_behind(start_cluste
         db.put("k", "new")
         call = db._router.call
 
-        def lag(words, *rest):
+        def lag(words, *rest, **options):
             return call(
-                [behind if str(word).upper() == "RECENT" else word for word in words], *rest
+                [behind if str(word).upper() == "RECENT" else word for word in words],
+                *rest,
+                **options,
             )
 
         db._router.call = lag

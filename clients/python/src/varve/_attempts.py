@@ -26,6 +26,9 @@ class Attempts:
         self._repeatable = repeatable
         self._delivery_seconds = delivery_seconds
         self._resumed = resumed
+        self.restart()
+
+    def restart(self) -> None:
         self._monotonic_start = time.monotonic()
         self._wall_start = time.time()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -12,6 +13,9 @@ import redis
 from . import errors
 from ._connection import Access, Connection
 from .values import Word, parse_info
+
+# How much of the timeout passes before a silent node is asked whether it still runs.
+_SHARE_BEFORE_PING = 2 / 3
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
 
@@ -98,6 +102,22 @@ class Link:
             if not sent:
                 connection.disconnect()
 
+    def await_reply(self, connection: Any, seconds: float, on_alive: Callable[[], None]) -> None:
+        """Waits up to `seconds` past the timeout, for as long as the node answers a PING."""
+        timeout = self._access.timeout
+        end = time.monotonic() + timeout + seconds
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(connection.disconnect)
+            try:
+                while not connection.can_read(timeout * _SHARE_BEFORE_PING):
+                    if time.monotonic() >= end:
+                        raise redis.TimeoutError("it runs, but has not replied in time")
+                    self._ping(timeout * (1 - _SHARE_BEFORE_PING))
+                    on_alive()
+            except redis.RedisError as error:
+                raise self._translate(error, NoReplyError) from None
+            on_failure.pop_all()
+
     def receive(self, connection: Any, limit: Limit | None = None) -> Any:
         reusable = False
         try:
@@ -125,6 +145,12 @@ class Link:
         with contextlib.suppress(IndexError):
             while True:
                 self._idle.pop().disconnect()
+
+    def _ping(self, seconds: float) -> None:
+        try:
+            self.exchange(self.open(0, seconds), ["PING"], lambda: seconds)
+        except errors.VarveError as error:  # The request that is waiting has been sent.
+            raise NoReplyError(str(error)) from None
 
     def _translate(
         self, error: redis.RedisError, broken: type[errors.UnreachableError]

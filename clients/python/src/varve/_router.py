@@ -14,6 +14,8 @@ from ._forks import in_child
 from ._link import Identity, Link, NoReplyError, is_own
 from .values import Node, Word
 
+# A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
+LONGEST_READ_SECONDS = 40 + 128
 _DISCOVERY_SECONDS = 30
 # A node that NODES has left out for this long, while no request failed, is forgotten.
 _FORGET_SECONDS = 600
@@ -61,8 +63,19 @@ class Router:
                 return
         raise errors.UnreachableError("\n".join(failures))
 
-    def call(self, words: Sequence[Word], attempts: Attempts, extra_seconds: float = 0) -> Any:
-        """The reply, or the error of the last copy. `extra_seconds` lengthen the timeout."""
+    def call(
+        self,
+        words: Sequence[Word],
+        attempts: Attempts,
+        extra_seconds: float = 0,
+        *,
+        busy_seconds: float = 0,
+    ) -> Any:
+        """The reply, or the error of the last copy.
+
+        `extra_seconds` lengthen the timeout. So do `busy_seconds`, but only while the node shows
+        that it runs, and the first copy's wait for such a node uses up none of `attempts`.
+        """
         failure: errors.VarveError | None = None
         pause = _FIRST_PAUSE_SECONDS
         tried: set[Link] = set()
@@ -80,7 +93,11 @@ class Router:
                 if attempts.over() and (failure or attempts.doubtful):
                     connection.disconnect()
                     raise failure or errors.UnreachableError("no time is left to send it again")
-                return link.exchange(connection, words, attempts.delivery_limit())
+                if not busy_seconds:
+                    return link.exchange(connection, words, attempts.delivery_limit())
+                link.send(connection, words)
+                link.await_reply(connection, busy_seconds, _nothing if tried else attempts.restart)
+                return link.receive(connection)
             except errors.VarveError as error:
                 if not isinstance(error, _CURABLE):
                     # An address that refuses the password may now be another cluster's.
@@ -110,13 +127,14 @@ class Router:
             unread.append(connection)
 
         def reply() -> Any:
-            if unread and not is_own(unread[0]):  # The reply is the parent's.
-                return self.call(words, Attempts(seconds))
-            if unread and not self._closed:
-                with contextlib.suppress(*_CURABLE):
-                    return link.receive(unread.pop())
-            self._leave(link)
-            return self.call(words, Attempts(seconds))
+            # After a fork, the reply that is on its way is the parent's.
+            if all(map(is_own, unread)):
+                if unread and not self._closed:
+                    with contextlib.suppress(*_CURABLE):
+                        link.await_reply(unread[0], LONGEST_READ_SECONDS, _nothing)
+                        return link.receive(unread.pop())
+                self._leave(link)
+            return self.call(words, Attempts(seconds), busy_seconds=LONGEST_READ_SECONDS)
 
         try:
             yield reply
@@ -179,6 +197,10 @@ class Router:
             for address, since in self._left_out_since.items():
                 if now - since > _FORGET_SECONDS:
                     self._links.pop(address).close()
+
+
+def _nothing() -> None:
+    pass
 
 
 def parse_nodes(reply: list[list[bytes]]) -> list[Node]:

@@ -12,7 +12,7 @@ from ._attempts import Attempts
 from ._connection import Access
 from ._high_water import HighWater
 from ._paging import PageQuery, parse_rows
-from ._router import Router, parse_nodes
+from ._router import LONGEST_READ_SECONDS, Router, parse_nodes
 from ._writer import write
 from .ops import Op
 from .snapshot import Snapshot
@@ -191,7 +191,7 @@ class Client:
         self._call("REPIN", pin_id, seconds)
 
     def unpin(self, pin_id: int) -> None:
-        self._call("UNPIN", pin_id)
+        self._change(["UNPIN", pin_id], repeatable=True)
 
     def pins(self) -> list[Pin]:
         return [Pin(*item) for item in self._call("PINS")]
@@ -201,7 +201,7 @@ class Client:
 
     def step_down(self, successor: str | None = None) -> None:
         words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
-        self._call_once(words, _SLOW_SECONDS)
+        self._change(words, repeatable=False, busy_seconds=_SLOW_SECONDS)
 
     def nodes(self) -> list[Node]:
         return parse_nodes(self._call("NODES"))
@@ -217,7 +217,7 @@ class Client:
         return {name.decode(): value.decode() for name, value in pairs}
 
     def config_set(self, name: str, duration: str) -> None:
-        self._call("CONFIG", "SET", name, duration)
+        self._change(["CONFIG", "SET", name, duration], repeatable=True)
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
@@ -225,10 +225,13 @@ class Client:
         name = os.fsdecode(command)
         if _STATEFUL.intersection(name.upper().split()[:1]):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
-        return self._call_once([command, *arguments])
+        return self._change(
+            [command, *arguments], repeatable=False, busy_seconds=LONGEST_READ_SECONDS
+        )
 
     def _call(self, *words: Word, slow: bool = False) -> Any:
-        return self._router.call(words, Attempts(self._patience), _SLOW_SECONDS if slow else 0)
+        busy_seconds = _SLOW_SECONDS if slow else LONGEST_READ_SECONDS
+        return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)
 
     def _read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
         """For a command whose reply begins with the timestamp that it was read at."""
@@ -239,11 +242,14 @@ class Client:
         self._seen.reach(reply[0])
         return reply
 
-    def _call_once(self, words: Sequence[Word], extra_seconds: float = 0) -> Any:
-        attempts = Attempts(self._patience, repeatable=False)
+    def _change(self, words: Sequence[Word], *, repeatable: bool, busy_seconds: float = 0) -> Any:
+        """For a command with no token, whose error must say whether it may have taken effect."""
+        attempts = Attempts(self._patience, repeatable=repeatable)
         try:
-            return self._router.call(words, attempts, extra_seconds)
-        except errors.UnreachableError as error:
+            return self._router.call(words, attempts, busy_seconds=busy_seconds)
+        except (errors.UnknownOutcomeError, errors.NoPinError):
+            raise
+        except errors.VarveError as error:
             if not attempts.doubtful:
                 raise
             raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
