@@ -111,6 +111,9 @@ template <typename T, typename Effect>
 Future<Result<T>> SimStore::Submit(Request request, Effect effect) {
   const Executor::Enter enter(process_.executor());
   const Promise<Result<T>> reply;
+  if (const auto slow = delays_.find(request.client->name()); slow != delays_.end()) {
+    request.delay = slow->second / 2;
+  }
   process_.executor().tasks().Spawn(Serve<T>(std::move(request), std::move(effect), reply));
   return reply.future();
 }
@@ -119,6 +122,7 @@ template <typename T, typename Effect>
 Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply) {
   const Fate fate = request.fate;
   co_await Travel();
+  if (request.delay > 0s) co_await Sleep(request.delay);
   while (stalled_) co_await resumed_.Wait();
   if (fate == Fate::kFail || fate == Fate::kLandLate) reply.Set(Unavailable());
   if (fate == Fate::kFail) co_return;
@@ -130,6 +134,7 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
     }
   }
   if (fate == Fate::kHoldReply) co_await Hold(request);
+  if (request.delay > 0s) co_await Sleep(request.delay);
   reply.Set(fate == Fate::kLoseReply ? Result<T>(Unavailable()) : std::move(result));
   if (fate != Fate::kLandTwice) co_return;
   co_await Hold(request);

@@ -99,6 +99,8 @@ class SimStore {
   void SetStalled(bool stalled);
   // The requests of processes with this name fail.
   void SetCutOff(const std::string& process, bool cut_off);
+  // The requests of processes with this name take this much longer, half of it each way.
+  void SetDelay(const std::string& process, Duration delay) { delays_[process] = delay; }
   // Drops each unsynced object, and undoes each recent delete, with this probability. Creates that
   // were syncing fail.
   void CutPower(double loss = 1);
@@ -130,6 +132,7 @@ class SimStore {
     const Process* client = nullptr;
     Fate fate = Fate::kNormal;
     std::optional<Future<Done>> trap_released;
+    Duration delay{};
   };
 
   Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);
@@ -154,6 +157,7 @@ class SimStore {
   std::list<Deleted> deleted_;  // Oldest first.
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
+  std::map<std::string, Duration> delays_;
   uint64_t capacity_ = UINT64_MAX;
   bool stalled_ = false;
   Signal resumed_;

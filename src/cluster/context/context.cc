@@ -3,6 +3,11 @@
 #include "base/hooks.h"
 
 namespace varve {
+namespace {
+
+constexpr Duration kMemberMemory = 10min;
+
+}  // namespace
 
 NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
     : environment(environment),
@@ -18,6 +23,15 @@ std::vector<Member> NodeShared::members() const {
   return members_;
 }
 
+std::vector<Member> NodeShared::recent_members() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Member> recent = members_;
+  for (const auto& [name, left] : left_) {
+    if (Now() < left.second + kMemberMemory) recent.push_back(left.first);
+  }
+  return recent;
+}
+
 void NodeShared::SetMembers(std::vector<Member> members) {
   std::vector<std::string> addresses;
   addresses.reserve(members.size());
@@ -25,6 +39,10 @@ void NodeShared::SetMembers(std::vector<Member> members) {
   environment.storage.cache->SetMembers(std::move(addresses),
                                         views.Load()->leadership->peer_address);
   const std::lock_guard lock(mutex_);
+  std::erase_if(left_,
+                [](const auto& left) { return Now() >= left.second.second + kMemberMemory; });
+  for (const Member& member : members_) left_[member.name] = {member, Now()};
+  for (const Member& member : members) left_.erase(member.name);
   members_ = std::move(members);
 }
 

@@ -1,12 +1,15 @@
 // What a node's parts share, by the threads that may touch it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "cluster/context/open_tickets.h"
 #include "cluster/context/probe_demand.h"
+#include "cluster/context/scout.h"
+#include "cluster/context/turns.h"
 #include "cluster/forwarding/forwarder.h"
 #include "cluster/messages/member.h"
 #include "cluster/replica/environment.h"
@@ -22,6 +25,8 @@ class NodeShared {
   NodeShared(NodeEnvironment environment, Member self, Tuning tuning);
 
   std::vector<Member> members() const;
+  // The members, and those that have left in the last minutes, who may only be cut off.
+  std::vector<Member> recent_members() const;
   void SetMembers(std::vector<Member> members);
 
   const NodeEnvironment environment;
@@ -37,6 +42,7 @@ class NodeShared {
  private:
   mutable std::mutex mutex_;
   std::vector<Member> members_;
+  std::map<std::string, std::pair<Member, Instant>> left_;  // By name, with when each left.
 };
 
 // What the node is doing just now: following or leading.
@@ -60,6 +66,8 @@ struct NodeContext {
   Roots roots;
   Forwarder forwarder;
   Replica replica;
+  Scout scout{*shared.environment.transport};
+  Turns turns;
   Role* role = nullptr;
   // The node is shutting down, and must not lead.
   bool retiring = false;

@@ -48,9 +48,11 @@ Task<> Follower::Run() {
   for (Backoff backoff = first_pauses; !elected();) {
     if (std::exchange(log_moved_, false)) {
       upstream_.emplace(node_, [this] { wake_.Notify(); });
+      node_.turns.Note(node_.replica.view().leadership->name);
       stagger_ =
           Jitter(std::min(node_.replica.view().state->settings.lease / 16, kLongestPollInterval));
     }
+    if (const auto& successor = tailer_.tail().handover) node_.turns.Note(*successor);
     WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
       on_light_work(upstream_->established() && !upstream_->withheld());
@@ -155,11 +157,26 @@ void Follower::ComplainIfUnheard() {
   REACHED("follower.complained");
   complained_at_ = now;
   may_have_complaints_ = true;
+  tasks_.Spawn(SendComplaint());
+}
+
+Task<> Follower::SendComplaint() {
+  const Member& self = node_.shared.self;
   const View& view = node_.replica.view();
-  Member self = node_.shared.self;
-  self.may_lead = self.may_lead && !node_.retiring;
-  tasks_.Spawn(Complain(*node_.shared.environment.storage.store, std::move(self),
-                        view.leadership->epoch, view.applied_ts()));
+  const Epoch epoch = view.leadership->epoch;
+  std::vector<Member> peers = node_.shared.recent_members();
+  std::erase_if(peers, [&](const Member& member) {
+    return member.name == self.name || member.name == view.leadership->name;
+  });
+  Complaint complaint{.reach = co_await node_.scout.Survey(std::move(peers))};
+  const View& later = node_.replica.view();
+  complaint.may_lead =
+      self.may_lead && !node_.retiring && complaint_time_ < later.state->settings.lease;
+  const Instant began = Now();
+  // A failure does no harm, since the node soon complains again.
+  const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
+                                        std::move(complaint), epoch, later.applied_ts());
+  if (made.ok()) complaint_time_ = Elapsed(began, Now());
 }
 
 void Follower::WithdrawIfHeard() {

@@ -27,6 +27,7 @@ class Follower : public Role {
   Task<Result<bool>> ReadStore();
   void Report(const Error& error);
   void ComplainIfUnheard();
+  Task<> SendComplaint();
   void WithdrawIfHeard();
 
   Instant ElectionTime() const;
@@ -39,6 +40,8 @@ class Follower : public Role {
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
   Instant complained_at_ = kLongAgo;
+  // How long the store took over the last complaint. Past the lease, this node could hold none.
+  Duration complaint_time_{};
   // True at first, since this node may have complained before it restarted.
   bool may_have_complaints_ = true;
   Instant reported_at_ = kLongAgo;

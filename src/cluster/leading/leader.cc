@@ -2,21 +2,10 @@
 
 #include <algorithm>
 
-#include <spdlog/spdlog.h>
-
 #include "base/hooks.h"
-#include "cluster/messages/complaints.h"
+#include "cluster/leading/succession.h"
 
 namespace varve {
-namespace {
-
-// Listing the store is costly, so the leader reads complaints often only when it has just lost
-// followers.
-constexpr Duration kCalmListInterval = 1500ms;
-constexpr Duration kAlertListInterval = 100ms;
-constexpr Duration kAlertLength = 2 * kComplaintInterval;
-
-}  // namespace
 
 Leader::Leader(NodeContext& node)
     : node_(node),
@@ -55,7 +44,7 @@ Leader::Leader(NodeContext& node)
                                                              node_.replica.applied_slot());
                                             }}) {
   node_.replica.SetLeading(true);
-  tasks_.Spawn(WatchReach());
+  tasks_.Spawn(YieldToComplaints());
 }
 
 Leader::~Leader() {
@@ -120,33 +109,8 @@ void Leader::OnForward(Forward forward) {
   }
 }
 
-Task<> Leader::WatchReach() {
-  size_t followers = 0;
-  Instant alert_until = kLongAgo;
-  for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
-    const size_t before = std::exchange(followers, downstream_.live_followers().size());
-    if (followers < before) alert_until = Now() + kAlertLength;
-    if (Now() >= alert_until && Now() < listed_at + kCalmListInterval) continue;
-    co_await YieldIfUnreachable();
-    listed_at = Now();
-  }
-}
-
-Task<> Leader::YieldIfUnreachable() {
-  const auto complainers = co_await Within(
-      Now() + kCalmListInterval, ReadComplaints(*node_.shared.environment.storage.store, epoch_,
-                                                node_.replica.view().applied_ts()));
-  if (!complainers.ok()) co_return;
-  const auto content = std::ranges::count_if(
-      downstream_.live_followers(),
-      [&](const Member& member) { return !complainers->contains(member.name); });
-  const auto successor =
-      std::ranges::find_if(*complainers, [](const auto& entry) { return entry.second; });
-  if (std::ssize(*complainers) <= content + 1 || successor == complainers->end()) co_return;
-  REACHED("leader.yields_to_complaints");
-  spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complainers->size(),
-               successor->first);
-  sequencer_.HandOver(successor->first);
+Task<> Leader::YieldToComplaints() {
+  sequencer_.HandOver(co_await AwaitBetterLeader(node_, downstream_));
 }
 
 }  // namespace varve

@@ -30,10 +30,7 @@ class Leader : public Role {
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
-  // Hands over if more nodes complain that they cannot reach this leader than are in touch with it
-  // (F5).
-  Task<> WatchReach();
-  Task<> YieldIfUnreachable();
+  Task<> YieldToComplaints();
 
   NodeContext& node_;
   const Epoch epoch_;

@@ -2,6 +2,10 @@
 
 #include <vector>
 
+#include <absl/strings/str_split.h>
+
+#include "base/async.h"
+#include "cluster/messages/member.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -12,14 +16,58 @@ constexpr size_t kFieldBytes = 17;  // 16 hexadecimal digits and a dash.
 constexpr size_t kNameOffset = kPrefix.size() + 3 * kFieldBytes;
 // A complaint is dated by a log that may be two heartbeats old, and must last until it is read.
 constexpr Duration kLifetime = 4 * kComplaintInterval;
+// It is older still by this many of the store's round trips, in which its writer read the log.
+constexpr int kTripsBehind = 8;
+
+// What a complaint's name says.
+struct Label {
+  std::string Name() const {
+    return fmt::format("{}{:016x}-{:016x}-{:016x}-{}", kPrefix, date, epoch, may_lead ? 1 : 0,
+                       node);
+  }
+
+  Timestamp date;
+  int64_t epoch = 0;
+  bool may_lead = false;
+  std::string node;
+};
+
+// Unset for an object that is no complaint, which is not this cluster's to delete.
+std::optional<Label> ParseLabel(const std::string& name) {
+  if (name.size() <= kNameOffset) return std::nullopt;
+  const auto field = [&](size_t index) {
+    return static_cast<int64_t>(HexField(name, kPrefix.size() + index * kFieldBytes).value_or(0));
+  };
+  Label label{{field(0)}, field(1), field(2) == 1, name.substr(kNameOffset)};
+  if (label.Name() != name || !ValidateNodeName(label.node).ok()) return std::nullopt;
+  return label;
+}
+
+// A line for each peer: its name, after "+" if it was reached, and otherwise "-".
+Bytes EncodeReach(const Reach& reach) {
+  std::string lines;
+  for (const auto& [name, reached] : reach)
+    lines += fmt::format("{}{}\n", reached ? '+' : '-', name);
+  return Bytes(std::move(lines));
+}
+
+Task<Status> ReadReach(Store& store, std::string object, Reach& reach) {
+  CO_ASSIGN_OR_RETURN(const Bytes text, co_await store.Get(std::move(object), {}));
+  const std::vector<std::string> lines =
+      absl::StrSplit(std::string(text.view()), '\n', absl::SkipEmpty());
+  for (const std::string& line : lines) reach[line.substr(1)] = line.front() == '+';
+  co_return kOk;
+}
 
 }  // namespace
 
-Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now) {
-  // A failure does no harm, since the node soon complains again.
-  std::ignore = co_await store.Create(fmt::format("{}{:016x}-{:016x}-{:016x}-{}", kPrefix, now,
-                                                  epoch.number, self.may_lead ? 1 : 0, self.name),
-                                      {}, Lane::kClient);
+Task<Status> Complain(Store& store, std::string name, Complaint complaint, Epoch epoch,
+                      Timestamp now) {
+  const std::string object = Label{now, epoch.number, complaint.may_lead, std::move(name)}.Name();
+  const Status created = co_await store.Create(object, EncodeReach(complaint.reach), Lane::kClient);
+  // A full store may still take an empty object.
+  if (created.Is(ErrorCode::kFull)) co_return co_await store.Create(object, {}, Lane::kClient);
+  co_return created;
 }
 
 Task<> WithdrawComplaints(Store& store, std::string name) {
@@ -28,30 +76,40 @@ Task<> WithdrawComplaints(Store& store, std::string name) {
   if (!objects.ok()) co_return;
   std::vector<std::string> own;
   for (ObjectInfo& object : *objects) {
-    if (object.name.size() == kNameOffset + name.size() && object.name.ends_with(name)) {
-      own.push_back(std::move(object.name));
-    }
+    const std::optional<Label> label = ParseLabel(object.name);
+    if (label && label->node == name) own.push_back(std::move(object.name));
   }
   if (!own.empty()) std::ignore = store.Delete(std::move(own));
 }
 
-Task<Result<std::map<std::string, bool>>> ReadComplaints(Store& store, Epoch epoch, Timestamp now) {
+Task<Result<Complaints>> ReadComplaints(Store& store, Epoch epoch, Timestamp now,
+                                        std::function<bool(const Complaints&)> matter) {
+  const Instant asked_at = Now();
   CO_ASSIGN_OR_RETURN(auto objects, co_await store.List(std::string(kPrefix), "", Lane::kClient));
-  std::map<std::string, bool> complainers;
+  const Timestamp oldest = now - kLifetime - kTripsBehind * Elapsed(asked_at, Now());
+  Complaints complaints;
+  std::map<std::string, std::string> latest;
   std::vector<std::string> outdated;
   for (ObjectInfo& object : objects) {
-    const auto field = [&](size_t index) {
-      return static_cast<int64_t>(
-          HexField(object.name, kPrefix.size() + index * kFieldBytes).value_or(0));
-    };
-    if (Timestamp{field(0)} < now - kLifetime) {
+    const std::optional<Label> label = ParseLabel(object.name);
+    if (label && label->date < oldest) {
       outdated.push_back(std::move(object.name));
-    } else if (field(1) == epoch.number && object.name.size() > kNameOffset) {
-      complainers[object.name.substr(kNameOffset)] = field(2) == 1;
+    } else if (label && label->epoch == epoch.number) {
+      complaints[label->node].may_lead = label->may_lead;
+      latest[label->node] = std::move(object.name);
     }
   }
   if (!outdated.empty()) std::ignore = store.Delete(std::move(outdated));
-  co_return complainers;
+  if (!matter(complaints)) co_return Complaints();
+
+  TaskScope scope;
+  std::vector<Future<Status>> reads;
+  for (auto& [node, complaint] : complaints) {
+    reads.push_back(Start(scope, ReadReach(store, latest[node], complaint.reach)));
+  }
+  // A complaint whose text cannot be read counts all the same.
+  for (const Future<Status>& read : reads) std::ignore = co_await read;
+  co_return complaints;
 }
 
 }  // namespace varve

@@ -1,12 +1,12 @@
-// How nodes that reach the store but not the leader make it yield (F5). A complaint is an empty
-// object whose name says it all. It is only advice: safety never rests on one.
+// How nodes that reach the store but get no reply from the leader make it yield (F5). A complaint
+// is only advice: safety never rests on one.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
 #include "base/task.h"
-#include "cluster/messages/member.h"
 #include "layers/manifest.h"
 #include "store/store.h"
 
@@ -15,14 +15,27 @@ namespace varve {
 // A node complains after this long without a reply, and then this often.
 inline constexpr Duration kComplaintInterval = 1s;
 
+// Whether a node could dial each of its peers, by name. One that it has yet to try is left out.
+using Reach = std::map<std::string, bool>;
+
+struct Complaint {
+  bool may_lead = false;
+  Reach reach;
+};
+
+// By the name of the node that complains.
+using Complaints = std::map<std::string, Complaint>;
+
 // `now` is the newest timestamp that the complainer has read from the log.
-Task<> Complain(Store& store, Member self, Epoch epoch, Timestamp now);
+Task<Status> Complain(Store& store, std::string name, Complaint complaint, Epoch epoch,
+                      Timestamp now);
 
 // Deletes the complaints of the node with this name.
 Task<> WithdrawComplaints(Store& store, std::string name);
 
-// The nodes that have lately complained of `epoch`, and whether each may lead. Deletes complaints
-// that are out of date.
-Task<Result<std::map<std::string, bool>>> ReadComplaints(Store& store, Epoch epoch, Timestamp now);
+// The latest complaints of `epoch`, or none unless they `matter`, which is asked before their
+// reach is read. Deletes complaints that are out of date.
+Task<Result<Complaints>> ReadComplaints(Store& store, Epoch epoch, Timestamp now,
+                                        std::function<bool(const Complaints&)> matter);
 
 }  // namespace varve

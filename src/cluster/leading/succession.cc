@@ -1,0 +1,137 @@
+#include "cluster/leading/succession.h"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/messages/complaints.h"
+
+namespace varve {
+namespace {
+
+// Listing the store is costly, so the leader reads complaints often only when it has just lost
+// followers.
+constexpr Duration kCalmListInterval = 1500ms;
+constexpr Duration kAlertListInterval = 100ms;
+constexpr Duration kAlertLength = 2 * kComplaintInterval;
+constexpr Duration kListPatience = 10s;
+
+struct Candidate {
+  std::string name;
+  std::optional<Instant> last_turn;
+  // How many nodes are known or presumed to reach it, and not to.
+  int64_t reached_by = 1;
+  int64_t missed_by = 0;
+  bool reached_by_most = false;
+
+  void Count(const Reach& reach, const std::string& peer) {
+    const auto finding = reach.find(peer);
+    if (finding != reach.end()) ++(finding->second ? reached_by : missed_by);
+  }
+
+  // One that has just had a turn comes last, so that no two nodes pass the lead back and forth.
+  auto rank() const {
+    return std::tuple(last_turn.has_value(), !reached_by_most, last_turn, -reached_by);
+  }
+};
+
+class Succession {
+ public:
+  Succession(NodeContext& node, const Downstream& downstream)
+      : node_(node), downstream_(downstream) {}
+
+  Task<std::optional<std::string>> Look() {
+    const View& view = node_.replica.view();
+    const auto complaints = co_await Within(
+        Now() + kListPatience,
+        ReadComplaints(*node_.shared.environment.storage.store, view.leadership->epoch,
+                       view.applied_ts(), std::bind_front(&Succession::AreMany, this)));
+    if (!complaints.ok() || !AreMany(*complaints)) co_return std::nullopt;
+    const std::vector<Candidate> candidates = Candidates(*complaints);
+    if (candidates.empty()) {
+      if (!std::exchange(warned_, true)) {
+        spdlog::warn("{} nodes get no reply from this leader, but no other would do better",
+                     complaints->size());
+      }
+      co_return std::nullopt;
+    }
+    const auto best = std::ranges::min_element(candidates, {}, &Candidate::rank);
+    REACHED("leader.yields_to_complaints");
+    spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complaints->size(),
+                 best->name);
+    co_return best->name;
+  }
+
+ private:
+  std::vector<Member> Content(const Complaints& complaints) const {
+    std::vector<Member> content = downstream_.live_followers();
+    std::erase_if(content, [&](const Member& member) { return complaints.contains(member.name); });
+    return content;
+  }
+
+  // By how many the complainers outnumber the nodes that are served. A leader whose records are
+  // confirmed too late for a lease does not even serve itself.
+  int64_t Excess(const Complaints& complaints) const {
+    const bool serves_itself = Now() < node_.replica.view().freshness.lease_until;
+    return std::ssize(complaints) - std::ssize(Content(complaints)) - (serves_itself ? 1 : 0);
+  }
+
+  bool AreMany(const Complaints& complaints) const {
+    return !complaints.empty() && Excess(complaints) >= 0;
+  }
+
+  std::vector<Candidate> Candidates(const Complaints& complaints) const {
+    const std::vector<Member> content = Content(complaints);
+    std::vector<Candidate> candidates;
+    for (const auto& [name, complaint] : complaints) {
+      if (!complaint.may_lead) continue;
+      Candidate& candidate = candidates.emplace_back(Candidate{.name = name});
+      // Content nodes dial nobody, so presume that a way to one is also a way back.
+      for (const Member& member : content) candidate.Count(complaint.reach, member.name);
+    }
+    for (const Member& member : content) {
+      if (member.may_lead) candidates.push_back({.name = member.name, .reached_by = 2});
+    }
+
+    const int64_t nodes = std::ssize(complaints) + std::ssize(content) + 1;
+    for (Candidate& candidate : candidates) {
+      for (const auto& [name, complaint] : complaints) {
+        candidate.Count(complaint.reach, candidate.name);
+      }
+      candidate.reached_by_most = 2 * candidate.reached_by > nodes;
+      candidate.last_turn = node_.turns.Last(candidate.name);
+    }
+    // A node in doubt is tried only once, and not for half of a cluster that is split in two.
+    const bool tied = Excess(complaints) == 0;
+    std::erase_if(candidates, [&](const Candidate& candidate) {
+      if (candidate.reached_by_most) return false;
+      const bool split = tied && complaints.contains(candidate.name);
+      return candidate.last_turn || 2 * candidate.missed_by >= nodes || split;
+    });
+    return candidates;
+  }
+
+  NodeContext& node_;
+  const Downstream& downstream_;
+  bool warned_ = false;
+};
+
+}  // namespace
+
+Task<std::string> AwaitBetterLeader(NodeContext& node, const Downstream& downstream) {
+  Succession succession(node, downstream);
+  size_t followers = 0;
+  Instant alert_until = kLongAgo;
+  for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
+    const size_t before = std::exchange(followers, downstream.live_followers().size());
+    if (followers < before) alert_until = Now() + kAlertLength;
+    if (Now() >= alert_until && Now() < listed_at + kCalmListInterval) continue;
+    listed_at = Now();
+    if (auto successor = co_await succession.Look()) co_return *std::move(successor);
+  }
+}
+
+}  // namespace varve

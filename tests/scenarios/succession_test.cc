@@ -1,0 +1,167 @@
+// If some node that may lead reaches the store, and most nodes reach it, then within 10 s such a
+// node leads, and stays (F5).
+#include <numeric>
+#include <set>
+
+#include "sim/world/random.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+class Partition {
+ public:
+  // n0 leads. The last `never_lead` nodes may not.
+  explicit Partition(size_t nodes, size_t never_lead = 0, uint64_t seed = 1)
+      : cluster_({.nodes = 1, .seed = seed}), size_(nodes), may_lead_(nodes - never_lead) {
+    while (cluster_.nodes().size() < nodes) {
+      cluster_.AddNode({.may_lead = cluster_.nodes().size() < may_lead_});
+    }
+    cluster_.CatchUp();
+    cluster_.RunFor(3s);
+  }
+
+  TestCluster& cluster() { return cluster_; }
+
+  // Stalls one direction, which is enough to make a link useless.
+  void Block(size_t from, size_t to) {
+    if (from == to) return;
+    cluster_.Block(cluster_.nodes()[from], cluster_.nodes()[to]);
+    cut_.emplace(std::minmax(from, to));
+  }
+
+  void Isolate(size_t node) {
+    for (size_t other = 0; other < size_; ++other) Block(other, node);
+  }
+
+  bool HasSoundNode() const {
+    for (size_t node = 0; node < may_lead_; ++node) {
+      if (IsSound(node)) return true;
+    }
+    return false;
+  }
+
+  void ExpectSoundNodeLeadsAndStays(Duration within = 10s) {
+    cluster_.RunFor(within);
+    const int64_t epoch = Epoch();
+    for (size_t node = 0; node < size_; ++node) {
+      const ViewPtr view = cluster_.nodes()[node].view();
+      if (!view->leading || view->leadership->epoch.number != epoch) continue;
+      EXPECT_TRUE(IsSound(node)) << "n" << node;
+      cluster_.RunFor(40s);
+      EXPECT_EQ(Epoch(), epoch);
+      return;
+    }
+    ADD_FAILURE() << "nobody leads";
+  }
+
+  int64_t Epoch() {
+    int64_t newest = 0;
+    for (const TestNode& node : cluster_.nodes()) {
+      newest = std::max(newest, node.view()->leadership->epoch.number);
+    }
+    return newest;
+  }
+
+ private:
+  bool IsSound(size_t node) const {
+    const size_t cuts = std::ranges::count_if(
+        cut_, [&](const auto& pair) { return pair.first == node || pair.second == node; });
+    return 2 * (size_ - cuts) > size_;
+  }
+
+  TestCluster cluster_;
+  const size_t size_;
+  const size_t may_lead_;
+  std::set<std::pair<size_t, size_t>> cut_;
+};
+
+TEST(Succession, PassesOverNodesThatAreCutOffToo) {
+  for (const size_t nodes : {5, 16}) {
+    Partition partition(nodes);
+    for (size_t node = 0; 2 * (node + 1) < nodes; ++node) partition.Isolate(node);
+    partition.ExpectSoundNodeLeadsAndStays();
+  }
+}
+
+TEST(Succession, GoesToAContentFollowerIfNoComplainerMayLead) {
+  Partition partition(5, 3);
+  for (const size_t node : {2, 3, 4}) partition.Block(node, 0);
+  partition.ExpectSoundNodeLeadsAndStays();
+}
+
+TEST(Succession, FindsTheOneNodeThatAllReach) {
+  Partition partition(16);
+  for (size_t from = 0; from < 15; ++from) {
+    for (size_t to = 0; to < from; ++to) partition.Block(from, to);
+  }
+  partition.ExpectSoundNodeLeadsAndStays();
+}
+
+TEST(Succession, ComesToRestIfNoNodeIsReachedByMost) {
+  Partition partition(6);
+  for (size_t from = 0; from < 6; ++from) {
+    for (size_t to = 0; to < from; ++to) {
+      if (from / 2 != to / 2) partition.Block(from, to);
+    }
+  }
+  partition.cluster().RunFor(20s);
+  const int64_t epoch = partition.Epoch();
+  partition.cluster().RunFor(60s);
+  EXPECT_LE(partition.Epoch(), epoch + 2);
+}
+
+TEST(Succession, HoldsForPartitionsOfAnyShape) {
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const size_t nodes = random.Between(uint64_t{3}, uint64_t{9});
+    Partition partition(nodes, random.Below(nodes / 2 + 1), seed);
+    const double density = random.OneOf({0.15, 0.3, 0.45});
+    for (size_t from = 0; from < nodes; ++from) {
+      for (size_t to = 0; to < nodes; ++to) {
+        if (random.Chance(to == 0 ? 0.7 : density)) partition.Block(from, to);
+      }
+    }
+    if (partition.HasSoundNode()) partition.ExpectSoundNodeLeadsAndStays();
+  }
+}
+
+TEST(Succession, ReplacesAnUnreachableLeaderOnASlowStore) {
+  for (const Duration latency : {400ms, 600ms, 1000ms, 2000ms}) {
+    SCOPED_TRACE(latency / 1ms);
+    Partition partition(3);
+    partition.cluster().Set("lease", 4 * latency);
+    partition.cluster().store().conditions() = {.least_latency = latency, .most_latency = latency};
+    partition.cluster().RunFor(10s);
+    partition.Isolate(0);
+    partition.ExpectSoundNodeLeadsAndStays(10s + 20 * latency);
+  }
+}
+
+TEST(Succession, ReplacesALeaderWhoseOwnWayToTheStoreIsSlow) {
+  for (const size_t nodes : {2, 3}) {
+    for (Duration delay = 1100ms; delay <= 2s; delay += 100ms) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} ms", nodes, delay / 1ms));
+      TestCluster cluster({.nodes = nodes});
+      TestNode& slow = cluster.leader();
+      TestNode& follower = cluster.follower();
+      cluster.Put("k", "v");
+      cluster.store().SetDelay(slow.name(), delay);
+      cluster.RunFor(10s);
+      for (int second = 0; second < 20; ++second, cluster.RunFor(1s)) {
+        ASSERT_EQ(follower.Get("k"), "v");
+      }
+    }
+  }
+}
+
+TEST(Succession, DeletesNothingButComplaints) {
+  TestCluster cluster;
+  cluster.store().Write("complaints/nested/cluster", Bytes(std::string("another store's")));
+  cluster.RunFor(10s);
+  EXPECT_THAT(cluster.store().Names("complaints/"), testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace varve::sim
