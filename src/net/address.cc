@@ -2,11 +2,13 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <thread>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 namespace varve {
@@ -43,6 +45,7 @@ Result<Address> ParseAddress(std::string_view text) {
   if (bracketed) host = host.substr(1, host.size() - 2);
   uint32_t port = 0;
   if (colon == std::string_view::npos || host.empty() ||
+      std::ranges::any_of(host, absl::ascii_iscntrl) ||
       host.find_first_of(bracketed ? "[]/ " : "[]/ :") != std::string_view::npos ||
       !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port > UINT16_MAX) {
     return MakeError(ErrorCode::kInvalid, "{} is not HOST:PORT, such as 127.0.0.1:7400",

@@ -90,3 +90,11 @@ def test_a_zone_of_silent_nodes_leaves_time_to_try_the_healthy_one():
         last.script = lambda _: b":1"
         with varve.connect([first.address, *addresses, last.address], patience=10) as db:
             assert db.put("k", "v") == 1
+
+
+def test_a_node_with_a_malformed_address_is_left_out():
+    with stand_in() as node:
+        node.nodes = [("odd", "host\n:7400", "follower")]
+        node.script = lambda _: b":1"
+        with varve.connect(node.address) as db:
+            assert db.put("k", "v") == 1

@@ -15,7 +15,7 @@ TEST(Address, SurvivesParsingAndPrinting) {
 
 TEST(Address, MalformedTextIsRefused) {
   for (const char* text : {"", "7400", ":7400", "host", "host:", "host:65536", "host:-1", "host:x",
-                           "::1:7400", "[]:1", "redis://host:1"}) {
+                           "::1:7400", "[]:1", "redis://host:1", "host\n:1", "host\r:1"}) {
     EXPECT_TRUE(ParseAddress(text).Is(ErrorCode::kInvalid)) << text;
   }
 }

@@ -185,9 +185,9 @@ class Router:
             now = time.monotonic()
             self._next_discovery = now + _DISCOVERY_SECONDS
             for node in nodes:
-                self._links.setdefault(
-                    node.address, Link(node.address, self._access, self._identity)
-                )
+                with contextlib.suppress(ValueError):  # One bad address costs only its own node.
+                    found = Link(node.address, self._access, self._identity)
+                    self._links.setdefault(node.address, found)
             left_out = self._links.keys() - listed - self._given - {self._current.address}
             if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
                 left_out.clear()
