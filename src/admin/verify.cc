@@ -9,6 +9,7 @@
 #include "base/envelope.h"
 #include "log/batch.h"
 #include "log/identity.h"
+#include "log/listing.h"
 #include "log/tailer.h"
 
 namespace varve {
@@ -42,6 +43,7 @@ class Verifier {
     CO_RETURN_IF_ERROR(
         report_.Note(std::string(kOriginName), StatusOf(co_await LoadOrigin(store_, cluster_))));
     CO_RETURN_IF_ERROR(co_await CheckLog(*root, cut->leadership.epoch));
+    CO_RETURN_IF_ERROR(co_await CheckNoEpochIsForked());
     if (committed_ && committed_->id > root->checkpoint.id) {
       CO_RETURN_IF_ERROR(co_await CheckCheckpoint(*committed_));
     }
@@ -113,6 +115,23 @@ class Verifier {
       if (epoch == bad.epoch) NoteMissing(bad, std::min(next->slot, bad.slot + kMostMissing));
     }
     co_return co_await trees_.CheckQueuedValues(true);
+  }
+
+  // One fence leads to each number, so of two epochs that share one, a replay passes over one (L8).
+  Task<Status> CheckNoEpochIsForked() {
+    CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, "", Lane::kClient));
+    for (size_t i = 1; i < epochs.size(); ++i) {
+      if (epochs[i - 1].front().epoch.number != epochs[i].front().epoch.number) continue;
+      CO_ASSIGN_OR_RETURN(const auto one,
+                          co_await LastSoundRecord(store_, cluster_, epochs[i - 1]));
+      CO_ASSIGN_OR_RETURN(const auto other, co_await LastSoundRecord(store_, cluster_, epochs[i]));
+      if (!one || !other) continue;
+      const std::string name = RecordName(other->position);
+      report_.damaged[name] = fmt::format(
+          "{} and {} are of two leaders of one epoch: the store let a create replace a fence",
+          RecordName(one->position), name);
+    }
+    co_return kOk;
   }
 
   void NoteMissing(LogPosition after, Slot before) {

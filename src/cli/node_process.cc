@@ -30,6 +30,10 @@ Task<Done> RetireNode(Node& node) {
   co_return kOk;
 }
 
+Task<> WatchIdentity(OwnedStore& store, Promise<Error> failure) {
+  failure.Set(co_await store.AwaitLoss());
+}
+
 // Clients of a node that is slow to start are better off elsewhere. And a write that had waited at
 // the port for minutes could outlast its token (W6).
 Task<> TurnAwayClients(Listener& listener) {
@@ -104,6 +108,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   CO_ASSIGN_OR_RETURN(const Identity identity,
                       co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
+  owned_store_.emplace(*store_, kIdentityName, identity.id);
+  watches_.Spawn(WatchIdentity(*owned_store_, failure_));
   const Tuning tuning{.fan_out = options_.fan_out,
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
@@ -114,7 +120,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
-  const Storage storage{.store = store_.get(),
+  const Storage storage{.store = &*owned_store_,
                         .cache = cache_.get(),
                         .cluster = identity.id,
                         .read_ahead = read_ahead_.get()};
@@ -128,15 +134,22 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .compaction = &compaction_,
                         .compressors = AddressesOf<Executor>(compressors_),
                         .host_clock = OpenHostClock(),
-                        .on_light_work = [this](bool light) { ride_.Allow(light); }},
+                        .on_light_work = [this](bool light) { ride_.Allow(light); },
+                        .on_fatal = [this](const Error& error) { failure_.Set(error); }},
         ports.self, tuning);
   });
   ServerOptions server = options_.server;
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
+  if (!cache.directory.empty()) {
+    Witness& witness = witness_.emplace(cache.directory, identity.id);
+    CO_RETURN_IF_ERROR(
+        co_await OutwaitOutage<Done>(*store_, [&] { return witness.Check(*store_); }));
+  }
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
+  if (witness_) protocol_.Call([this] { node_->Inform(*witness_); });
   co_await AwaitReplay(*node_);
 
   until_serving.Cancel();
@@ -157,6 +170,7 @@ Task<> NodeProcess::Drain() {
 }
 
 Task<> NodeProcess::Stop() {
+  watches_.Cancel();
   if (server_) co_await server_->Stop();
   server_.reset();
   protocol_.Call([this] {

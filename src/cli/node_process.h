@@ -8,6 +8,7 @@
 #include "cli/serve_options.h"
 #include "cluster/node.h"
 #include "log/identity.h"
+#include "log/owned_store.h"
 #include "net/event_loop.h"
 #include "net/ride.h"
 #include "net/tcp_transport.h"
@@ -25,6 +26,8 @@ class NodeProcess {
   Task<Status> Start(NodePorts ports);
   // For after Start. Fails once the store is no longer fit for use. It may be cancelled.
   Task<Status> KeepTryingStore();
+  // Says why, once the node has found that it must not go on with its store. Call once.
+  Future<Error> Failure() const { return failure_.future(); }
   // Hands over leadership, answers what clients have sent, and closes their connections.
   Task<> Drain();
   // Ends all threads. Await it before destroying the process, however far Start got.
@@ -55,13 +58,17 @@ class NodeProcess {
   std::deque<EventLoop> serving_;
   Ride ride_;  // Of a follower's protocol, on a serving thread.
   std::unique_ptr<Store> store_;
+  std::optional<OwnedStore> owned_store_;
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Cache> cache_;
   std::unique_ptr<ReadAheadPool> read_ahead_;
+  std::optional<Witness> witness_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;
   bool draining_ = false;
+  Promise<Error> failure_;
+  TaskScope watches_;
 };
 
 }  // namespace varve

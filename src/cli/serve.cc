@@ -45,6 +45,10 @@ Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   if (!started.ok()) end.Set(started);
 }
 
+Task<> EndOnFailure(NodeProcess& process, Promise<Status> end) {
+  end.Set(co_await process.Failure());
+}
+
 Task<> DrainAndEnd(NodeProcess& process, Promise<Status> end) {
   co_await process.Drain();
   end.Set(kOk);
@@ -90,6 +94,7 @@ Task<Status> Serve(ServeOptions options) {
   const Promise<Status> end;
   TaskScope running;
   running.Spawn(StartOrEnd(process, std::move(ports), end));
+  running.Spawn(EndOnFailure(process, end));
   running.Spawn(EndOnSignal(signals, process, end));
   const Status outcome = co_await end.future();
   running.Cancel();

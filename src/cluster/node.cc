@@ -16,7 +16,23 @@ Counter elections_won("elections_won", "Epochs that this node has led");
 
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kRetirePatience = 3s;
+constexpr Duration kWitnessInterval = 100ms;
 constexpr Duration kHostClockInterval = 50ms;
+
+// The newest root's manifest may be collected before it has been read, but only after a later root
+// has been written.
+Task<Status> LoadFirstCheckpoint(NodeContext& context) {
+  const Status loaded = co_await context.replica.LoadNewestRoot();
+  if (!loaded.Is(ErrorCode::kNotFound)) co_return loaded;
+  const Storage& storage = context.shared.environment.storage;
+  CO_ASSIGN_OR_RETURN(const Root root, co_await context.roots.Newest());
+  if (!(co_await LoadManifest(storage, root.checkpoint)).Is(ErrorCode::kNotFound)) co_return loaded;
+  CO_ASSIGN_OR_RETURN(const Root newest, co_await context.roots.Newest());
+  if (newest.number != root.number) co_return loaded;
+  co_return MakeError(ErrorCode::kCorrupt,
+                      "the store has lost {}, which {} names, or else a later root",
+                      ManifestName(root.checkpoint), RootName(root.number));
+}
 
 // Tells `role` of the replica's events while the result lives.
 auto Assume(NodeContext& context, Role& role) {
@@ -36,9 +52,8 @@ Node::~Node() = default;
 Task<Status> Node::Start() {
   if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
   const Instant deadline = Now() + kStartPatience;
-  // The newest root's manifest may be collected before we have read it.
   for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
-    const Status loaded = co_await Within(deadline, context_->replica.LoadNewestRoot());
+    const Status loaded = co_await Within(Now() + kStartPatience, LoadFirstCheckpoint(*context_));
     if (loaded.ok()) break;
     if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
   }
@@ -68,6 +83,15 @@ Task<> Node::Run() {
     if (context_->retiring) leader.OnRetire();
     const std::string reason = co_await leader.Run();
     spdlog::info("{} no longer leads epoch {}: {}", self().name, epoch, reason);
+  }
+}
+
+void Node::Inform(Witness& witness) { tasks_.Spawn(KeepInformed(witness)); }
+
+Task<> Node::KeepInformed(Witness& witness) const {
+  for (const Replica& replica = context_->replica;; co_await Sleep(kWitnessInterval)) {
+    if (!replica.view().leader_has_written) continue;
+    co_await witness.Note({replica.view().leadership->epoch, replica.applied_slot()});
   }
 }
 

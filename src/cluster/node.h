@@ -9,6 +9,7 @@
 #include "cluster/replica/environment.h"
 #include "flow/tuning.h"
 #include "layers/view.h"
+#include "log/witness.h"
 
 namespace varve {
 
@@ -35,6 +36,9 @@ class Node {
   // On the protocol executor. Cancels all work and closes all links.
   void Stop();
 
+  // On the protocol executor, after Start. Keeps the witness's note current until Stop.
+  void Inform(Witness& witness);
+
   // Any thread may call these.
   const Member& self() const;
   const Tuning& tuning() const;
@@ -49,6 +53,7 @@ class Node {
   friend class Gateway;
 
   Task<> Run();
+  Task<> KeepInformed(Witness& witness) const;
   Task<> WatchHostClock() const;
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);

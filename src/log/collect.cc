@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/hooks.h"
+#include "log/listing.h"
 
 namespace varve {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Takes out of an ended epoch's records, which are in order, all that may be the fence that ended
 // it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
 // down from the top reads few records.
-Task<Status> SpareFence(Store& store, ClusterId cluster, std::vector<LogPosition>& records) {
+Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) {
   for (auto next = records.end(); next != records.begin();) {
     if (--next == records.begin()) {
       records.erase(next);  // Nothing else is left to be the fence.
@@ -34,20 +35,10 @@ Task<Status> SpareFence(Store& store, ClusterId cluster, std::vector<LogPosition
 }  // namespace
 
 Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor) {
-  CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await store.List(std::string(kLogPrefix), "", Lane::kBulk));
-  std::vector<std::vector<LogPosition>> directories;
-  for (const ObjectInfo& object : objects) {
-    const std::optional<LogPosition> position = ParseRecordName(object.name);
-    if (!position || position->epoch.number > own.number) continue;
-    if (directories.empty() || directories.back().front().epoch != position->epoch) {
-      directories.emplace_back();
-    }
-    directories.back().push_back(*position);
-  }
-
+  CO_ASSIGN_OR_RETURN(auto epochs, co_await ListLog(store, "", Lane::kBulk));
   std::vector<std::string> doomed;
-  for (std::vector<LogPosition>& records : directories) {
+  for (EpochRecords& records : epochs) {
+    if (records.front().epoch.number > own.number) break;
     if (records.front().epoch != own && !PLANTED_BUG("fence_collected")) {
       CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, records));
     }

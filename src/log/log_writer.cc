@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "log/listing.h"
 #include "store/create.h"
 
 namespace varve {
@@ -12,9 +13,6 @@ namespace {
 
 Counter records_written("log_records", "Log records that this node has written as leader");
 Counter bytes_written("log_written_bytes", "Bytes of the log records that this node has written");
-
-// Longer than the leader waits for a stalled log, so that only a rival's bytes end an attempt.
-constexpr Duration kCreatePatience = 1h;
 
 Task<Bytes> SealCompressed(ClusterId cluster, Record record) {
   co_return SealRecord(cluster, Compressed(std::move(record)));
@@ -27,7 +25,8 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
       cluster_(cluster),
       options_(std::move(options)),
       next_(first),
-      confirmed_(first.slot - 1) {}
+      confirmed_(first.slot - 1),
+      leased_until_(options_.leased_until) {}
 
 std::optional<Instant> LogWriter::oldest_attempt() const {
   if (in_flight_.empty()) return std::nullopt;
@@ -88,19 +87,41 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
   });
 }
 
-Task<Status> LogWriter::Write(std::string name, Bytes object) {
+// Once the lease has lapsed there may be a fence, and a store with a failing drive can let a create
+// replace it. Looking first spares the fence, and looking afterwards spares the clients (L8).
+Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease) {
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
-    const Status created =
-        co_await CreateExactly(store_, name, object, Lane::kLog, kCreatePatience);
-    if (!created.Is(ErrorCode::kFull) || !options_.make_room) co_return created;
-    co_await options_.make_room(object.size());
+    Status created = kOk;
+    if (Now() >= leased_until_) created = co_await LookForSuccessor();
+    if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
+    if (Now() >= leased_until_) wary_until_ = Now() + lease;
+    if (created.ok() && Now() <= wary_until_) created = co_await LookForSuccessor();
+    if (created.Is(ErrorCode::kFull) && options_.make_room) {
+      co_await options_.make_room(object.size());
+    } else if (!created.Is(ErrorCode::kUnavailable)) {
+      co_return created;
+    } else {
+      REACHED("store.create_retried");
+    }
   }
+}
+
+Task<Status> LogWriter::LookForSuccessor() {
+  // That planted bug shows only if this second defence is down too.
+  if (PLANTED_BUG("fence_collected")) co_return kOk;
+  const LogPosition before_later_epochs{{next_.epoch.number + 1, 0}, {}};
+  CO_ASSIGN_OR_RETURN(const auto later,
+                      co_await ListLog(store_, RecordName(before_later_epochs), Lane::kLog));
+  if (later.empty()) co_return kOk;
+  REACHED("log.successor_found");
+  co_return Error{ErrorCode::kExists, "a later epoch has begun"};
 }
 
 Task<> LogWriter::Create(Attempt& attempt) {
   attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
-  auto creation = Start(
-      tasks_, Write(RecordName(attempt.confirmation.record.position), attempt.confirmation.object));
+  const Record& record = attempt.confirmation.record;
+  auto creation =
+      Start(tasks_, Write(RecordName(record.position), attempt.confirmation.object, record.lease));
   // A confirmation must not run inside Append.
   co_await Yield();
   const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;
@@ -127,6 +148,7 @@ void LogWriter::ConfirmDurable() {
   while (!in_flight_.empty() && in_flight_.front().durable) {
     Confirmation confirmation = std::move(in_flight_.front().confirmation);
     in_flight_.pop_front();
+    leased_until_ = confirmation.lease_until.value_or(kLongAgo);
     if (handed_over_) confirmation.lease_until.reset();
     records_written.Add();
     bytes_written.Add(confirmation.object.size());

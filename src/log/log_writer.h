@@ -28,6 +28,8 @@ class LogWriter {
     size_t record_bytes = 0;
     size_t records_in_flight = 0;
     bool compress = false;
+    // No other node can fence the first slot before this.
+    Instant leased_until = Instant::max();
     // If set, large records are sealed there, and compressed whatever `compress` says.
     Executor* background = nullptr;
     // Has returned before any record says that this one is confirmed.
@@ -69,7 +71,9 @@ class LogWriter {
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
-  Task<Status> Write(std::string name, Bytes object);
+  Task<Status> Write(std::string name, Bytes object, Duration lease);
+  // Fails with kExists if a later epoch has begun.
+  Task<Status> LookForSuccessor();
   Task<> Create(Attempt& attempt);
 
   Store& store_;
@@ -78,6 +82,9 @@ class LogWriter {
   LogPosition next_;
   Slot confirmed_;
   Instant longest_lease_ = kLongAgo;
+  Instant leased_until_;  // By the records that are confirmed.
+  // Until then, a successor that was elected while the lease had lapsed may not yet have written.
+  Instant wary_until_ = kLongAgo;
   bool handed_over_ = false;
   bool held_ = false;
   bool deposed_ = false;

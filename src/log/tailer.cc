@@ -1,18 +1,16 @@
 #include "log/tailer.h"
 
 #include <algorithm>
-#include <ranges>
 #include <vector>
 
 #include "base/async.h"
 #include "base/hooks.h"
+#include "log/listing.h"
 
 namespace varve {
 namespace {
 
 constexpr int64_t kMaxReadAhead = 32;
-// The last records of a directory know the most. A few, in case some are damaged or gone.
-constexpr size_t kWitnesses = 4;
 
 }  // namespace
 
@@ -27,7 +25,7 @@ Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_byte
 
 void Tailer::Restart(const Root& root, Epoch epoch) {
   next_ = {epoch, root.cut_slot + 1};
-  confirmed_ = std::max(confirmed_, root.confirmed);
+  reached_ = std::max(reached_, root.confirmed);
   // The record that committed the checkpoint is still to be read, and will state the lease.
   tail_ = {.read_at = Now()};
   unconfirmed_.clear();
@@ -56,19 +54,22 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   Deliver();
   if (failure_) co_return *failure_;
   const LogPosition first = next_;
-  const Slot confirmed_then = confirmed_;
+  const Slot reached_then = reached();
   const Instant asked_at = Now();
+  // Peers may be on a copy of the store, so they are asked only for records that this one has (O5).
+  const bool far_behind = read_ahead_ == kMaxReadAhead && cache_ != nullptr &&
+                          co_await StoreReaches({first.epoch, first.slot + kMaxReadAhead});
   TaskScope scope;
   std::vector<Future<Result<Record>>> reads;
   for (Slot slot = first.slot; slot < first.slot + read_ahead_ && !ahead_.contains(slot);
        slot = slot + 1) {
-    reads.push_back(Start(scope, Read({first.epoch, slot}, read_ahead_ == kMaxReadAhead)));
+    reads.push_back(Start(scope, Read({first.epoch, slot}, far_behind)));
   }
   read_ahead_ = std::min(2 * read_ahead_, kMaxReadAhead);
 
   LogPosition position = first;
   for (const auto& read : reads) {
-    Result<Found> found = co_await Accept(position, co_await read, asked_at, confirmed_then);
+    Result<Found> found = co_await Accept(position, co_await read, asked_at, reached_then);
     if (!found.ok() || *found != Found::kMore) {
       read_ahead_ = 1;
       co_return found;
@@ -78,10 +79,22 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   co_return Found::kMore;
 }
 
+// Looks well ahead first, so that a long replay seldom has to wait for this.
+Task<bool> Tailer::StoreReaches(LogPosition position) {
+  for (const int64_t margin : {16 * kMaxReadAhead, int64_t{0}}) {
+    if (stored_.epoch == position.epoch && stored_.slot >= position.slot) break;
+    const LogPosition further{position.epoch, position.slot + margin};
+    if ((co_await store_.Get(RecordName(further), {.lane = Lane::kLog, .size = 1})).ok()) {
+      stored_ = further;
+    }
+  }
+  co_return stored_.epoch == position.epoch&& stored_.slot >= position.slot;
+}
+
 // Only the store can say that a record is missing or damaged.
 Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
   const std::string name = RecordName(position);
-  if (far_behind && cache_ != nullptr) {
+  if (far_behind) {
     if (const std::optional<Bytes> shared = co_await cache_->FindRecord(name)) {
       Result<Record> record = UnsealRecord(cluster_, position, *shared);
       REACHED("tailer.record_was_shared");
@@ -90,12 +103,12 @@ Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
   }
   CO_ASSIGN_OR_RETURN(
       const Bytes object,
-      co_await store_.Get(name, {.lane = Lane::kLog, .durable = position.slot > confirmed_}));
+      co_await store_.Get(name, {.lane = Lane::kLog, .durable = position.slot > reached()}));
   co_return UnsealRecord(cluster_, position, object);
 }
 
 Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> read,
-                                           Instant asked_at, Slot confirmed_then) {
+                                           Instant asked_at, Slot reached_then) {
   // A push may have overtaken this read, or a fence ended its directory.
   if (position != next_) co_return Found::kMore;
   std::optional<Record> record;
@@ -112,12 +125,12 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
       REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
       co_return Found::kCollected;
     }
-    confirmed_ = std::max(confirmed_, root.confirmed);
+    reached_ = std::max(reached_, root.confirmed);
   }
 
   if (record) {
     Append(*std::move(record));
-  } else if (position.slot <= confirmed_then) {
+  } else if (position.slot <= reached_then) {
     co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store",
                         RecordName(position));
   } else {
@@ -130,23 +143,17 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
 
 Task<Status> Tailer::LookBeyond() {
   const LogPosition missing = next_;
-  CO_ASSIGN_OR_RETURN(
-      auto objects, co_await store_.List(std::string(kLogPrefix), RecordName(missing), Lane::kLog));
-  std::erase_if(objects, [](const ObjectInfo& object) { return !ParseRecordName(object.name); });
-  for (const ObjectInfo& object : objects | std::views::reverse | std::views::take(kWitnesses)) {
-    const LogPosition position = *ParseRecordName(object.name);
-    if (position.epoch != missing.epoch) {
+  CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, RecordName(missing), Lane::kLog));
+  for (const EpochRecords& records : epochs) {
+    CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
+    if (!record) continue;
+    if (record->position.epoch != missing.epoch) {
       // A later epoch began, so this one has a fence, at this slot or beyond.
-      confirmed_ = std::max(confirmed_, missing.slot);
+      reached_ = std::max(reached_, missing.slot);
       break;
     }
-    const Result<Bytes> bytes = co_await store_.Get(object.name, {.lane = Lane::kLog});
-    if (bytes.Is(ErrorCode::kNotFound)) continue;
-    CO_RETURN_IF_ERROR(bytes);
-    if (const Result<Record> record = UnsealRecord(cluster_, position, *bytes); record.ok()) {
-      REACHED("tailer.record_beyond_tail");
-      confirmed_ = std::max(confirmed_, record->confirmed);
-    }
+    REACHED("tailer.record_beyond_tail");
+    confirmed_ = std::max(confirmed_, record->confirmed);
   }
   Deliver();
   co_return kOk;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -53,7 +54,7 @@ class Tailer {
   // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
   Task<Result<Found>> Poll();
 
-  // Looks in the store for records that prove that the next slot was confirmed (L6). If there are
+  // Looks in the store for records that prove that the next slot was written (L6). If there are
   // any, has_gap() becomes true.
   Task<Status> LookBeyond();
 
@@ -62,7 +63,7 @@ class Tailer {
   const Tail& tail() const { return tail_; }
   const Pushes& pushes() const { return pushes_; }
   // Whether a record that is known to be confirmed cannot be delivered yet.
-  bool has_gap() const { return confirmed_ >= next_.slot || failure_; }
+  bool has_gap() const { return reached() >= next_.slot || failure_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
   Instant fresh_at() const { return fresh_at_; }
 
@@ -78,9 +79,11 @@ class Tailer {
     Instant at;
   };
 
+  Slot reached() const { return std::max(confirmed_, reached_); }
+  Task<bool> StoreReaches(LogPosition position);
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
   Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
-                             Slot confirmed_then);
+                             Slot reached_then);
   void Append(Record record);
   void Deliver();
 
@@ -93,6 +96,10 @@ class Tailer {
 
   LogPosition next_;
   Slot confirmed_;
+  // A root or a later epoch shows that the log is this long. That confirms no record, since one
+  // may stand where a faulty store let it replace a fence (L8).
+  Slot reached_;
+  LogPosition stored_;  // A record ahead that the store is known to have.
   Tail tail_;
   Pushes pushes_;
   std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.

@@ -5,7 +5,7 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kMagic = "VARVE/4\n";
+constexpr std::string_view kMagic = "VARVE/5\n";
 constexpr size_t kChallengeBytes = 1 + kProofBytes;
 constexpr size_t kGreetingBytes = kMagic.size() + kChallengeBytes;
 constexpr size_t kHandshakeBytes = kGreetingBytes + kProofBytes;

@@ -10,7 +10,7 @@ namespace varve {
 
 // How two nodes show each other that they know the cluster's secret, without sending it:
 //
-//   both:      "VARVE/4\n", and a challenge: the service that it asks for, and 32 fresh bytes
+//   both:      "VARVE/5\n", and a challenge: the service that it asks for, and 32 fresh bytes
 //   dialler:   HMAC-SHA256(secret, "dial" + its challenge + the other's + the TLS channel binding)
 //   acceptor:  the same with "accept", but only if the dialler's proof was right
 //

@@ -32,7 +32,7 @@ constexpr size_t kRecordBytesPerBucket = 48;
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
                      const Census& census, Reserve& reserve, const Tuning& tuning,
-                     LogPosition first, Handlers handlers)
+                     LogPosition first, Instant leased_until, Handlers handlers)
     : store_(*storage.store),
       views_(views),
       census_(census),
@@ -55,6 +55,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
            .compress = tuning.compress_records,
+           .leased_until = leased_until,
            .background = &background,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
@@ -108,6 +109,12 @@ void Sequencer::Propose(Proposal proposal) {
 void Sequencer::Announce(CheckpointRef checkpoint) {
   open_.checkpoint = checkpoint;
   Wake();
+}
+
+Slot Sequencer::WriteSoon() {
+  record_wanted_ = true;
+  Wake();
+  return writer_.next_slot();
 }
 
 void Sequencer::HandOver(std::string successor) {
@@ -205,7 +212,7 @@ Instant Sequencer::SealTime() const {
   const bool sparing =
       reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
                              (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
-  if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint ||
+  if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
       reserve_.full() != state_.added->store_full) {
     const int64_t spacings = std::clamp<int64_t>(nodes_ / tuning_.sequencer.nodes_per_spacing, 1,
                                                  tuning_.sequencer.most_spacings);
@@ -228,6 +235,7 @@ Duration Sequencer::horizon_interval() const {
 
 void Sequencer::Seal() {
   sealed_at_ = Now();
+  record_wanted_ = false;
   FollowWallClocks();
   open_.closed = clock_.Next();
   const Instant closed_at = Now();

@@ -30,10 +30,11 @@ class Sequencer {
     std::function<void()> on_handover;
   };
 
-  // The newest View must have applied the fence just before `first`.
+  // The newest View must have applied the fence just before `first`, whose lease lasts until
+  // `leased_until`.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
             const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
-            Handlers handlers);
+            Instant leased_until, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();
@@ -42,6 +43,8 @@ class Sequencer {
   void Propose(Proposal proposal);
   // Commits a checkpoint with the next batch.
   void Announce(CheckpointRef checkpoint);
+  // Has a record written soon, and gives a slot that nothing has been sent to yet.
+  Slot WriteSoon();
   // Makes the next batch the last. An empty name lets any node take over.
   void HandOver(std::string successor);
   // Begins a lull: until Release, nothing is confirmed and no handover is written. False if a
@@ -92,6 +95,7 @@ class Sequencer {
   Duration create_time_{};  // A moving average.
   Instant followed_at_ = kLongAgo;
   Instant horizons_moved_at_ = kLongAgo;
+  bool record_wanted_ = false;
   bool cut_wanted_ = false;
   size_t cuts_in_flight_ = 0;
   int64_t cuts_since_full_ = 0;

@@ -81,7 +81,7 @@ class Rig : public sim::Deployment {
   bool hung_up_ = false;
 };
 
-// The input is three followers' messages. A forward is addressed to the right epoch.
+// The input is three followers' messages. Each is addressed to the right epoch.
 bool RunToLeader(const std::string& input) {
   Rig rig(/*may_lead=*/true);
   rig.node().Start();
@@ -89,8 +89,10 @@ bool RunToLeader(const std::string& input) {
   Inputs messages = Split(input);
   for (std::string& message : messages) {
     Result<ToLeader> decoded = Decode<ToLeader>(Bytes(message));
-    if (!decoded.ok() || !std::holds_alternative<Forward>(*decoded)) continue;
-    std::get<Forward>(*decoded).epoch = rig.node().view()->leadership->epoch;
+    if (!decoded.ok()) continue;
+    const Epoch epoch = rig.node().view()->leadership->epoch;
+    if (auto* hello = std::get_if<Hello>(&*decoded)) hello->epoch = epoch;
+    if (auto* forward = std::get_if<Forward>(&*decoded)) forward->epoch = epoch;
     message = Text(*decoded);
   }
   for (int i = 0; i < 3; ++i) rig.Take(rig.peer().Dial("node", PeerService::kLeader));
@@ -119,7 +121,7 @@ Inputs ToLeaderSeeds() {
                               {.kind = OpKind::kDel, .key = "c", .read_at = kStart}},
                       .token = "token"};
   const Evidence evidence{kStart, {{}, {}, {}}};
-  Inputs seeds = {RelayAndLullSeed()};
+  Inputs seeds = {RelayAndLullSeed(), Join({Text(ToLeader(WantRecord{}))})};
   for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
                                                      SetSetting{"lease", 1s}, RemovePin{1}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
@@ -164,8 +166,17 @@ bool RunToFollower(const std::string& input) {
     message = Text(*decoded);
   }
   rig.ElectPeer();
+  // The first link asks for a record, to show that the peer uses this store.
+  const LogPosition shown{{}, Slot{2}};
+  rig.Store({.position = shown});
+  std::unique_ptr<Link> first;
   for (const PeerService service : {PeerService::kLeader, PeerService::kRelay}) {
-    rig.peer().OnAccept(service, [&](std::unique_ptr<Link> link) { rig.Take(std::move(link)); });
+    rig.peer().OnAccept(service, [&](std::unique_ptr<Link> link) {
+      if (first) return rig.Take(std::move(link));
+      first = std::move(link);
+      first->Start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
+      first->Send(Encode(ToFollower(NewRecord{shown})));
+    });
   }
   rig.node().Start();
   rig.Say(messages);

@@ -73,7 +73,7 @@ Inputs RespSeeds() {
           "ship*[^a-c]?\\* shipment/x1*\r\n"};
 }
 
-constexpr std::string_view kMagic = "VARVE/4\n";
+constexpr std::string_view kMagic = "VARVE/5\n";
 
 // The first byte chooses the role, and how the rest is split.
 bool RunHandshake(const std::string& input) {

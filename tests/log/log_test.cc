@@ -120,6 +120,23 @@ TEST_F(LogTest, StrayFilesHideNoRecordBeyondALostOne) {
   EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
 }
 
+TEST_F(LogTest, RecordInThePlaceOfAFenceIsNeverDelivered) {
+  Write(kOld, 1, 0);
+  Write(kOld, 2, 1);
+  Write(kNew, 3, 2);
+  Publish({.checkpoint = {{1}}, .confirmed = {3}});
+  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
+  EXPECT_THAT(delivered_, ElementsAre(1));
+}
+
+TEST_F(LogTest, RecordOfAnotherClusterIsNoLaterEpoch) {
+  const Record stray{.position = {kNew, {9}}};
+  box_.objects().Write(RecordName(stray.position), SealRecord({8}, stray));
+  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+}
+
 TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
   Write(kOld, 1, 0);
   WriteFence(2);

@@ -151,14 +151,13 @@ INSTANTIATE_TEST_SUITE_P(All, RetriedCreate,
                          testing::Values(Fate::kLoseReply, Fate::kFail, Fate::kLandLate));
 
 TEST(Lease, IsNotRenewedByARetry) {
-  // With one record in flight, no later create can tell the leader of a fence before the retry
-  // ends.
-  TestCluster cluster({.node = {.tuning = {.records_in_flight = 1}}});
+  // With one record in flight, no later one can earn a lease before the retry ends. A leader that
+  // had a successor would find it, and confirm nothing.
+  TestCluster cluster({.nodes = 1, .node = {.tuning = {.records_in_flight = 1}}});
   TestNode& old = cluster.leader();
   cluster.Put("k", "old");
-  old.Isolate();
   SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kLoseReply);
-  cluster.Put("k", "new");
+  cluster.RunFor(old.view()->state->settings.lease + 500ms);
   ASSERT_GT(lost.caught().size(), 1);
   lost.Release();
   const SimStore::Trap retry(cluster.store(), Creates("log/", old, 1), Fate::kNormal);

@@ -118,7 +118,7 @@ TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped)
   EXPECT_EQ(leader.Get("k"), kAbsent);
   cluster.Heal();
   EXPECT_EQ(Outcome(put.get()), "OK");
-  EXPECT_GT(cluster.times_reached("leader.forward_for_other_epoch"), 0);
+  EXPECT_GT(cluster.times_reached("downstream.follower_of_other_epoch"), 0);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <future>
-#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -20,19 +19,6 @@ constexpr uint64_t kDiskBlockBytes = 4 * kKiB;
 
 uint64_t ExpectedUnits(const CacheOptions& options) {
   return std::min(options.disk_bytes / options.disk_unit_bytes, kMaxUnits);
-}
-
-// Destruction waits for the workers, and nothing can interrupt one that is stuck on a hung disk. So
-// it runs on a thread of its own, which is left behind if it takes too long.
-void CloseOrLeave(DiskCache* cache, Duration patience) {
-  std::packaged_task<void()> close([cache] { delete cache; });
-  const std::future<void> closed = close.get_future();
-  std::thread closer(std::move(close));
-  if (closed.wait_for(patience) == std::future_status::ready) {
-    closer.join();
-  } else {
-    closer.detach();
-  }
 }
 
 }  // namespace

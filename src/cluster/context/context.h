@@ -69,6 +69,10 @@ struct NodeContext {
   Scout scout{*shared.environment.transport};
   Turns turns;
   Role* role = nullptr;
+  // No other node can end the epoch that this node last tried to begin before this.
+  Instant fence_lease_until = kLongAgo;
+  // It has seen that its store is the one that its cluster's leader writes to (O5).
+  bool shares_store = false;
   // The node is shutting down, and must not lead.
   bool retiring = false;
 };

@@ -65,6 +65,8 @@ Task<> Follower::Run() {
     const Instant asked_at = Now();
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
+    // Short of the tail, this store's log may yet name another leader.
+    if (polled_at_ != kLongAgo && !log_moved_ && upstream_->elsewhere()) RefuseOtherStore();
     if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
       if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
         at_tail = stood.error();
@@ -84,6 +86,17 @@ Task<> Follower::Run() {
       co_await backoff.Wait();
     }
   }
+  node_.shares_store = true;
+}
+
+void Follower::RefuseOtherStore() {
+  node_.retiring = true;
+  node_.shared.environment.on_fatal(MakeError(
+      ErrorCode::kInvalid,
+      "the leader at {} uses another store, and one of the two is a copy. Give all nodes the same "
+      "--store, and stop them all to change it. To clone a cluster, use `varve backup` and `varve "
+      "restore`",
+      node_.replica.view().leadership->peer_address));
 }
 
 Instant Follower::PollTime() const {
@@ -218,6 +231,7 @@ Task<Status> Follower::Campaign() {
               .confirmed = position.slot - 1,
               .lease = std::max(node_.replica.view().state->settings.lease, kLeastFenceLease),
               .body = Fence{{epoch, self.name, self.peer_address}}};
+    node_.fence_lease_until = Now() + fence_->lease;
   }
   PAUSE_POINT("election.before_fence");
   campaigns.Add();

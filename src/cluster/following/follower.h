@@ -25,6 +25,7 @@ class Follower : public Role {
   Instant PollTime() const;
   // Reads on in the store, and says whether it reached the tail.
   Task<Result<bool>> ReadStore();
+  void RefuseOtherStore();
   void Report(const Error& error);
   void ComplainIfUnheard();
   Task<> SendComplaint();

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/hooks.h"
+#include "cluster/following/same_store.h"
 #include "cluster/messages/complaints.h"
 
 namespace varve {
@@ -23,6 +24,13 @@ Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
 Upstream::~Upstream() { node_.forwarder.Disconnect(); }
 
 Task<> Upstream::DialLoop(std::string address) {
+  const Epoch epoch = node_.replica.view().leadership->epoch;
+  if (!node_.shares_store) {
+    elsewhere_ = !co_await LeaderUsesSameStore(node_, address, [this] { replied_at_ = Now(); });
+    if (elsewhere_) co_return on_trouble_();
+    node_.shares_store = true;
+    replied_at_ = Now();
+  }
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
@@ -34,7 +42,7 @@ Task<> Upstream::DialLoop(std::string address) {
         node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
                               .on_push = [this] { OnPush(); },
                               .on_lull = [this](const Lull& lull) { prober_.OnLull(lull); }});
-    Send(Hello{node_.shared.self, node_.replica.tailer().next().slot});
+    Send(Hello{node_.shared.self, node_.replica.tailer().next().slot, epoch});
     co_await SendUntilBroken();
     if (replied_at_ > dialled_at) backoff = first_pauses;
   }

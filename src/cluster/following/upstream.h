@@ -22,6 +22,8 @@ class Upstream {
 
   // Whether a leaseholder has replied on the current link.
   bool established() const { return established_; }
+  // Whether the node at that address has been found to lead on another store.
+  bool elsewhere() const { return elsewhere_; }
   // Whether the leader is withholding pushes: its last reply named records that had not come.
   bool withheld() const { return withheld_; }
   // When the leader last replied, or else when this object was made.
@@ -54,6 +56,7 @@ class Upstream {
   std::unique_ptr<Link> link_;
   std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
+  bool elsewhere_ = false;
   bool withheld_ = false;
   Instant heard_at_;
   Instant replied_at_;

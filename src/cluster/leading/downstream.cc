@@ -45,6 +45,10 @@ void Downstream::Push(const Confirmation& confirmation) {
   for (Peer& peer : peers_) {
     if (peer.subscribed && !peer.withheld_from) Send(peer, message);
     if (peer.awaits_reply) Reply(peer);
+    if (peer.wants_record && *peer.wants_record <= position.slot) {
+      peer.wants_record.reset();
+      Send(peer, Encode(ToFollower(NewRecord{position})));
+    }
   }
   backlog_.push_back({position.slot, message});
   backlog_bytes_ += message.size() + sizeof(Pushed);
@@ -76,7 +80,9 @@ void Downstream::Accept(std::unique_ptr<Link> link) {
 void Downstream::OnMessage(Peer& peer, const Bytes& message) {
   forwarded_bytes.Add(message.size());
   Result<ToLeader> decoded = DecodeToLeader(message);
-  if (!decoded.ok() || std::holds_alternative<Hello>(*decoded) == peer.member.has_value()) {
+  const bool opens = decoded.ok() && (std::holds_alternative<Hello>(*decoded) ||
+                                      std::holds_alternative<WantRecord>(*decoded));
+  if (!decoded.ok() || opens == peer.member.has_value()) {
     spdlog::warn("a follower sent a malformed message");
     Drop(peer);
     return;
@@ -85,7 +91,17 @@ void Downstream::OnMessage(Peer& peer, const Bytes& message) {
   std::visit([&](auto& body) { this->On(peer, std::move(body)); }, *decoded);
 }
 
+void Downstream::On(Peer& peer, WantRecord /*want*/) const {
+  peer.wants_record = handlers_.write_soon();
+}
+
 void Downstream::On(Peer& peer, Hello hello) {
+  if (hello.epoch != node_.replica.view().leadership->epoch &&
+      !PLANTED_BUG("forward_crosses_epochs")) {
+    REACHED("downstream.follower_of_other_epoch");
+    Drop(peer);
+    return;
+  }
   // The node's earlier links are dead, and what it reported on them is out of date.
   peers_.remove_if([&](const Peer& other) {
     return other.member && other.member->peer_address == hello.member.peer_address;

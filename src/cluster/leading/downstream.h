@@ -24,6 +24,8 @@ class Downstream : public Census {
     std::function<void(Forward)> on_forward;
     // A follower has probed because a read was waiting.
     std::function<void(const std::string& name)> on_read_waited;
+    // Has a record written, at the slot that it gives or a later one.
+    std::function<Slot()> write_soon;
   };
 
   Downstream(NodeContext& node, Handlers handlers);
@@ -62,6 +64,7 @@ class Downstream : public Census {
     // While pushes are withheld, the first record that the follower has not been sent.
     std::optional<Slot> withheld_from;
     size_t piece_bytes = 0;
+    std::optional<Slot> wants_record;  // At this slot or later.
   };
 
   struct Pushed {
@@ -72,6 +75,7 @@ class Downstream : public Census {
   void Accept(std::unique_ptr<Link> link);
   void OnMessage(Peer& peer, const Bytes& message);
   void On(Peer& peer, Hello hello);
+  void On(Peer& peer, WantRecord want) const;
   void On(Peer& peer, const Probe& probe);
   void On(Peer& peer, Forward forward) const;
   void On(Peer& peer, Subscribe subscribe);

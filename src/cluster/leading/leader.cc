@@ -12,12 +12,13 @@ Leader::Leader(NodeContext& node)
       epoch_(node.replica.view().leadership->epoch),
       downstream_(
           node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
-                 .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); }}),
+                 .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); },
+                 .write_soon = [this] { return sequencer_.WriteSoon(); }}),
       reserve_(node.shared.views, downstream_, node.shared.tuning,
                *node.shared.environment.background, [this] { OnLayersChanged(); }),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
-                 {epoch_, node.replica.applied_slot() + 1},
+                 {epoch_, node.replica.applied_slot() + 1}, node.fence_lease_until,
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
@@ -94,10 +95,7 @@ void Leader::OnFollowersForward(Forward forward) {
 }
 
 void Leader::OnForward(Forward forward) {
-  if (forward.epoch != epoch_ && !PLANTED_BUG("forward_crosses_epochs")) {
-    REACHED("leader.forward_for_other_epoch");
-    return;
-  }
+  if (forward.epoch != epoch_ && !PLANTED_BUG("forward_crosses_epochs")) return;
   for (Proposal& proposal : forward.proposals) {
     uint64_t& last = sequences_[proposal.id.origin];
     if (proposal.id.sequence <= last && !PLANTED_BUG("forward_applied_twice")) {

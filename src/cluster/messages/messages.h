@@ -8,6 +8,7 @@
 
 #include "cluster/messages/member.h"
 #include "layers/holds.h"
+#include "log/record.h"
 #include "proposal/proposal.h"
 
 namespace varve {
@@ -16,6 +17,15 @@ namespace varve {
 struct Hello {
   Member member;
   Slot next_slot;
+  Epoch epoch;  // That of the sender's log. The leader of any other closes the link (O5).
+};
+
+// The only message on a link from a node that has yet to see that it uses the leader's store (O5).
+struct WantRecord {};
+
+// The answer: a record that was sent to the store after the question came, and is confirmed.
+struct NewRecord {
+  LogPosition position;
 };
 
 // Asks what the leaseholder has confirmed, and reports on the sender.
@@ -50,7 +60,8 @@ struct RelayFailed {
   std::string address;
 };
 
-using ToLeader = std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed>;
+using ToLeader =
+    std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed, WantRecord>;
 
 // A confirmed record, as it is stored.
 struct Push {
@@ -93,7 +104,7 @@ struct UseRelay {
   std::string address;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

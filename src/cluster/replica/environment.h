@@ -28,6 +28,10 @@ struct NodeEnvironment {
   // That is light enough to share a thread with clients. Leading and reading the store's log are
   // not.
   std::function<void(bool)> on_light_work = [](bool /*light*/) {};
+  // Called on `protocol` when the node must stop for good.
+  std::function<void(const Error&)> on_fatal = [](const Error& error) {
+    INVARIANT(false, error.message);
+  };
 };
 
 }  // namespace varve

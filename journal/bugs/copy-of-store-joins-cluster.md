@@ -1,0 +1,27 @@
+# A node on a copy of the store joined the original cluster
+
+State: fixed
+
+Cost: peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it
+
+Found by the independent reviews of the log and of limits. A copy has the cluster's id, its secret and its leader's
+address. A node that was started on it followed the original's leader by pushes, and never looked in its own store. Its
+writes committed in the original, while their large values went to the copy.
+
+Before a process says hello to its first leader, it now has that leader write a record, and looks for it in its own store.
+If it is not there, and not collected, and the node's own log names no later leader, the node exits. One proof is enough
+for a process: it reads every later fence from its own store, and a leader drops a follower whose log is in another epoch.
+So failovers cost no more. A replay also took records from peers' caches, and could have run past the end of the copy. It
+now does so only for records that its own store reaches beyond.
+
+Moving a store and changing `--store` one node at a time is caught the same way. A moved node that finds no leader at the
+copy's address, such as the leader itself, is caught by [its note](k5-lost-log-tail-is-silent.md).
+
+Rejected without being built: a challenge that the follower writes, which fails in a full store; and waiting to see the
+node's own log grow, which a node that is far behind under load may never see.
+
+A copy whose node has an empty cache and cannot reach that leader becomes a separate cluster with the same id. Nothing can
+tell it from the original after a move.
+
+Tests: `test_node_on_a_copy_does_not_join_the_original` and `test_node_that_is_moved_to_an_old_copy_says_so` in
+`tests/e2e/test_own_store.py`.

@@ -1,0 +1,12 @@
+# A paused process can still name a root of the store that replaced its own
+
+State: open
+
+Cost: none
+
+Found while fixing [old-node-on-restored-store](old-node-on-restored-store.md). Roots are named by number alone. A leader
+that is paused between reading the id and deleting old roots, for as long as it takes to replace the store, deletes the new
+store's roots of those numbers. One that is paused before a root's create, and killed before it can take it back, leaves a
+root that hides the new store's.
+
+Test: `test_no_name_that_a_sweep_deletes_is_in_another_store` in `tests/e2e/test_own_store.py`, expected to fail.

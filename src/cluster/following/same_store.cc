@@ -1,0 +1,58 @@
+#include "cluster/following/same_store.h"
+
+#include <optional>
+
+#include "base/async.h"
+#include "base/codec.h"
+#include "cluster/messages/messages.h"
+#include "log/listing.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kStoreTimeout = 10s;
+
+Task<std::optional<LogPosition>> AskForNewRecord(NodeContext& node, std::string address) {
+  const Promise<std::optional<LogPosition>> answer;
+  const auto on_message = [answer](const Bytes& message) {
+    const Result<ToFollower> decoded = DecodeToFollower(message);
+    const NewRecord* const written = decoded.ok() ? std::get_if<NewRecord>(&*decoded) : nullptr;
+    answer.Set(written != nullptr ? std::optional(written->position) : std::nullopt);
+  };
+  const auto link = node.shared.environment.transport->Dial(address, PeerService::kLeader);
+  link->Start({.on_message = on_message, .on_close = [answer] { answer.Set(std::nullopt); }});
+  link->Send(Encode(ToLeader(WantRecord{})));
+  co_return co_await answer.future().OrAt(Now() + node.shared.tuning.upstream.silence_limit,
+                                          std::nullopt);
+}
+
+// Unset if the record may have been collected since.
+Task<Result<std::optional<bool>>> IsInStore(NodeContext& node, LogPosition position) {
+  const Storage& storage = node.shared.environment.storage;
+  CO_ASSIGN_OR_RETURN(const bool found,
+                      co_await HoldsRecord(*storage.store, storage.cluster, position));
+  if (found) co_return true;
+  CO_ASSIGN_OR_RETURN(const Root root, co_await node.roots.Newest());
+  co_return position.slot <= root.floor ? std::nullopt : std::optional(false);
+}
+
+}  // namespace
+
+Task<bool> LeaderUsesSameStore(NodeContext& node, std::string address,
+                               std::function<void()> on_reply) {
+  const UpstreamTuning& tuning = node.shared.tuning.upstream;
+  std::optional<LogPosition> position;
+  for (Backoff backoff(2ms, tuning.longest_redial_pause);; co_await backoff.Wait()) {
+    if (!position) {
+      position = co_await AskForNewRecord(node, address);
+      if (!position) continue;
+      on_reply();
+    }
+    const auto found = co_await Within(Now() + kStoreTimeout, IsInStore(node, *position));
+    if (!found.ok()) continue;
+    if (const std::optional<bool> verdict = *found) co_return *verdict;
+    position.reset();
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,207 @@
+"""A node works only in the store that it started on, and only with nodes on that same store."""
+
+import contextlib
+import os
+import shutil
+
+import pytest
+import redis
+from harness import PATIENCE, varve, wait_until
+
+
+@pytest.fixture
+def store(tmp_path):
+    """A directory whatever VARVE_TEST_STORE says, since these tests move its files."""
+    varve("init", "--store", tmp_path / "store", "--checkpoint-interval=1s", "--lease=1s")
+    return tmp_path / "store"
+
+
+def contents(folder):
+    return {path for path in folder.rglob("*") if path.is_file() and ".tmp" not in path.parts}
+
+
+def empty(folder):
+    for path in folder.iterdir():
+        path.rename(folder.parent / f"lost-{path.name}")
+
+
+def expect_exit(node, words):
+    def ended():
+        return node.process.poll() is not None
+
+    wait_until(ended, f"{node.name} to stop", timeout=PATIENCE / 3)
+    process, node.process = node.process, None
+    assert (process.returncode != 0, words in node.log()) == (True, True), node.log()
+
+
+def is_acknowledged(node, *command):
+    with contextlib.suppress(redis.RedisError):
+        return node.call(*command)
+    return False
+
+
+@pytest.mark.parametrize("replacement", ["restore", "init"])
+def test_nodes_that_outlive_their_store_leave_its_replacement_alone(
+    start_cluster, store, tmp_path, replacement
+):
+    old = start_cluster(nodes=2, store=store)
+    old.leader().call("SET", "k", "backed up")
+    varve("backup", "--node", old.leader().address, "--to", tmp_path / "backups")
+    old.checkpoint()
+    for node in old.nodes:
+        node.pause()
+    empty(store)
+    source = ["--from", tmp_path / "backups"] if replacement == "restore" else []
+    varve(replacement, *source, "--store", store)
+    new = start_cluster(nodes=1, store=store).nodes[0]
+    new.call("SET", "new", "acknowledged")
+    before = {path for path in contents(store) if "reserve" not in path.parts}
+
+    for node in old.nodes:
+        node.resume()
+        assert not is_acknowledged(node, "SET", "old", "lost")
+        expect_exit(node, "the store has been replaced")
+    assert before <= contents(store)
+    new.restart()
+    assert new.call("MGET", "k", "new") == [b"backed up" if source else None, b"acknowledged"]
+    new.stop()
+    varve("verify", "--store", store)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_leader_acknowledges_nothing_once_the_id_is_not_its_own(
+    start_cluster, store, tmp_path, replaced
+):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    varve("init", "--store", tmp_path / "other")
+    node.call("SET", "k", "1")
+    if replaced:
+        (tmp_path / "other" / "cluster").replace(store / "cluster")
+    else:
+        (store / "cluster").unlink()
+    assert not is_acknowledged(node, "SET", "k", "2")
+    expect_exit(node, "replaced" if replaced else "emptied")
+
+
+@pytest.mark.parametrize("folder", ["reserve", "complaints"])
+def test_nested_store_is_left_alone(start_cluster, store, folder):
+    nested = store / folder / "nested"
+    varve("init", "--store", nested)
+    # The leader deletes these with all else that it takes for its own.
+    bait = store / "complaints" / f"{1:016x}-{1:016x}-{1:016x}-gone"
+    surplus = [store / "reserve" / f"{number:016x}" for number in (1, 2)]
+    for path in bait, *surplus:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    for path in surplus:
+        os.truncate(path, 1 << 30)
+    before = contents(nested)
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    node.call("CONFIG", "SET", "checkpoint-interval", "100ms")
+    wait_until(lambda: not bait.exists(), "the old complaint to go")
+    wait_until(lambda: not all(path.exists() for path in surplus), "the reserve to shrink")
+    node.stop()
+    assert contents(nested) == before
+
+
+def copy_while_paused(node, store, copy):
+    node.pause()
+    shutil.copytree(store, copy)
+    node.resume()
+
+
+def test_node_on_a_copy_does_not_join_the_original(start_cluster, store, tmp_path):
+    cluster = start_cluster(nodes=1, store=store)
+    original = cluster.nodes[0]
+    # So long that the copy's node meets this leader before it could take the lead itself.
+    original.call("CONFIG", "SET", "lease", "30s")
+    original.call("SET", "k", "real")
+    copy_while_paused(original, store, tmp_path / "copy")
+    staging = cluster.add_node(wait=False, store=tmp_path / "copy")
+    expect_exit(staging, "uses another store")
+    assert len(original.call("NODES")) == 1
+    assert cluster.add_node().call("GET", "k") == b"real"
+
+
+def test_node_that_is_moved_to_an_old_copy_says_so(start_cluster, store, tmp_path):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    copy_while_paused(node, store, tmp_path / "copy")
+    node.call("SET", "k", "after the copy")
+    wait_until_noted(node, store)
+    node.kill()
+    node.options["store"] = tmp_path / "copy"
+    node.start(wait=False)
+    expect_exit(node, "CORRUPT this node saw log/")
+
+
+def wait_until_noted(node, store):
+    """Until the node's note covers all that is in the log now."""
+    newest = max(path.name for path in store.glob("log/*/*"))
+    note = node.cache_dir / "confirmed"
+    wait_until(
+        lambda: note.exists() and note.read_bytes()[-16:].decode() >= newest, "the note", timeout=20
+    )
+
+
+def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, store):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    node.call("CONFIG", "SET", "checkpoint-interval", "1h")
+    node.call("SET", "k", "old")
+    published = node.call("CHECKPOINT")
+    wait_until(lambda: len(list(store.glob("roots/*"))) > published, "its root")
+    kept = set(store.glob("log/*/*"))
+    node.call("SET", "k", "new")
+    wait_until_noted(node, store)
+    node.kill()
+    for record in set(store.glob("log/*/*")) - kept:
+        record.unlink()
+
+    node.start(wait=False)
+    expect_exit(node, f"delete {node.cache_dir}/confirmed")
+    (node.cache_dir / "confirmed").unlink()
+    node.start()
+    assert node.call("GET", "k") == b"old"
+
+
+def test_old_foreign_or_damaged_note_is_harmless(start_cluster, store):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    stranger = start_cluster(nodes=1).nodes[0]
+    wait_until_noted(node, store)
+    note = node.cache_dir / "confirmed"
+    old = note.read_bytes()
+    for _ in range(100):
+        stranger.call("INCR", "k")
+    node.call("SET", "k", "v")
+    foreign = stranger.cache_dir / "confirmed"
+    wait_until(lambda: foreign.exists() and int(foreign.read_bytes()[-16:] or b"0", 16) > 100)
+    for content in old, foreign.read_bytes(), old[:-1] + b"!", b"":
+        node.stop()
+        note.write_bytes(content)
+        node.start()
+        assert node.call("GET", "k") == b"v"
+
+
+def test_missing_manifest_is_named(start_cluster, store):
+    cluster = start_cluster(nodes=0, store=store)
+    (manifest,) = store.glob("manifests/*")
+    manifest.unlink()
+    expect_exit(
+        cluster.add_node(wait=False), f"CORRUPT the store has lost manifests/{manifest.name}"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="roots are named by number alone")
+def test_no_name_that_a_sweep_deletes_is_in_another_store(start_cluster, tmp_path):
+    """A sweep that is paused after it has checked the store's id deletes by name alone."""
+    names = []
+    for store in tmp_path / "one", tmp_path / "other":
+        varve("init", "--store", store)
+        kept = contents(store)
+        node = start_cluster(nodes=1, store=store).nodes[0]
+        node.call("SET", "k", "v" * 5000)
+        node.call("CHECKPOINT")
+        wait_until(lambda: len(list(store.glob("roots/*"))) > 1)  # noqa: B023
+        node.stop()
+        kept |= set(store.glob(f"log/{0:016x}-*/*"))
+        names.append({path.relative_to(store) for path in contents(store) - kept})
+    assert not names[0] & names[1]

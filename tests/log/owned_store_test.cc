@@ -1,0 +1,65 @@
+#include "log/owned_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/envelope.h"
+#include "log/identity.h"
+#include "log/roots.h"
+#include "sim/world/sandbox.h"
+
+namespace varve::sim {
+namespace {
+
+class OwnedStoreTest : public testing::Test {
+ protected:
+  OwnedStoreTest() { GiveTo({1}); }
+  void TearDown() override { box_.Stop(); }
+
+  void GiveTo(ClusterId id) {
+    box_.objects().Write(std::string(kIdentityName), Seal({}, kIdentityName, Identity{id}));
+  }
+  Status Create(std::string name) { return box_.Run(store_.Create(name, {}, Lane::kLog)); }
+
+  Sandbox box_;
+  OwnedStore store_{box_.store(), kIdentityName, {1}};
+};
+
+TEST_F(OwnedStoreTest, RefusesForGoodOnceTheIdHasChanged) {
+  ASSERT_TRUE(Create("log/a").ok());
+  GiveTo({2});
+  EXPECT_TRUE(Create("log/b").Is(ErrorCode::kCorrupt));
+  GiveTo({1});
+  EXPECT_TRUE(Create("log/c").Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(box_.Run(store_.Delete({"log/a"})).Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(box_.objects().Read("log/a"));
+  EXPECT_FALSE(box_.objects().Read("log/c"));
+}
+
+TEST_F(OwnedStoreTest, DeletesNothingInAnotherStore) {
+  ASSERT_TRUE(Create("tables/a").ok());
+  GiveTo({2});
+  EXPECT_TRUE(box_.Run(store_.Delete({"tables/a"})).Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(box_.objects().Read("tables/a"));
+}
+
+TEST_F(OwnedStoreTest, TakesBackARootThatLandedInAnotherStore) {
+  SimStore::Trap late(box_.objects(), {.op = StoreOp::kCreate}, Fate::kHold);
+  Future<Status> created = store_.Create(RootName(9), {}, Lane::kLog);
+  box_.RunFor(100ms);
+  ASSERT_FALSE(late.caught().empty());
+  GiveTo({2});
+  late.Release();
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
+  EXPECT_FALSE(box_.objects().Read(RootName(9)));
+}
+
+TEST_F(OwnedStoreTest, OutlastsAnIdThatCannotBeRead) {
+  for (const Fate fate : {Fate::kFail, Fate::kGarble}) {
+    const SimStore::Trap trap(box_.objects(), {.op = StoreOp::kGet}, fate);
+    EXPECT_TRUE(Create("log/a").Is(ErrorCode::kUnavailable));
+  }
+  EXPECT_TRUE(Create("log/a").ok());
+}
+
+}  // namespace
+}  // namespace varve::sim
