@@ -81,7 +81,7 @@ Duration LeastRetention(const History& history, const std::vector<const Operatio
   Duration least = settled == Timestamp{} ? history.first_settings.retention : Duration::max();
   for (const Operation* change : changes) {
     if (change->sent > to || change->ts().value_or(settled) < settled) continue;
-    least = std::min(least, CommandOf<SetSetting>(*change)->value);
+    least = std::min(least, CommandOf<Configure>(*change)->changes.front().value);
   }
   return least;
 }
@@ -99,8 +99,9 @@ void CheckHorizon(History& history, const Truth& truth) {
       history.Expect(renew != nullptr && operation.answered > pins.at(renew->id).until, operation,
                      "a live pin can be renewed");
     }
-    const auto* setting = CommandOf<SetSetting>(operation);
-    if (setting != nullptr && setting->name == "retention" && !operation.refused()) {
+    const auto* setting = CommandOf<Configure>(operation);
+    if (setting != nullptr && setting->changes.front().name == "retention" &&
+        !operation.refused()) {
       changes.push_back(&operation);
     }
     if (!operation.Is(ErrorCode::kTooOld) && !operation.Unplaced(ErrorCode::kTooOld)) continue;

@@ -47,7 +47,7 @@ std::string Text(const AdminCall& call) {
   if (const auto* pin = std::get_if<RemovePin>(&call.command)) {
     return fmt::format("UNPIN {}", pin->id);
   }
-  const auto& setting = std::get<SetSetting>(call.command);
+  const auto& setting = std::get<Configure>(call.command).changes.front();
   return fmt::format("CONFIG SET {} {}us", setting.name, setting.value.count());
 }
 

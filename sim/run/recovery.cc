@@ -58,15 +58,15 @@ Task<Status> WriteEverywhere(Stage& stage, Client& client) {
   const Status written = co_await InsistEverywhere(stage, client, commit);
   if (written.ok() || !CutsOutrunPickups(stage)) co_return written;
   // Such cuts are an overload, so the nodes need only recover once it ends.
-  const AdminCall cut_seldom{SetSetting{"checkpoint-interval", kLongestWarming}};
+  const AdminCall cut_seldom{Configure{{{"checkpoint-interval", kLongestWarming}}}};
   CO_RETURN_IF_ERROR(co_await Insist(client, stage.Leader(), Call(cut_seldom)));
   co_return co_await InsistEverywhere(stage, client, commit);
 }
 
 Task<Status> LetHistoryGo(Stage& stage, Client& client) {
   Machine& machine = stage.AnyMachine();
-  for (const SetSetting& setting :
-       {SetSetting{"retention", 1s}, SetSetting{"checkpoint-interval", 500ms}}) {
+  for (const Configure& setting :
+       {Configure{{{"retention", 1s}}}, Configure{{{"checkpoint-interval", 500ms}}}}) {
     CO_RETURN_IF_ERROR(co_await Insist(client, machine, Call(AdminCall{setting})));
   }
   CO_ASSIGN_OR_RETURN(const Operation* pins, co_await Insist(client, machine, Call(PinsCall{})));
@@ -203,7 +203,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
   CO_RETURN_IF_ERROR(co_await AwaitSmallReserve(stage));
-  const AdminCall outlast_digests{SetSetting{"retention", 1h}};
+  const AdminCall outlast_digests{Configure{{{"retention", 1h}}}};
   CO_RETURN_IF_ERROR(co_await Insist(client, stage.AnyMachine(), Call(outlast_digests)));
   // A new process has no cache, so it shows that collection spared all that is needed.
   Machine& restarted = stage.AnyMachine();

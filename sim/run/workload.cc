@@ -153,7 +153,7 @@ Task<> Workload::UsePin(Client& client) {
 
 Task<> Workload::Administer(Client& client) {
   const SettingSpec& spec = random_.Pick(kSettingSpecs);
-  const SetSetting setting{std::string(spec.name), DrawSetting(random_, stage_.plan, spec)};
+  const Configure setting{{{std::string(spec.name), DrawSetting(random_, stage_.plan, spec)}}};
   const std::string successor = random_.Chance(0.5) ? stage_.AnyMachine().name() : "";
   co_await Try(client, random_.OneOf<Call>({AdminCall{setting}, CheckpointCall{}, CheckpointCall{},
                                             StepDownCall{successor}}));

@@ -55,6 +55,10 @@ void Diagnose(ClusterReport& report) {
   if (full) report.problems.emplace_back("the store is full");
   if (leaders == 0) report.problems.emplace_back("there is no leader");
   if (leaders > 1) report.problems.emplace_back("the leader is changing");
+  // Asking for the pins is a LATEST read, which shows a stall before any node counts as lagging.
+  if (!report.pins && report.problems.empty()) {
+    report.problems.emplace_back("a LATEST read was not answered in time");
+  }
 }
 
 Json ToJson(const NodeReport& node) {

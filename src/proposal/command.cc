@@ -6,7 +6,6 @@
 
 #include "base/limits.h"
 #include "base/repeats.h"
-#include "layers/cluster_state.h"
 
 namespace varve {
 namespace {
@@ -52,11 +51,17 @@ Status Validate(const Command& command) {
   if (const auto* commit = std::get_if<Commit>(&command)) return Check(*commit);
   if (const auto* pin = std::get_if<AddPin>(&command)) return CheckLifetime(pin->lifetime);
   if (const auto* pin = std::get_if<RenewPin>(&command)) return CheckLifetime(pin->lifetime);
-  if (const auto* setting = std::get_if<SetSetting>(&command)) {
-    Settings scratch;
-    return ChangeSetting(scratch, setting->name, setting->value);
+  if (const auto* configure = std::get_if<Configure>(&command)) {
+    RETURN_IF_ERROR(Changed(Settings{}, *configure));
   }
   return kOk;
+}
+
+Result<Settings> Changed(Settings settings, const Configure& configure) {
+  for (const SetSetting& change : configure.changes) {
+    RETURN_IF_ERROR(ChangeSetting(settings, change.name, change.value));
+  }
+  return settings;
 }
 
 bool WritesValues(const Commit& commit) {

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "layers/cluster_state.h"
 
 namespace varve {
 
@@ -23,6 +24,9 @@ enum class OpKind : uint8_t {
                // otherwise.
   kLast = kIncrement,
 };
+
+// As an op's `if_version`, it asks only that the key be present.
+inline constexpr Timestamp kAnyVersion{-1};
 
 struct Op {
   OpKind kind = OpKind::kPut;
@@ -63,16 +67,23 @@ struct SetSetting {
   Duration value{};
 };
 
+// All its changes apply, or none does.
+struct Configure {
+  std::vector<SetSetting> changes;
+};
+
 struct CutNow {};
 
 struct HandOver {
   std::string successor;  // Empty for any node that may lead.
 };
 
-using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, SetSetting, CutNow, HandOver>;
+using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver>;
 
 // Fails with kInvalid if the command breaks a limit, or writes a key twice.
 Status Validate(const Command& command);
+
+Result<Settings> Changed(Settings settings, const Configure& configure);
 
 // Whether the commit may write a value. A full store refuses such a commit with the error below.
 bool WritesValues(const Commit& commit);

@@ -33,7 +33,8 @@ Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
   if ((op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete) && !key.present) {
     return Conflict(op, key, "is absent");
   }
-  if (op.if_version && *op.if_version != key.version()) {
+  if (op.if_version == kAnyVersion ? !key.present
+                                   : op.if_version && *op.if_version != key.version()) {
     return Conflict(op, key, fmt::format("is not at version {}", *op.if_version));
   }
   return kOk;

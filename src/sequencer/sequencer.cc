@@ -160,8 +160,8 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
     RETURN_IF_ERROR(Apply(*renew, now, state_));
   } else if (const auto* remove = std::get_if<RemovePin>(&command)) {
     RETURN_IF_ERROR(Apply(*remove, now, state_));
-  } else if (const auto* setting = std::get_if<SetSetting>(&command)) {
-    RETURN_IF_ERROR(ChangeSetting(state_.settings, setting->name, setting->value));
+  } else if (const auto* configure = std::get_if<Configure>(&command)) {
+    ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, *configure));
   }
   return receipt;
 }

@@ -20,10 +20,10 @@ constexpr size_t kWorkPerRequest = 8 * kKiB;
 constexpr size_t kBacklogBytes = 2 * kKiB;
 
 // No request starts while this much is unsent. Many clients send a whole pipeline before they read,
-// so input is then read ahead.
+// so input is then read ahead, into this part of the connections' memory.
 constexpr size_t kMaxUnsentBytes = 256 * kKiB;
 constexpr size_t kMaxUnsentBeforeLogin = 4 * kKiB;
-constexpr size_t kMaxReadAheadBytes = 64 * kMiB;
+constexpr size_t kReadAheadDivisor = 4;
 
 constexpr int kLoginSeconds = 10;
 constexpr int kStallSeconds = 10;
@@ -100,7 +100,12 @@ std::string_view Connection::Inspect() {
   const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();
   seconds_still_ = still ? seconds_still_ + 1 : 0;
   if (seconds_still_ <= kStallSeconds) return {};
-  if (input_.size() >= kMaxReadAheadBytes) return "it sends requests and does not read the replies";
+  // Closing it would make many clients send the whole pipeline again, with the part that has run.
+  if (awaiting_reader_ && !input_.empty() && !deadlocked_ && stream_.UnreadBytes() > 0) {
+    deadlocked_ = true;
+    Pump();
+    return {};
+  }
   if (crowds_others()) return "it holds memory that others need, and has stalled";
   return {};
 }
@@ -135,6 +140,7 @@ void Connection::Pump(std::string_view fresh) {
   if (pumping_ || finished_) return;
   pumping_ = true;
   interpreter_.AddReplies();
+  deadlocked_ &= replies_backed_up();
   if (!yielding_) RunRequests(fresh);
   if (!fresh.empty()) input_.Append(fresh);
   awaiting_reader_ = replies_backed_up();
@@ -142,7 +148,7 @@ void Connection::Pump(std::string_view fresh) {
   Client& client = interpreter_.client();
   const bool broken = parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp;
   const bool over = client.quitting || broken || past_last_request();
-  finished_ = over && interpreter_.done();
+  finished_ = over && interpreter_.done() && !interpreter_.owes_refusals();
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
   if (client.reply.size() > 0) {
@@ -161,12 +167,19 @@ void Connection::RunRequests(std::string_view& fresh) {
   const bool must_queue = !std::exchange(has_turn_, false) && worker_.backlog().crowded() &&
                           input_.size() + fresh.size() >= kBacklogBytes;
   const size_t allowance = must_queue ? kWorkPerRequest : kWorkPerTurn;
-  for (size_t work = 0; interpreter_.ready() && !replies_backed_up();) {
+  while (!replies_backed_up() && interpreter_.AnswerTurnedAway()) {
+  }
+  for (size_t work = 0; MayTakeInput();) {
     const bool has_input = parsed_ != Outcome::kIncomplete || !input_.empty() || !fresh.empty();
     if (has_input && work < allowance && TakeInput(fresh, work)) continue;
     if (has_input && work >= allowance) tasks_.Spawn(PumpNextTurn());
     return;
   }
+}
+
+bool Connection::MayTakeInput() const {
+  if (deadlocked_) return interpreter_.idle() && !interpreter_.client().quitting;
+  return interpreter_.ready() && !replies_backed_up() && !interpreter_.owes_refusals();
 }
 
 bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
@@ -176,7 +189,11 @@ bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
     return true;
   }
   if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return false;
-  if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) return false;
+  if (deadlocked_) {
+    interpreter_.TurnAway(parser_.request());
+  } else if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) {
+    return false;
+  }
   parsed_ = Outcome::kIncomplete;
   work += kWorkPerRequest;
   return true;
@@ -222,7 +239,7 @@ bool Connection::crowds_others() const {
 // Decides whether to read on, and accounts for what is held.
 void Connection::Settle() {
   const MemoryBudget& memory = worker_.service().memory;
-  const bool reads_ahead = awaiting_reader_ && input_.size() < kMaxReadAheadBytes &&
+  const bool reads_ahead = awaiting_reader_ && input_.size() < memory.limit() / kReadAheadDivisor &&
                            !interpreter_.client().needs_login() && !memory.tight();
   input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
   const size_t reads = memory.tight() ? 1 : ReadPipeline::kMostOpen;

@@ -49,6 +49,7 @@ class Connection final : private Stream::Handler {
   void RunRequests(std::string_view& fresh);
   // Parses some input, or hands over a parsed request, and adds to `work`. False if it cannot.
   bool TakeInput(std::string_view& fresh, size_t& work);
+  bool MayTakeInput() const;
   size_t ParseSome(std::string_view& fresh);
   void Settle();
   void Account();
@@ -82,6 +83,7 @@ class Connection final : private Stream::Handler {
   bool yielding_ = false;
   bool has_turn_ = false;
   bool awaiting_reader_ = false;
+  bool deadlocked_ = false;  // The client reads nothing until it has sent more than can be held.
   bool draining_ = false;
   bool input_ended_ = false;
   bool finished_ = false;

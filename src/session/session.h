@@ -78,6 +78,7 @@ class Session {
     reads_.Overtake();
     return writes_.Submit(std::move(command), awaited_until);
   }
+  bool has_write_in_doubt() const { return writes_.in_doubt(); }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();
   // Succeeds once another node leads: `successor`, unless that is empty.

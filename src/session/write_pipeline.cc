@@ -63,7 +63,8 @@ Task<> WritePipeline::Drain() {
 
 Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until) {
   const Instant now = Now();
-  ++taken_;
+  const uint64_t number = ++taken_;
+  const bool is_commit = std::holds_alternative<Commit>(command);
   const absl::Cleanup leave = [this, place = unanswered_.Add(now, awaited_until)] {
     unanswered_.Remove(place);
     if (idle()) drained_.Notify();
@@ -128,7 +129,14 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   }
   turn.submission = std::move(submission);
   Release();
-  co_return co_await answer;
+  Result<Receipt> verdict = co_await answer;
+  if (is_commit) NoteVerdict(number, verdict);
+  co_return verdict;
+}
+
+void WritePipeline::NoteVerdict(uint64_t place, const Result<Receipt>& verdict) {
+  if (verdict.ok()) last_committed_ = std::max(last_committed_, place);
+  if (verdict.Is(ErrorCode::kUnknown)) last_unknown_ = std::max(last_unknown_, place);
 }
 
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {

@@ -31,6 +31,8 @@ class WritePipeline {
   // How many commands have been taken on, and how many of those have their answers.
   uint64_t taken() const { return taken_; }
   uint64_t answered() const { return taken_ - unanswered_.size(); }
+  // Whether an earlier commit may still apply. The verdict of a later one settles that (W5).
+  bool in_doubt() const { return !idle() || last_unknown_ > last_committed_; }
   // Waits until every command has its answer.
   Task<> Drain();
 
@@ -50,6 +52,7 @@ class WritePipeline {
   Task<Result<Receipt>> Write(Command command, Instant awaited_until);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
+  void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);
   // Hands on the prepared commands that have no unprepared one before them.
   void Release();
 
@@ -57,6 +60,9 @@ class WritePipeline {
   ReadBudget& budget_;
   uint64_t session_;
   uint64_t taken_ = 0;
+  // Places in that count, of commits.
+  uint64_t last_unknown_ = 0;
+  uint64_t last_committed_ = 0;
   std::list<Turn> turns_;
   std::optional<Instant> arrived_;
   Instant last_deadline_ = kLongAgo;

@@ -9,10 +9,12 @@ import itertools
 import os
 import shutil
 import uuid
+from urllib.parse import urlsplit
 
 import pytest
 from harness import Cluster, varve
 from minio_server import BUCKET, running_minio
+from rig.delay import delayed
 from rig.ports import Ports
 from rig.processes import flags
 from wire import Wire
@@ -85,6 +87,24 @@ def shared_cluster(tmp_path_factory, new_store):
     """Three nodes for a whole file of tests, which leave its nodes and settings alone."""
     with cluster_starter(tmp_path_factory, new_store) as start:
         yield start()
+
+
+@pytest.fixture
+def start_behind_link(minio, start_cluster, monkeypatch, free_port):
+    """Call it for a node whose way to its store has that delay and pace."""
+    real = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+    with contextlib.ExitStack() as stack:
+
+        def start(delay=lambda: 0, pace=None, lease="1s", **options):
+            store = f"{minio}/{uuid.uuid4().hex}"
+            varve("init", "--store", store, "--lease", lease)
+            link = delayed(("127.0.0.1", free_port), (real.hostname, real.port), delay, pace)
+            monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{stack.enter_context(link)}")
+            cluster = start_cluster(1, store=store, **options)
+            stack.callback(cluster.nodes[0].interrupt)
+            return cluster.nodes[0]
+
+        yield start
 
 
 @pytest.fixture

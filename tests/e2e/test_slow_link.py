@@ -27,8 +27,9 @@ def slowed(start_cluster):
 
 def test_a_retry_that_runs_out_of_time_does_not_blame_the_store(slowed, connect):
     leader, follower = slowed
+    leader.call("SET", "k", "theirs")
     with ThreadPoolExecutor(1) as pool:
-        swap = pool.submit(connect(follower), "SET", "k", "mine", "GET")
+        swap = pool.submit(connect(follower), "SET", "k", "mine", "IFEQ", "theirs")
         while not swap.done():
             leader.call("SET", "k", "theirs")
             time.sleep(0.05)

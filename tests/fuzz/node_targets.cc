@@ -123,7 +123,7 @@ Inputs ToLeaderSeeds() {
   const Evidence evidence{kStart, {{}, {}, {}}};
   Inputs seeds = {RelayAndLullSeed(), Join({Text(ToLeader(WantRecord{}))})};
   for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
-                                                     SetSetting{"lease", 1s}, RemovePin{1}}) {
+                                                     Configure{{{"lease", 1s}}}, RemovePin{1}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
                                         {{7, 2}, 1, kStart, commit},
                                         {{7, 3}, 1, kStart, CutNow{}}}};

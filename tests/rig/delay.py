@@ -11,7 +11,9 @@ from collections.abc import Callable, Iterator
 Address = tuple[str, int]
 
 
-def _carry(source: socket.socket, target: socket.socket, delay: Callable[[], float]) -> None:
+def _carry(
+    source: socket.socket, target: socket.socket, delay: Callable[[], float], pace: float | None
+) -> None:
     """Passes bytes on until either end closes, each `delay()` seconds after it came."""
     chunks: queue.SimpleQueue[tuple[float, bytes] | None] = queue.SimpleQueue()
 
@@ -19,6 +21,7 @@ def _carry(source: socket.socket, target: socket.socket, delay: Callable[[], flo
         with contextlib.suppress(OSError):
             while chunk := chunks.get():
                 time.sleep(max(0, chunk[0] - time.monotonic()))
+                time.sleep(len(chunk[1]) / pace if pace else 0)
                 target.sendall(chunk[1])
             target.shutdown(socket.SHUT_RDWR)
 
@@ -31,15 +34,20 @@ def _carry(source: socket.socket, target: socket.socket, delay: Callable[[], flo
 
 
 @contextlib.contextmanager
-def delayed(near: Address, far: Address, delay: Callable[[], float]) -> Iterator[str]:
-    """Listens at `near`, and gives that address. What is sent to `far` takes `delay()` seconds."""
+def delayed(
+    near: Address, far: Address, delay: Callable[[], float], pace: float | None = None
+) -> Iterator[str]:
+    """Listens at `near`, and gives that address. What is sent to `far` takes `delay()` seconds.
+
+    Each connection carries at most `pace` bytes a second each way.
+    """
 
     class Forward(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             with socket.create_connection(far) as onward:
-                back = (onward, self.request, lambda: 0)
+                back = (onward, self.request, lambda: 0, pace)
                 threading.Thread(target=_carry, args=back, daemon=True).start()
-                _carry(self.request, onward, delay)
+                _carry(self.request, onward, delay, pace)
 
     class Proxy(socketserver.ThreadingTCPServer):
         daemon_threads = allow_reuse_address = True

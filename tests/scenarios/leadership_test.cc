@@ -174,7 +174,7 @@ TEST(Lease, ThatIsShortenedByARecordWhoseReplyIsLostServesNothingStale) {
   TestNode& old = cluster.leader();
   cluster.Put("k", "old");
   const SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kHoldReply);
-  auto shortened = old.SubmitAsync(SetSetting{"lease", 100ms});
+  auto shortened = old.SubmitAsync(Configure{{{"lease", 100ms}}});
   cluster.RunFor(10ms);
   old.Isolate();
   ASSERT_EQ(old.Get("k"), "old");

@@ -187,7 +187,7 @@ int64_t TestCluster::Pin(Timestamp ts, Duration lifetime) {
 }
 
 void TestCluster::Set(std::string setting, Duration value) {
-  Must(leader().Submit(SetSetting{std::move(setting), value}));
+  Must(leader().Submit(Configure{{{std::move(setting), value}}}));
 }
 
 CheckpointId TestCluster::Checkpoint() {

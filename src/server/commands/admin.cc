@@ -109,11 +109,13 @@ bool WantsSection(const Request& request, std::string_view section) {
 Status RunInfo(Call call) {
   std::string text;
   std::string_view section;
+  bool wanted = false;
   for (const InfoField& field : call.client.service.Info()) {
-    if (!WantsSection(call.request, field.section)) continue;
     if (std::exchange(section, field.section) != field.section) {
-      text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", section);
+      wanted = WantsSection(call.request, section);
+      if (wanted) text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", section);
     }
+    if (!wanted) continue;
     std::visit([&](const auto& value) { text += fmt::format("{}:{}\r\n", field.name, value); },
                field.value);
   }
@@ -146,7 +148,6 @@ Task<Status> RunConfigGet(Call call) {
   co_return kOk;
 }
 
-// All are checked before any is sent.
 Result<std::vector<SetSetting>> ParseChanges(const Request& request) {
   constexpr size_t kLongestWord = 64;
   if (request.size() < 4 || request.size() % 2 != 0 ||
@@ -159,20 +160,13 @@ Result<std::vector<SetSetting>> ParseChanges(const Request& request) {
     if (std::ranges::count(kSettingSpecs, change.name, &SettingSpec::name) > 0) {
       ASSIGN_OR_RETURN(change.value, ParseDuration(request[i + 1]));
     }
-    Settings trial;
-    RETURN_IF_ERROR(ChangeSetting(trial, change.name, change.value));
   }
   return changes;
 }
 
 Task<Status> RunConfigSet(Call call) {
-  CO_ASSIGN_OR_RETURN(const std::vector<SetSetting> changes, ParseChanges(call.request));
-  std::vector<Future<Result<Receipt>>> verdicts;
-  verdicts.reserve(changes.size());
-  for (const SetSetting& change : changes) verdicts.push_back(call.client.session.Submit(change));
-  for (const auto& verdict : verdicts) CO_RETURN_IF_ERROR(co_await verdict);
-  call.reply.Ok();
-  co_return kOk;
+  CO_ASSIGN_OR_RETURN(std::vector<SetSetting> changes, ParseChanges(call.request));
+  co_return co_await SubmitForOk(call, Configure{std::move(changes)});
 }
 
 Task<Status> RunConfig(Call call) {

@@ -34,6 +34,12 @@ struct Watches {
   bool failed = false;  // A WATCH was refused, so EXEC acts as if its keys had changed.
 };
 
+inline Error GivenUp() {
+  return {ErrorCode::kLagging,
+          "the connection was closed while the command waited; nothing was applied, so send it "
+          "again"};
+}
+
 // The state of one connection that its commands can see.
 struct Client {
   Client(Service& node_service, Gateway& gateway, Callback progress_handler)

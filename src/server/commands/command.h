@@ -82,6 +82,9 @@ struct CommandSpec {
   KeyPlaces keys;
   // For a command whose options change its nature: the spec to use instead, or null.
   const CommandSpec* (*refine)(const Request& request) = nullptr;
+  // Refuses the forms that Redis would run and Varve cannot. A transaction asks before it queues
+  // one, since an error at EXEC would leave its other commands to apply.
+  Status (*check_supported)(const Request& request) = nullptr;
 };
 
 std::span<const CommandSpec> ReadCommands();

@@ -129,9 +129,14 @@ Status RunPing(Call call) {
   return kOk;
 }
 
+Status CheckDatabase(const Request& request) {
+  if (ParseInteger(request[1]).value_or(0) == 0) return kOk;
+  return Invalid("DB index is out of range");
+}
+
 Status RunSelect(Call call) {
-  ASSIGN_OR_RETURN(const int64_t database, ParseNumber(call.request[1]));
-  if (database != 0) return Invalid("DB index is out of range");
+  RETURN_IF_ERROR(ParseNumber(call.request[1]));
+  RETURN_IF_ERROR(CheckDatabase(call.request));
   call.reply.Ok();
   return kOk;
 }
@@ -179,23 +184,31 @@ Status RunClient(Call call) {
 
 void DescribeCommand(const CommandSpec* spec, Reply& reply) {
   if (spec == nullptr) return reply.Nil();
-  reply.Array(6);
+  reply.Array(7);
   reply.Bulk(spec->name);
   reply.Integer(spec->arity);
   reply.Array(1);
   reply.Simple(spec->changes() ? "write" : "readonly");
   for (const int place : {spec->keys.first, spec->keys.last, spec->keys.step}) reply.Integer(place);
+  reply.Array(0);  // Its categories for access control.
+}
+
+Status CheckSubcommand(const Request& request) {
+  if (request.size() == 1 || IsWord(request[1], "info") ||
+      (request.size() == 2 && IsWord(request[1], "count"))) {
+    return kOk;
+  }
+  return Invalid("unknown subcommand {}: COMMAND has COUNT and INFO", Quoted(request[1]));
 }
 
 Status RunCommand(Call call) {
+  RETURN_IF_ERROR(CheckSubcommand(call.request));
   Arguments arguments(call.request, 1);
-  if (arguments.left() == 1 && arguments.Take("count")) {
+  if (arguments.Take("count")) {
     call.reply.Integer(std::ssize(AllCommands()));
     return kOk;
   }
-  if (!arguments.done() && !arguments.Take("info")) {
-    return Invalid("unknown subcommand {}: COMMAND has COUNT and INFO", Quoted(call.request[1]));
-  }
+  std::ignore = arguments.Take("info");
   std::vector<const CommandSpec*> specs;
   if (arguments.done()) specs = AllCommands();
   while (!arguments.done()) specs.push_back(FindCommand(*arguments.Text()));
@@ -211,11 +224,11 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"reset", 1, RunReset, kBeforeLogin | kSkipsQueue},
     {"ping", -1, RunPing, kQueues},
     {"echo", 2, RunEcho, kQueues},
-    {"select", 2, RunSelect, kQueues},
+    {"select", 2, RunSelect, kQueues, {}, nullptr, CheckDatabase},
     {"readonly", 1, SetFlag<&Client::read_only, true>},
     {"readwrite", 1, SetFlag<&Client::read_only, false>},
     {"client", -2, RunClient},
-    {"command", -1, RunCommand, kQueues},
+    {"command", -1, RunCommand, kQueues, {}, nullptr, CheckSubcommand},
 });
 
 }  // namespace

@@ -24,13 +24,6 @@ Error StaleWrite() {
                    kLongPause / 1s, kBacklogTime / 1s);
 }
 
-Error AbandonedWrite() {
-  stale_writes.Add();
-  return {ErrorCode::kLagging,
-          "the connection was closed while the write waited for its turn; nothing was applied, so "
-          "send it again"};
-}
-
 }  // namespace
 
 Interpreter::~Interpreter() {
@@ -98,7 +91,8 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request,
   } else if (spec->changes() && is_stale()) {
     return StaleWrite();
   } else if (spec->changes() && client_.gave_up) {
-    return AbandonedWrite();
+    stale_writes.Add();
+    return GivenUp();
   }
   return spec;
 }
@@ -110,6 +104,7 @@ Status Interpreter::CheckQueueable(const CommandSpec& spec, const Request& reque
         "a transaction, or use COMMIT",
         spec.name);
   }
+  if (spec.check_supported != nullptr) RETURN_IF_ERROR(spec.check_supported(request));
   const Multi& multi = client_.multi.value();
   if (multi.steps.size() >= kMaxQueuedCommands || multi.bytes + request.bytes() > kMaxQueuedBytes) {
     return Invalid("a transaction may queue at most {} commands and {} bytes", kMaxQueuedCommands,
@@ -143,6 +138,21 @@ void Interpreter::FailSafe(const Request& request) {
   }
 }
 
+void Interpreter::TurnAway(Request& request) {
+  FailSafe(request);
+  request.Clear();
+  ++turned_away_;
+}
+
+bool Interpreter::AnswerTurnedAway() {
+  if (turned_away_ == 0 || !done()) return false;
+  --turned_away_;
+  client_.reply.Fail(Error{ErrorCode::kOverloaded,
+                           "too much was sent before the replies were read; nothing was applied, "
+                           "so send it again in a shorter pipeline"});
+  return true;
+}
+
 void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
   Multi& multi = client_.multi.value();
   if (!multi.failed) {
@@ -160,9 +170,7 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   };
   // Only a read may be run again from its start. Transact has its own way to wait for room.
   const Status status = co_await (spec.changes() ? run() : reservation().Run(run));
-  // As in Redis, a WATCH inside MULTI is only a mistake, and leaves the transaction alone.
-  if (!status.ok())
-    client_.multi ? client_.reply.Fail(status.error()) : Refuse(request, status.error());
+  if (!status.ok()) Refuse(request, status.error());
   request.Clear();
   running_ = false;
   client_.on_progress();
@@ -191,7 +199,8 @@ void Interpreter::AddReplies() {
 
 void Interpreter::BeginWrite(Planner plan, Request& request) {
   Result<Write> write = plan(request);
-  const size_t bytes = request.bytes() + kWriteOverheadBytes;
+  const size_t bytes = request.bytes() + kWriteOverheadBytes +
+                       (write.ok() ? write->commit.ops.size() * sizeof(Op) : 0);
   writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
                                 : Future<Result<Receipt>>::Ready(write.error()),
                      write.ok() ? write->answer : Answer::kTimestamp, bytes,

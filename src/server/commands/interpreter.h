@@ -38,6 +38,13 @@ class Interpreter {
   // Adds the replies that are known and have none missing before them.
   void AddReplies();
 
+  // Refuses a request, and keeps no memory for its reply. Needs idle(). Until AnswerTurnedAway has
+  // added all such replies, TryRun must not be called.
+  void TurnAway(Request& request);
+  bool owes_refusals() const { return turned_away_ > 0; }
+  // Adds one, unless an earlier reply is missing.
+  bool AnswerTurnedAway();
+
  private:
   struct WriteInFlight {
     Future<Result<Receipt>> verdict;
@@ -76,6 +83,7 @@ class Interpreter {
   bool running_ = false;  // A request runs alone, or a long reply is being encoded.
   bool awaiting_write_ = false;
   std::list<WriteInFlight> writes_;
+  uint64_t turned_away_ = 0;
   uint64_t reads_answered_ = 0;
   size_t bytes_in_flight_ = 0;
   TaskScope tasks_;

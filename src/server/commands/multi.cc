@@ -66,6 +66,8 @@ Task<Status> Execute(Call call, const Multi& multi, Watches watches) {
 Task<Status> RunExec(Call call) {
   Client& client = call.client;
   if (!client.multi) co_return Invalid("EXEC without MULTI");
+  // The watches are still held, and their keys are copied into the commit.
+  client.multi->bytes += 2 * client.watches.bytes;
   Status status = co_await Execute(call, *client.multi, std::exchange(client.watches, {}));
   client.multi.reset();
   co_return status;

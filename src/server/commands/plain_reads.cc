@@ -79,19 +79,30 @@ Result<ScanOptions> ParseScan(const Request& request) {
   return options;
 }
 
-// Gives way to other connections if the pattern is a costly one.
-Task<std::vector<std::string_view>> MatchingKeys(const Page& page, std::string_view pattern) {
-  constexpr size_t kStepsPerTurn = 1'000'000;
+struct Matches {
   std::vector<std::string_view> keys;
+  std::optional<std::string> next;  // The last key looked at, unless the scan is over.
+};
+
+// If the pattern is a costly one, gives way to other connections, and ends the page early.
+Task<Matches> MatchingKeys(const Page& page, std::string_view pattern) {
+  constexpr size_t kStepsPerTurn = 1'000'000;
+  constexpr size_t kStepsPerPage = 100'000'000;
+  Matches matches{.next = page.next};
   size_t steps = 0;
+  size_t turn_end = kStepsPerTurn;
   for (const PageRow& row : page.rows) {
-    if (MatchesGlob(pattern, row.key)) keys.push_back(row.key);
+    if (MatchesGlob(pattern, row.key)) matches.keys.push_back(row.key);
     steps += pattern.size() * row.key.size();
-    if (steps < kStepsPerTurn) continue;
-    steps = 0;
+    if (steps >= kStepsPerPage) {
+      matches.next = row.key;
+      break;
+    }
+    if (steps < turn_end) continue;
+    turn_end = steps + kStepsPerTurn;
     co_await Yield();
   }
-  co_return keys;
+  co_return matches;
 }
 
 Status PlanScan(const Call& call, Read& read) {
@@ -116,11 +127,10 @@ Status PlanScan(const Call& call, Read& read) {
 Task<> TellScan(const Read& read, Call call) {
   const Page none;
   const Page& page = std::holds_alternative<Page>(read.other) ? std::get<Page>(read.other) : none;
-  const std::vector<std::string_view> keys =
-      co_await MatchingKeys(page, ParseScan(call.request)->pattern);
+  const auto [keys, next] = co_await MatchingKeys(page, ParseScan(call.request)->pattern);
   ScanTable& scans = call.client.service.scans;
   call.reply.Array(2);
-  call.reply.Bulk(std::to_string(page.next ? scans.Add({page.ts, *page.next}) : 0));
+  call.reply.Bulk(std::to_string(next ? scans.Add({page.ts, *next}) : 0));
   call.reply.Array(keys.size());
   for (const std::string_view key : keys) call.reply.Bulk(key);
 }

@@ -49,6 +49,12 @@ Result<SetOptions> ParseSet(const Request& request) {
   return options;
 }
 
+Status CheckNoExpiry(const Request& request) {
+  const Result<SetOptions> options = ParseSet(request);
+  if (options.ok() || options.error().message != NoExpiry().message) return kOk;
+  return NoExpiry();
+}
+
 Result<Write> PlanSet(const Request& request) {
   ASSIGN_OR_RETURN(const SetOptions options, ParseSet(request));
   return OneOp({options.kind, std::string(request[1]), request.Value(2)}, Answer::kOkOrNil);
@@ -58,14 +64,20 @@ bool Equals(const Entry& entry, std::string_view value) {
   return entry.present() && entry.value.view() == value;
 }
 
+// Enough of a value to tell whether it equals this one.
+ValueRange PartToCompare(std::string_view value) { return {.size = value.size() + 1}; }
+
 Task<Status> RunReadingSet(Call call) {
   CO_ASSIGN_OR_RETURN(const SetOptions options, ParseSet(call.request));
+  const ValueRange part = options.get ? ValueRange{} : PartToCompare(options.if_equal.value_or(""));
   CO_ASSIGN_OR_RETURN(const Entries found,
-                      co_await call.transaction->Get(Strings(call.request, 1, 2)));
+                      co_await call.transaction->Get(Strings(call.request, 1, 2), part));
+  if (options.if_equal) call.transaction->Rely(call.request[1], Reliance::kValue);
+  if (options.kind != OpKind::kPut) call.transaction->Rely(call.request[1], Reliance::kPresence);
   const Entry& old = found.entries.front();
   const bool allowed =
       options.if_equal ? Equals(old, *options.if_equal) : Allows(options.kind, old.present());
-  if (allowed) call.transaction->Set(call.request[1], call.request.Value(2));
+  if (allowed) CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], call.request.Value(2)));
   if (options.get) {
     AddValue(old, call.reply);
   } else {
@@ -116,16 +128,19 @@ Result<Write> PlanDel(const Request& request) {
 Task<Status> RunGetDel(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found,
                       co_await call.transaction->Get(Strings(call.request, 1)));
-  if (found.entries.front().present()) call.transaction->Set(call.request[1], std::nullopt);
+  CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], std::nullopt,
+                                           /*changes=*/found.entries.front().present()));
   AddValue(found.entries.front(), call.reply);
   co_return kOk;
 }
 
 Task<Status> RunDelIfEq(Call call) {
-  CO_ASSIGN_OR_RETURN(const Entries found,
-                      co_await call.transaction->Get(Strings(call.request, 1, 2)));
+  CO_ASSIGN_OR_RETURN(
+      const Entries found,
+      co_await call.transaction->Get(Strings(call.request, 1, 2), PartToCompare(call.request[2])));
+  call.transaction->Rely(call.request[1], Reliance::kValue);
   const bool equal = Equals(found.entries.front(), call.request[2]);
-  if (equal) call.transaction->Set(call.request[1], std::nullopt);
+  if (equal) CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], std::nullopt));
   call.reply.Integer(equal ? 1 : 0);
   co_return kOk;
 }
@@ -145,7 +160,7 @@ Result<Write> PlanIncrement(const Request& request) {
 constexpr KeyPlaces kEveryOtherKey{1, -1, 2};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"set", -3, PlanSet, kQueues, kOneKey, RefineSet},
+    {"set", -3, PlanSet, kQueues, kOneKey, RefineSet, CheckNoExpiry},
     {"setnx", 3, PlanSetNx, kQueues, kOneKey},
     {"mset", -3, PlanMset, kQueues, kEveryOtherKey},
     {"msetnx", -3, PlanMsetNx, kQueues, kEveryOtherKey},

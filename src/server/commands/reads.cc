@@ -62,7 +62,7 @@ Task<> TellPage(const Read& read, Call call) {
 
 Status PlanHistory(const Call& call, Read& read) {
   Arguments arguments(call.request, 2);
-  size_t limit = kMaxPageRows;
+  size_t limit = kMaxPageRows + 1;  // One more shows that the reply would not be whole.
   if (arguments.Take("limit")) {
     ASSIGN_OR_RETURN(limit, arguments.Limit());
   }
@@ -75,6 +75,12 @@ Status PlanHistory(const Call& call, Read& read) {
 
 void TellHistory(const Read& read, Reply& reply) {
   const auto& history = std::get<std::vector<HistoryEntry>>(read.other);
+  if (history.size() > kMaxPageRows) {
+    return reply.Fail(Invalid(
+        "the history of {} has over {} versions; ask for the newest with LIMIT, and for earlier "
+        "ones with GETAT",
+        Quoted(read.keys.front()), kMaxPageRows));
+  }
   reply.Array(history.size());
   for (const HistoryEntry& entry : history) {
     reply.Array(2);
@@ -86,8 +92,12 @@ void TellHistory(const Read& read, Reply& reply) {
 Task<Status> RunDigest(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/false));
-  CO_ASSIGN_OR_RETURN(const Digest digest,
-                      co_await call.client.session.Hash(when, std::move(query.range)));
+  Client& client = call.client;
+  Result<Digest> hashed =
+      co_await Within([&client] { return client.gave_up ? kLongAgo : Now() + kInspectionInterval; },
+                      client.session.Hash(when, std::move(query.range)));
+  if (!hashed.ok() && client.gave_up) co_return GivenUp();
+  CO_ASSIGN_OR_RETURN(const Digest digest, std::move(hashed));
   call.reply.Array(3);
   call.reply.Integer(digest.ts);
   call.reply.Integer(static_cast<int64_t>(digest.rows));

@@ -12,6 +12,7 @@ namespace varve::resp {
 namespace {
 
 constexpr size_t kStepsPerTurn = 256;
+constexpr size_t kWordsPerTurn = 4'096;
 // No attempt starts later than this, so that the last has time to learn its verdict.
 constexpr Duration kRetryTimeout = 3s;
 // The transfer of large values is allowed for at this rate.
@@ -34,7 +35,6 @@ Task<Status> RunRead(const Reader& reader, Call call) {
 }
 
 Task<Status> RunStep(const CommandSpec& spec, Call call) {
-  if (spec.Has(kTransacts)) call.transaction->set_conditional();
   if (const auto* run = std::get_if<Immediate>(&spec.handler)) co_return (*run)(call);
   if (const auto* run = std::get_if<Waiting>(&spec.handler)) co_return co_await (*run)(call);
   if (const auto* reader = std::get_if<Reader>(&spec.handler)) {
@@ -63,6 +63,21 @@ std::vector<std::string> FirstKeysRead(std::span<const Step> steps) {
   return keys;
 }
 
+// The first few steps, which may run before other connections must have their turn.
+std::span<const Step> FirstTurn(std::span<const Step> steps) {
+  size_t count = 0;
+  for (size_t words = 0; count < std::min(steps.size(), kStepsPerTurn) && words < kWordsPerTurn;) {
+    words += steps[count++].request.size();
+  }
+  return steps.first(count);
+}
+
+size_t ValueBytes(const Commit& commit) {
+  size_t bytes = 0;
+  for (const Op& op : commit.ops) bytes += op.value.size();
+  return bytes;
+}
+
 // A watch that the horizon has passed counts as broken.
 bool IsBroken(const Result<Receipt>& verdict) {
   return verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld);
@@ -72,6 +87,12 @@ Error Contended() {
   return {ErrorCode::kConflict,
           "other writes kept changing the keys that this transaction reads; nothing was applied, "
           "so send it again"};
+}
+
+Error Unsettled() {
+  return {ErrorCode::kNoLeader,
+          "the outcome of an earlier write on this connection is still unknown; nothing was "
+          "applied, so send it again"};
 }
 
 // The attempts at one list of steps, under one deadline.
@@ -88,10 +109,12 @@ class Attempts {
 
  private:
   Task<Outcome> TryNow();
+  Task<Result<Reply>> ReadInTime(Task<Result<Reply>> reading);
   Task<Result<Reply>> RunSteps(Transaction& transaction);
+  Task<Outcome> ExplainConflict();
   Task<Outcome> CommitBlindly(const Transaction& transaction);
   Task<Result<Reply>> Replay(Timestamp ts);
-  Future<Result<Receipt>> Submit(Commit commit);
+  Task<Result<Receipt>> Submit(Commit commit);
   ReadBudget::Reservation& reservation() { return client_.session.reservation(); }
 
   Client& client_;
@@ -99,6 +122,7 @@ class Attempts {
   const Watches& watches_;
   const bool changes_ =
       std::ranges::any_of(steps_, [](auto& step) { return step.spec->changes(); });
+  // It moves on by the time that large values have taken, within their allowance.
   Instant deadline_ = Now() + kAnswerTimeout;
   bool tried_ = false;
 };
@@ -106,28 +130,44 @@ class Attempts {
 // Reads wait as long as they must, and their time runs from their turn. But a write must not commit
 // after its client has given up, so it keeps its deadline.
 Task<Attempts::Outcome> Attempts::Try(Instant last_start) {
-  return reservation().Run([this] { return TryNow(); }, changes_ ? last_start : Instant::max());
+  // A false condition sends the leader nothing, so it could pass a write that is still on its way.
+  if (changes_ && client_.session.has_write_in_doubt()) {
+    const Result<Receipt> settled = co_await SubmitBy(deadline_, client_.session, Commit{});
+    if (settled.Is(ErrorCode::kUnknown)) co_return Unsettled();
+    CO_RETURN_IF_ERROR(settled);
+    client_.session.MarkArrival();
+  }
+  co_return co_await reservation().Run([this] { return TryNow(); },
+                                       changes_ ? last_start : Instant::max());
 }
 
 Task<Attempts::Outcome> Attempts::TryNow() {
   const bool again = std::exchange(tried_, true);
   if (!changes_) deadline_ = Now() + kAnswerTimeout;
   Transaction transaction(client_.session, changes_ ? When::Latest() : client_.plain_when());
-  Result<Reply> read = co_await Within(deadline_, RunSteps(transaction));
+  Result<Reply> read = co_await ReadInTime(RunSteps(transaction));
   // The store is not to blame if earlier attempts, or the wait for room, used up the time.
   if (again && changes_ && Now() >= deadline_) co_return OutOfTime();
   CO_ASSIGN_OR_RETURN(Reply reply, std::move(read));
   Commit commit = transaction.CheckedCommit(watches_);
   const bool checks_reads =
       std::ranges::any_of(commit.ops, [](const Op& op) { return op.if_version.has_value(); });
-  const Result<Receipt> verdict = co_await Submit(std::move(commit));
-  if (verdict.ok()) co_return std::move(reply);
-  if (!IsBroken(verdict)) co_return verdict.error();
-  if (!checks_reads) co_return std::nullopt;
+  const bool may_go_blindly = checks_reads && transaction.reads_more_than_it_relies_on();
+  // Large values are not risked on a commit that may have to be sent again.
+  if (!may_go_blindly || TransferTime(ValueBytes(commit)) == 0s) {
+    const Result<Receipt> verdict = co_await Submit(std::move(commit));
+    if (verdict.ok()) co_return std::move(reply);
+    if (!IsBroken(verdict)) co_return verdict.error();
+    if (!checks_reads) co_return std::nullopt;
+  }
+  commit = {};
   reply.bytes() = {};
-  if (!transaction.conditional()) co_return co_await CommitBlindly(transaction);
+  if (may_go_blindly) co_return co_await CommitBlindly(transaction);
+  co_return co_await ExplainConflict();
+}
 
-  // Either a read or a watch was broken. A commit of the watches alone tells which.
+// Either a read or a watch was broken. A commit of the watches alone tells which.
+Task<Attempts::Outcome> Attempts::ExplainConflict() {
   Commit watches_alone = Transaction(client_.session, {}).CheckedCommit(watches_);
   if (IsBroken(co_await Submit(std::move(watches_alone)))) co_return std::nullopt;
   co_return Contended();
@@ -137,12 +177,14 @@ Task<Attempts::Outcome> Attempts::TryNow() {
 // first, and the replies come from running the steps on the state just before the commit.
 Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) {
   blind_transactions.Add();
-  const Result<Receipt> verdict = co_await Submit(transaction.BlindCommit(watches_));
-  if (IsBroken(verdict)) co_return std::nullopt;
+  Commit commit = transaction.BlindCommit(watches_);
+  CO_RETURN_IF_ERROR(Validate(commit));
+  const Result<Receipt> verdict = co_await Submit(std::move(commit));
+  if (IsBroken(verdict)) co_return co_await ExplainConflict();
   if (verdict.Is(ErrorCode::kInvalid)) co_return Contended();  // An increment no longer works.
   CO_RETURN_IF_ERROR(verdict);
   const auto replay = [&] { return Replay(verdict->ts - 1us); };
-  Result<Reply> reply = co_await Within(deadline_, reservation().Run(replay));
+  Result<Reply> reply = co_await ReadInTime(reservation().Run(replay));
   if (reply.ok()) co_return *std::move(reply);
   co_return MakeError(ErrorCode::kUnknown,
                       "the transaction committed at {}, but its replies could not be read: {}",
@@ -154,12 +196,25 @@ Task<Result<Reply>> Attempts::Replay(Timestamp ts) {
   co_return co_await RunSteps(transaction);
 }
 
+// A read is charged for a value before it fetches it.
+Task<Result<Reply>> Attempts::ReadInTime(Task<Result<Reply>> reading) {
+  const Instant began = Now();
+  const auto allowance = [this] {
+    return TransferTime(reservation().used() / ReadBudget::kCopies);
+  };
+  Result<Reply> reply =
+      co_await Within([&] { return deadline_ + allowance(); }, std::move(reading));
+  deadline_ += std::min(allowance(), Elapsed(began, Now()));
+  co_return reply;
+}
+
 Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
   Reply reply(client_.reply.protocol());
-  for (size_t done = 0; done < steps_.size(); ++done) {
-    if (done % kStepsPerTurn == 0) {
+  for (size_t done = 0, turn_end = 0; done < steps_.size(); ++done) {
+    if (done == turn_end) {
       if (done > 0) co_await Yield();
-      const auto turn = steps_.subspan(done, std::min(kStepsPerTurn, steps_.size() - done));
+      const auto turn = FirstTurn(steps_.subspan(done));
+      turn_end += turn.size();
       if (std::vector<std::string> keys = FirstKeysRead(turn); keys.size() > 1) {
         CO_RETURN_IF_ERROR(co_await transaction.Prefetch(std::move(keys)));
       }
@@ -167,7 +222,7 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
     const Step& step = steps_[done];
     const Status status =
         co_await RunStep(*step.spec, {client_, step.request, reply, {}, &transaction});
-    if (status.Is(ErrorCode::kInvalid)) {
+    if (status.Is(ErrorCode::kInvalid) && !transaction.failed()) {
       reply.Fail(status.error());
     } else {
       CO_RETURN_IF_ERROR(status);
@@ -179,12 +234,15 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
   co_return reply;
 }
 
-Future<Result<Receipt>> Attempts::Submit(Commit commit) {
-  if (commit.ops.empty()) return Future<Result<Receipt>>::Ready(Receipt{});
-  size_t bytes = 0;
-  for (const Op& op : commit.ops) bytes += op.value.size();
+Task<Result<Receipt>> Attempts::Submit(Commit commit) {
+  if (commit.ops.empty()) co_return Receipt{};
+  if (client_.gave_up) co_return GivenUp();
+  const Instant began = Now();
+  const size_t bytes = ValueBytes(commit);
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);
-  return SubmitBy(deadline_, client_.session, std::move(commit), grace);
+  Result<Receipt> verdict = co_await SubmitBy(deadline_, client_.session, std::move(commit), grace);
+  deadline_ += std::min(TransferTime(bytes), Elapsed(began, Now()));
+  co_return verdict;
 }
 
 }  // namespace

@@ -15,6 +15,9 @@ inline bool Allows(OpKind kind, bool present) {
   return present || (kind != OpKind::kUpdate && kind != OpKind::kDelete);
 }
 
+// What a transaction's writes depend on, of a key as it was read.
+enum class Reliance : uint8_t { kNothing, kPresence, kValue };
+
 // One attempt at some commands: reads at one timestamp, under the writes that they have made so
 // far. Nothing leaves the node until the caller submits a commit.
 class Transaction {
@@ -24,30 +27,38 @@ class Transaction {
   Task<Result<Entries>> Get(std::vector<std::string> keys, ValueRange part = {});
   // Brings the keys' rows into memory side by side, for calls that will read them one by one.
   Task<Status> Prefetch(std::vector<std::string> keys);
-  // Without a value, deletes the key.
-  void Set(std::string_view key, std::optional<Bytes> value);
+  // Without a value, deletes the key. Unless it `changes` what was read, it needs no commit of its
+  // own.
+  Status Set(std::string_view key, std::optional<Bytes> value, bool changes = true);
+  // Says that what is written depends on what Get has just given for the key.
+  void Rely(std::string_view key, Reliance reliance);
   // Judges a plain command's ops as the leader would, and keeps their effect.
   Task<Result<Receipt>> Apply(Commit commit);
 
-  // Whether other values read could have led to other writes, not counting an increment's result.
-  bool conditional() const { return conditional_; }
-  void set_conditional() { conditional_ = true; }
+  // Whether a call has failed for a reason that Redis would not have, such as a limit. That is no
+  // error of one command: nothing may be committed.
+  bool failed() const { return failed_; }
+  // Whether BlindCommit could succeed where CheckedCommit does not.
+  bool reads_more_than_it_relies_on() const;
 
   // The writes, on condition that no key that was read or is watched has changed. Reads with no
   // write need no check, since they all saw one timestamp.
   Commit CheckedCommit(const Watches& watches) const { return ToCommit(watches, true); }
-  // The writes, with the increments left to the leader and only the watches as conditions. Unless
-  // conditional(), it has the effect of running the commands at its own timestamp.
+  // The writes, with the increments left to the leader, on condition only of the watches and of
+  // what they rely on. It has the effect of running the commands at its own timestamp.
   Commit BlindCommit(const Watches& watches) const { return ToCommit(watches, false); }
 
  private:
   struct Touch {
     std::optional<Timestamp> read_version;
+    Reliance reliance = Reliance::kNothing;
     bool written = false;
     std::optional<Bytes> value;
     std::optional<int64_t> added;  // If `value` is the stored number plus this.
   };
 
+  static std::optional<Timestamp> VersionReliedOn(const Touch& touch);
+  Status CheckKeyCount();
   Result<int64_t> Increment(const std::string& key, const Entry& old, int64_t delta);
   Commit ToCommit(const Watches& watches, bool checked) const;
 
@@ -55,7 +66,7 @@ class Transaction {
   When when_;
   std::map<std::string, Touch, std::less<>> touched_;
   bool wrote_ = false;
-  bool conditional_ = false;
+  bool failed_ = false;
 };
 
 }  // namespace varve::resp
