@@ -1,19 +1,28 @@
-/* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, F8, L1, W4).
+/* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, F8, F11, L1,
+ * W4).
  *
  * It builds on log.pml: the log is one sequence, to which only the newest epoch can add. Time
  * passes in ticks, at any moment, and all clocks run at one rate. With WRITES there is a forwarded
  * write and no lease, so elections come at any moment. Otherwise there is a LATEST read, which
- * with LULLS relies on a lull and not a probe. Each WITHOUT_ macro removes one rule.
+ * with LULLS relies on a lull and not a probe. With FREEZES the leaders' clocks may stand still for
+ * any tick, and the read waits for a proof. Each WITHOUT_ macro removes one rule.
  *
  * Followers are as quick as the rules allow, which is the worst case: a candidate reads each slot
  * as it lands, and some client is told of each slot as soon as it is confirmed.
  */
 
+#ifdef FREEZES
+#define NODES 2
+#else
 #define NODES 3
+#endif
 #define IN_FLIGHT 2
 #ifdef WRITES
 #define SLOTS 6
 #define LONGEST_LEASE 0
+#elif defined(FREEZES)
+#define SLOTS 5
+#define LONGEST_LEASE 1
 #else
 #define SLOTS 5
 #define LONGEST_LEASE 2
@@ -39,6 +48,9 @@ typedef Node {
   byte leads; /* The epoch that it thinks it leads, or 0. */
   byte applied;
   byte lease;
+#ifdef FREEZES
+  byte tried; /* The last slot that it has tried to create. */
+#endif
   byte lull   /* What is left of its promise to confirm nothing. */
 }
 Node node[NODES];
@@ -54,11 +66,17 @@ Lull heard;
 byte i; /* Scratch, and 0 between steps. */
 
 #define me node[id]
+#ifdef FREEZES
+#define NOTE_TRIED(slot) me.tried = slot
+#else
+#define NOTE_TRIED(slot) skip
+#endif
 #define MAY_SEND (me.leads == log[tail].epoch && sent < SLOTS && sent < me.applied + IN_FLIGHT)
 
 /* The setting may differ for every record. A lease of 0 with nothing left over is a handover. */
 inline send_record(lease_setting) {
   sent++;
+  NOTE_TRIED(sent);
   log[sent].epoch = me.leads;
   log[sent].grants = lease_setting;
   log[sent].stated = lease_setting;
@@ -85,6 +103,7 @@ inline fence() {
   tail++;
   log[tail].epoch = log[tail - 1].epoch + 1;
   sent = tail;
+  NOTE_TRIED(sent);
   confirmed = tail;
   me.leads = log[tail].epoch;
   me.applied = tail;
@@ -172,7 +191,7 @@ proctype Member(byte id) {
        me.leads && me.applied < tail && log[me.applied + 1].epoch == me.leads && MAY_CONFIRM ->
        confirm()
      }
-  :: d_step { me.leads -> me.leads = 0; me.applied = 0; me.lease = 0; me.lull = 0 }
+  :: d_step { me.leads -> me.leads = 0; me.applied = 0; me.lease = 0; me.lull = 0; NOTE_TRIED(0) }
   :: d_step { !me.leads && tail < SLOTS && WAITED -> fence() }
   od
 }
@@ -189,6 +208,9 @@ proctype Environment() {
 #endif
        i = 0
      }
+#ifdef FREEZES
+  :: d_step { wait > 0 -> wait-- } /* Only the candidate's clock runs. */
+#endif
   od
 }
 
@@ -196,7 +218,9 @@ inline probe(answer) {
   if
   :: node[0].lease > 0 -> answer = node[0].applied
   :: node[1].lease > 0 -> answer = node[1].applied
+#if NODES > 2
   :: node[2].lease > 0 -> answer = node[2].applied
+#endif
   fi
 }
 
@@ -212,6 +236,33 @@ proctype LatestRead() {
 #endif
   assert(answer >= told)
 }
+
+#ifdef FREEZES
+/* Any record but a fence may have been collected. */
+#define LOOKS_EMPTY(s) ((s) > tail || log[s].epoch == log[(s) - 1].epoch)
+#ifdef WITHOUT_F11_ALL_CONFIRMED
+#define ALL_CONFIRMED true
+#else
+#define ALL_CONFIRMED (me.applied == me.tried)
+#endif
+
+/* The read, or the probe that was sent for it, comes to any node that thinks that it leads. */
+proctype ProvedRead() {
+  byte told, id, epoch, slot;
+  told = APPLICABLE;
+  atomic { select (id : 0 .. NODES - 1); me.leads -> epoch = me.leads }
+  if
+#ifdef WITHOUT_F11
+  :: me.lease > 0
+#endif
+  :: d_step { me.leads == epoch && ALL_CONFIRMED -> slot = me.applied + 1 }
+     LOOKS_EMPTY(slot)
+  :: d_step { me.leads == epoch -> slot = me.tried + 1 }
+     me.leads == epoch && me.applied >= slot
+  fi;
+  d_step { me.leads == epoch -> assert(me.applied >= told) }
+}
+#endif
 
 /* The follower has applied at least the lull's slot, and answers a read that arrives in time. */
 proctype ReadInLull() {
@@ -269,6 +320,8 @@ init {
     run ForwardedWrite()
 #elif defined(LULLS)
     run ReadInLull()
+#elif defined(FREEZES)
+    run ProvedRead()
 #else
     run LatestRead()
 #endif

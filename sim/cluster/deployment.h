@@ -25,6 +25,8 @@ struct NodeOptions {
   ClockError clock;
   // Whether it can read a clock that runs on while it is frozen.
   bool host_clock = false;
+  // As --trust-clock. Stories can then count on leases and lulls. Drawn plans turn it off.
+  bool trust_clock = true;
   // What its connections share, of which reads get a quarter.
   size_t buffer_bytes = SIZE_MAX;
 };

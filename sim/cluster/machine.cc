@@ -63,7 +63,9 @@ void Machine::Start() {
                            .peers = {run.transport.get(), &protocol, name_},
                            .tuning = options_.copies},
                           run.disk ? GuardAgainstHangs(run.disk, options_.copies) : nullptr);
-  const auto host_clock = [&outside = deployment_.outside()] { return outside.WallTime(); };
+  const auto host_clock = [&outside = deployment_.outside()] {
+    return std::optional(outside.WallTime());
+  };
   run.read_ahead = std::make_unique<ReadAheadPool>(options_.cache_bytes);
   const Storage storage{.store = run.store.get(),
                         .cache = run.cache.get(),
@@ -80,6 +82,7 @@ void Machine::Start() {
           .compaction = thread(),
           .compressors = {thread(), thread()},
           .host_clock = options_.host_clock ? host_clock : HostClock(),
+          .trust_clock = options_.trust_clock,
           .on_light_work = [this,
                             &run](bool light) { process_->RideOn(light ? run.serving : nullptr); }},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);

@@ -45,15 +45,14 @@ void CheckPinList(History& history, const Operation& listing,
                   const std::map<int64_t, GrantedPin>& pins) {
   const std::vector<PinStatus>& listed = listing.As<PinsCall>()->answer;
   for (const auto& [id, pin] : pins) {
-    if (pin.grant->answered > history.FreshAsOf(listing) || pin.until < listing.answered) continue;
+    if (pin.grant->answered > listing.sent || pin.until < listing.answered) continue;
     const auto found = std::ranges::find(listed, id, &PinStatus::id);
     history.Expect(found != listed.end() && found->ts == pin.ts, listing, "PINS lists live pins");
   }
 }
 
 // The timestamp that a TOOOLD answer says is below the horizon.
-std::optional<Timestamp> RefusedTimestamp(const History& history, const Operation& operation,
-                                          const Truth& truth) {
+std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Truth& truth) {
   if (const auto* call = operation.As<CommitCall>()) {
     std::optional<Timestamp> oldest = call->write->commit.read_at;
     for (const Op& op : call->write->commit.ops) {
@@ -67,8 +66,7 @@ std::optional<Timestamp> RefusedTimestamp(const History& history, const Operatio
   if (when.kind == When::Kind::kAt) return when.ts;
   // A digest is a scan, so it can outlast the retention. So can a read that a write has overtaken.
   if (operation.As<HashCall>() == nullptr && operation.Is(ErrorCode::kTooOld)) return std::nullopt;
-  return truth.Floor(history.FreshAsOf(operation) -
-                     (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
+  return truth.Floor(operation.sent - (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
 }
 
 // The shortest retention that may have been in force at any moment of the span.
@@ -105,7 +103,7 @@ void CheckHorizon(History& history, const Truth& truth) {
       changes.push_back(&operation);
     }
     if (!operation.Is(ErrorCode::kTooOld) && !operation.Unplaced(ErrorCode::kTooOld)) continue;
-    const std::optional<Timestamp> refused = RefusedTimestamp(history, operation, truth);
+    const std::optional<Timestamp> refused = RefusedTimestamp(operation, truth);
     history.Expect(refused.has_value(), operation, "only a request for the past can be too old");
     if (refused) history.horizons.push_back({operation.answered, *refused + 1us});
   }

@@ -39,10 +39,9 @@ class ReadChecker {
     if (when.kind == When::Kind::kAt || when.kind == When::Kind::kAgo) return;
     Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
     if (when.kind == When::Kind::kLatest) {
-      Expect(ts >= truth_.Floor(history_.FreshAsOf(*operation_)), "LATEST is linearizable");
+      Expect(ts >= truth_.Floor(operation_->sent), "LATEST is linearizable");
     } else {
-      Expect(ts >= truth_.Floor(history_.FreshAsOf(*operation_) - kMostStaleness),
-             "RECENT is at most 5 s stale");
+      Expect(ts >= truth_.Floor(operation_->sent - kMostStaleness), "RECENT is at most 5 s stale");
     }
   }
 
@@ -52,7 +51,7 @@ class ReadChecker {
            "an age counts from after the connection's past");
     Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
     // A node that is cut off counts on from its last news, which will do while it has that age.
-    const WorldTime fresh = history_.FreshAsOf(*operation_) - kMostStaleness;
+    const WorldTime fresh = operation_->sent - kMostStaleness;
     bool in_time = false;
     for (Duration since{}; since <= age && !in_time; since += kLongestLook) {
       in_time = clock >= truth_.NewestAnswer(fresh - WithDrift(since + kLongestLook)) + since;
@@ -123,8 +122,8 @@ class ReadChecker {
     };
     // What is left out shows how far the horizon has come, under the kindest reading.
     std::optional<Timestamp> horizon;
-    for (const Timestamp at : truth_.States(truth_.Floor(history_.FreshAsOf(*operation_)),
-                                            truth_.Ceiling(operation_->answered))) {
+    for (const Timestamp at :
+         truth_.States(truth_.Floor(operation_->sent), truth_.Ceiling(operation_->answered))) {
       const std::vector<HistoryEntry> all = oracle_.History(at, call.key);
       const auto [ours, omitted] = std::ranges::mismatch(call.answer, all, same);
       if (ours != call.answer.end()) continue;
@@ -162,8 +161,8 @@ void CheckReads(History& history, const Truth& truth) {
     if (operation.ok()) checker.Check(operation);
     if (const std::optional<When> when = operation.when();
         when && operation.Is(ErrorCode::kFuture)) {
-      history.Expect(when->ts > truth.NewestAnswer(history.FreshAsOf(operation)) + kMaxFuture,
-                     operation, "a timestamp near one that has been served is waited for");
+      history.Expect(when->ts > truth.NewestAnswer(operation.sent) + kMaxFuture, operation,
+                     "a timestamp near one that has been served is waited for");
     }
   }
 }

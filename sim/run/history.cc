@@ -1,7 +1,5 @@
 #include "sim/run/history.h"
 
-#include <ranges>
-
 namespace varve::sim {
 namespace {
 
@@ -135,24 +133,6 @@ void History::Thaw(const std::string& node, WorldTime now) {
     if (trouble.harm == Harm::kTaskHeld) trouble.to += now - stopped_since;
   }
   EndFreezes(node, now);
-}
-
-WorldTime History::FreshAsOf(const Operation& read) const {
-  const When::Kind kind = read.when().value_or(When::Latest()).kind;
-  WorldTime moment = read.sent;
-  for (const StoppedClock& freeze : stopped_clocks | std::views::reverse) {
-    const bool own = freeze.node == read.node;
-    // Nothing is stale before the thaw.
-    if (!freeze.blind || !(freeze.led || own) || read.answered < freeze.to) continue;
-    // Only RECENT may outlast the lease or lull, and an age that counts from the clock that
-    // stopped.
-    const WorldTime until = kind == When::Kind::kRecent ? freeze.trusted_until()
-                                                        : freeze.to + (freeze.led ? 3100ms : 100ms);
-    if (moment <= until || (kind == When::Kind::kAgo && own && read.answered <= freeze.caught_up)) {
-      moment = std::min(moment, freeze.from);
-    }
-  }
-  return moment;
 }
 
 void History::Expect(bool holds, const Operation& operation, std::string_view promise) {

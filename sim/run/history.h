@@ -158,9 +158,6 @@ struct History {
   void EndFreezes(const std::string& node, WorldTime now);
   // Ends them for a process that runs on, which only now meets the troubles that waited for it.
   void Thaw(const std::string& node, WorldTime now);
-  // The moment as of which a read must be fresh: when it was sent, or the start of a freeze that
-  // its node, or that node's leader, cannot be sure to have noticed.
-  WorldTime FreshAsOf(const Operation& read) const;
   // Records a violation unless `holds`.
   void Expect(bool holds, const Operation& operation, std::string_view promise);
 };

@@ -96,8 +96,7 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   Process& process = victim.process();
   const WorldTime now = stage_.world().now();
   stage_.Note(Harm::kFrozen, victim.name(), kForever);
-  stage_.history.stopped_clocks.push_back(
-      {victim.name(), now, kForever, blind, victim.view()->leading});
+  stage_.history.stopped_clocks.push_back({victim.name(), now, kForever, victim.view()->leading});
   process.PauseWithClock();
   co_await Sleep(length);
   Thaw(victim, process);

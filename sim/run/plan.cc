@@ -49,6 +49,7 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
     node.separate_threads = random.Chance(0.8);
     node.clock = DrawClockError(random);
     node.host_clock = random.Chance(0.5);
+    node.trust_clock = false;
   }
   return nodes;
 }

@@ -3,6 +3,9 @@
 namespace varve::sim {
 namespace {
 
+// The longest lease that a run sets, on the slowest clock.
+constexpr Duration kLeaseAfterThaw = 3100ms;
+
 // By default, collection waits longer than a node takes to warm a checkpoint.
 bool HasImpatientLeader(const Plan& plan) {
   return plan.Range([](const Tuning& tuning) { return tuning.retire_patience; }).min <
@@ -91,10 +94,11 @@ Task<> Stage::Watch() {
         continue;
       }
       Inspect(machine);
-      // Only the reads that it answers can show whether it has noticed a freeze.
+      // A thawed leader's lease runs on by its own clock. CheckReads shows that no read relies on
+      // it.
       const auto thawing = [&](const StoppedClock& freeze) {
         return freeze.led && freeze.node == machine.name() &&
-               world().now() <= freeze.trusted_until();
+               world().now() <= freeze.to + kLeaseAfterThaw;
       };
       const Instant now = machine.process().Now();
       if (machine.view()->freshness.lease_until <= now) continue;
@@ -121,15 +125,6 @@ void Stage::Inspect(Machine& machine) {
       alarm != kLongAgo && alarm != std::exchange(alarms_[&machine.process()], alarm)) {
     history.troubles.push_back(
         {Harm::kAlarmed, machine.name(), "", world().now() - kLongestLook, world().now()});
-  }
-  const Timestamp stamp =
-      std::max(view->applied_ts(), view->freshness.clock.value_or(view->applied).ts);
-  for (StoppedClock& freeze : history.stopped_clocks) {
-    if (world().now() <= freeze.to) {
-      freeze.missed = std::max(freeze.missed, view->applied_ts());
-    } else if (freeze.node == machine.name() && stamp > freeze.missed) {
-      freeze.caught_up = std::min(freeze.caught_up, world().now());
-    }
   }
   // A reader that joins such a fill waits with it, for seconds at the slowest pace that is drawn.
   if (paced_fills_[&machine.process()] > 0)

@@ -55,18 +55,10 @@ struct Trouble {
 
 // A freeze of a machine together with its monotonic clock (F10).
 struct StoppedClock {
-  // When the last of the freshness and lease that it had before has run out on that clock.
-  WorldTime trusted_until() const { return to + 5100ms + (led ? 3100ms : 0ms); }
-
   std::string node;
   WorldTime from;
   WorldTime to;
-  bool blind = false;  // It has no host clock.
   bool led = false;
-  // The newest stamp that any node had applied by the thaw, and when this node first knew a later
-  // one. Until then its idea of the time may lack the freeze.
-  Timestamp missed;
-  WorldTime caught_up = kForever;
 };
 
 // An epoch that a node tried to begin.

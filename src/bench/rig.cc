@@ -64,6 +64,7 @@ Task<Result<Target>> Rig::Start() {
                           fmt::format("--cache-disk={}", options_.cache_disk_bytes),
                           "--store-delay=" + FormatDuration(options_.store_delay)},
       .floor = options_.floor};
+  if (options_.trust_clock) options.serve_arguments.emplace_back("--trust-clock");
   if (options_.floor) options.serve_arguments.clear();
   options.serve_arguments.push_back(fmt::format("--threads={}", options_.node_threads));
   CO_ASSIGN_OR_RETURN(cluster_, co_await LocalCluster::Start(options));

@@ -191,6 +191,7 @@ void AddRigOptions(CLI::App& group, bench::RigOptions& rig) {
   group.add_option("--dir", rig.parent, "Where to make the run's directory, instead of $TMPDIR")
       ->type_name("DIR");
   group.add_flag("--keep", rig.keep, "Leave that directory, with the store and the logs");
+  group.add_flag("!--no-trust-clock", rig.trust_clock, "Run the nodes without --trust-clock");
   group.add_option("--store", rig.store_url, "Another store, such as s3://bucket/prefix")
       ->type_name("URL");
   AddDuration(group, "--store-delay", rig.store_delay, "Added to each store request");

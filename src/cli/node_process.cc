@@ -134,6 +134,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .compaction = &compaction_,
                         .compressors = AddressesOf<Executor>(compressors_),
                         .host_clock = OpenHostClock(),
+                        .trust_clock = options_.trust_clock,
                         .on_light_work = [this](bool light) { ride_.Allow(light); },
                         .on_fatal = [this](const Error& error) { failure_.Set(error); }},
         ports.self, tuning);

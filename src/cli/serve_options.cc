@@ -45,6 +45,9 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
                           "Memory for all clients' requests and unread replies"));
   FromEnvironment(AddDuration(command, "--store-delay", options.store.delay,
                               "Added to each store request, to try out a distant store"));
+  FromEnvironment(
+      command.add_flag("--trust-clock", options.trust_clock,
+                       "This machine is never frozen with its clock: save reads a round trip"));
   add("--log-level", options.log_level, "The least that is logged")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
       ->type_name("LEVEL");

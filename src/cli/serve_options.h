@@ -26,6 +26,10 @@ struct ServeOptions {
   size_t threads = std::min<size_t>(UsableCores(), 16);
   size_t fan_out = Tuning().fan_out;
   bool never_lead = false;
+  // Spares LATEST, RECENT and ages their round trip. Off, because a virtual machine's clock can
+  // stop with it, and its reads would then be stale. Turn it on where CLOCK_BOOTTIME counts every
+  // freeze, as on bare metal. See journal/bugs/frozen-clock-stale-reads.md.
+  bool trust_clock = false;
   CacheOptions cache{.disk_bytes = 10 * kGiB};
   ServerOptions server;
   TlsOptions tls;

@@ -17,12 +17,23 @@ namespace varve {
 
 // How far a View can be trusted to be current, on this process's monotonic clock.
 struct Freshness {
+  // This node, or its leader, is proved to have led at `moment`, and the View has all that it had
+  // confirmed by then.
+  void Prove(Instant moment) {
+    proved_at = std::max(proved_at, moment);
+    witnessed_at = std::max(witnessed_at, moment);
+  }
+
   // The View has every write acknowledged before this, under a live leader. Lag runs from here.
   Instant fresh_at = kLongAgo;
-  // The same, but on a leaseholder's word. A LATEST read that arrived before this may use the View.
+  // The same, but on a leaseholder's word.
   Instant vouched_at = kLongAgo;
-  // So may one that arrived before this, which can be in the future: the leader has promised to
-  // confirm nothing more until then.
+  // The same, on a leader's word that no freeze can have made false (F11). A LATEST read that
+  // arrived before this may use the View.
+  Instant proved_at = kLongAgo;
+  // The same, on that word or on the store's, which needs no leader.
+  Instant witnessed_at = kLongAgo;
+  // The leader has promised to confirm nothing more until then.
   Instant lull_until = kLongAgo;
   // This node leads, and no other node can commit before this.
   Instant lease_until = kLongAgo;

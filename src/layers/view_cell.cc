@@ -7,12 +7,14 @@
 namespace varve {
 
 ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
-  if (freezes.empty() || view->freshness.vouched_at > freezes.back().noticed_at) return view;
+  const Instant known_at = std::min(view->freshness.vouched_at, view->freshness.proved_at);
+  if (freezes.empty() || known_at > freezes.back().noticed_at) return view;
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
   freshness.lease_until = freshness.lull_until = kLongAgo;
   freshness.clock_unsure = true;
-  for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at}) {
+  for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at,
+                          &freshness.witnessed_at}) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
     *moment = std::max(*moment - lost, kLongAgo);

@@ -29,7 +29,7 @@ std::optional<std::string> FindHostClock(const std::filesystem::path& class_dire
   return std::nullopt;
 }
 
-std::function<Timestamp()> OpenHostClock() {
+std::function<std::optional<Timestamp>()> OpenHostClock() {
   const std::optional<std::string> name = FindHostClock("/sys/class/ptp");
   if (!name) return nullptr;
   const std::string path = "/dev/" + *name;
@@ -41,10 +41,9 @@ std::function<Timestamp()> OpenHostClock() {
                  SystemMessage());
     return nullptr;
   }
-  // A failed reading gives 1970. The next then looks like a freeze, which errs on the safe side.
-  return [device, clock] {
+  return [device, clock]() -> std::optional<Timestamp> {
     timespec now{};
-    clock_gettime(clock, &now);
+    if (clock_gettime(clock, &now) != 0) return std::nullopt;
     return Timestamp{absl::ToUnixMicros(absl::TimeFromTimespec(now))};
   };
 }

@@ -12,7 +12,8 @@ namespace varve {
 // its guests.
 std::optional<std::string> FindHostClock(const std::filesystem::path& class_directory);
 
-// Reads the hypervisor's clock, from any thread. Null if there is none, or it cannot be opened.
-std::function<Timestamp()> OpenHostClock();
+// Reads the hypervisor's clock, from any thread. Null if there is none, or it cannot be opened. A
+// reading that fails gives nothing.
+std::function<std::optional<Timestamp>()> OpenHostClock();
 
 }  // namespace varve

@@ -61,7 +61,7 @@ void ReadPipeline::Add(Read& read, Instant arrived) {
   read.number_ = ++added_;
   read.writes_before_ = writes_.taken();
   read.request_ = {read.when, arrived, gateway_.shared().started_at};
-  if (read.when.kind == When::Kind::kLatest) newest_latest_ = arrived;
+  if (NeedsProbe(read)) newest_arrival_ = arrived;
   reads_.push_back(read);
   if (next_ == reads_.end()) next_ = reads_.iterator_to(read);
   gateway_.CountRead();
@@ -172,10 +172,14 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
     if (opened == kOpenedPerTurn) return gateway_.Visit(*this);
     if (!OpenNext(group, view, now)) break;
   }
-  if (awaiting_view_ && next_->request_.when.kind == When::Kind::kLatest &&
-      probed_for_ < newest_latest_) {
-    gateway_.RequestProbe(probed_for_ = newest_latest_);
+  if (awaiting_view_ && NeedsProbe(*next_) && probed_for_ < newest_arrival_) {
+    gateway_.RequestProbe(probed_for_ = newest_arrival_);
   }
+}
+
+// Even a read at a timestamp may need one, to be told that it is in the future.
+bool ReadPipeline::NeedsProbe(const Read& read) const {
+  return read.request_.when.kind == When::Kind::kLatest || !gateway_.shared().freezes.counted();
 }
 
 void ReadPipeline::OnSearched() {
@@ -247,9 +251,9 @@ Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Inst
   if (read.kept_ts_) request.when = When::At(*read.kept_ts_);
   // An age counts from after the reads and writes before it.
   if (request.when.kind == When::Kind::kAgo && request.aged_ts == Timestamp::Max()) {
-    request.queued += Elapsed(std::exchange(request.arrived, now), now);
+    request.turn_at = now;
   }
-  Result<Timestamp> ts = ChooseTimestamp(request, *view, now);
+  Result<Timestamp> ts = ChooseTimestamp(request, *view, now, gateway_.shared().freezes.counted());
   if (ts.ok() && read.tripped_ && IsStranded(read, *view)) {
     if (view->last_loss >= read.tripped_->miss.number) return read.tripped_->damage;
     ts = NotYet();

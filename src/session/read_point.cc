@@ -33,40 +33,66 @@ Status CheckDate(Timestamp date, const AddedState& state) {
                    why, date);
 }
 
+// What a View is known to be, for one request.
+struct Currency {
+  bool latest = false;
+  bool recent = false;
+  // No freeze can be hidden from its idea of the time.
+  bool timed = false;
+};
+
+Currency Assess(const View& view, Instant arrived, Instant now, bool counts_freezes) {
+  const Freshness& freshness = view.freshness;
+  const bool proved = arrived < freshness.proved_at;
+  const bool witnessed = arrived < freshness.witnessed_at;
+  const bool in_touch = view.Lag(now) <= kMaxLag;
+  if (counts_freezes || PLANTED_BUG("frozen_clock_trusted")) {
+    return {.latest = proved || now < freshness.lease_until || arrived < freshness.lull_until,
+            .recent = in_touch && (witnessed || Elapsed(freshness.witnessed_at, now) <= kMaxLag),
+            .timed = true};
+  }
+  // The end of a log that stands still says nothing of the time.
+  return {.latest = proved,
+          .recent = in_touch && witnessed,
+          .timed = witnessed && arrived < freshness.fresh_at};
+}
+
 // Until a leader has told this node the time, promptly and since any freeze or step, only a log
 // that is growing tells it. A fence alone does not: the batch before it is as old as the failover
 // was long.
-std::optional<Timestamp> ClockAtArrival(const ReadRequest& request, const View& view, Instant now) {
+std::optional<Timestamp> ClockAt(Instant moment, const View& view, Currency currency) {
+  if (!currency.timed) return std::nullopt;
   if (const std::optional<ClusterTime>& told = view.freshness.clock;
       told && !view.freshness.clock_unsure &&
       view.applied.gained <= told->gained + kClockTolerance) {
-    return view.EstimateTime(std::max(request.arrived, view.freshness.clock_at)).ts;
+    return view.EstimateTime(std::max(moment, view.freshness.clock_at)).ts;
   }
-  if (view.Lag(now) > kMaxLag || !view.leader_has_written) return std::nullopt;
-  return view.applied_ts() + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
+  if (!currency.recent || !view.leader_has_written) return std::nullopt;
+  return view.applied_ts() + Elapsed(view.applied_by, std::max(moment, view.applied_by));
 }
 
 }  // namespace
 
-Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now) {
+Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now,
+                                  bool counts_freezes) {
   const Freshness& freshness = view.freshness;
-  const bool is_latest = now < freshness.lease_until ||
-                         request.arrived < std::max(freshness.vouched_at, freshness.lull_until);
+  const Currency currency = Assess(view, request.arrived, now, counts_freezes);
   Timestamp ts = request.when.ts;
   switch (request.when.kind) {
     case When::Kind::kLatest:
-      if (is_latest) return view.applied_ts();
+      if (currency.latest) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.vouched_at, now);
     case When::Kind::kRecent:
-      if (view.Lag(now) <= kMaxLag || PLANTED_BUG("lag_ignored")) return view.applied_ts();
+      if (currency.recent || PLANTED_BUG("lag_ignored")) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo:
-      if (const std::optional<Timestamp> clock = ClockAtArrival(request, view, now)) {
+      if (const std::optional<Timestamp> clock = ClockAt(request.turn_at, view, currency)) {
         // A clock that has moved on by more than the read has waited shows that the earlier one was
         // behind, as after a freeze.
         const Timestamp aged = *clock - request.when.ago;
-        request.aged_ts = std::clamp(request.aged_ts, aged - Elapsed(request.arrived, now), aged);
-        ts = std::clamp(view.applied_ts(), request.aged_ts - request.queued, request.aged_ts);
+        request.aged_ts = std::clamp(request.aged_ts, aged - Elapsed(request.turn_at, now), aged);
+        const Duration queued = Elapsed(request.arrived, request.turn_at);
+        ts = std::clamp(view.applied_ts(), request.aged_ts - queued, request.aged_ts);
         break;
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
@@ -76,7 +102,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
   }
   if (ts <= view.applied_ts()) return ts;
   // A View that is older than the request may lack a step of the clock. An age is never ahead.
-  if (request.when.kind == When::Kind::kAt && is_latest) {
+  if (request.when.kind == When::Kind::kAt && currency.latest) {
     const Timestamp clock = view.EstimateTime(now).ts;
     if (ts > clock + kMaxFuture) return TooNew(ts, clock);
   }

@@ -33,9 +33,9 @@ struct ReadRequest {
   // The timestamp that an earlier View made of `when.ago`. Each later View's clock is further on,
   // and may stay ahead of its log, so a read that followed them could wait for ever.
   Timestamp aged_ts = Timestamp::Max();
-  // How long before `arrived` it really came, if it had to follow other requests. An age may count
-  // from any moment since, so that pipelined reads do not each wait for the log in turn.
-  Duration queued{};
+  // When its turn came, if it had to follow other requests. An age may count from any moment
+  // between its arrival and this, so that pipelined reads do not each wait for the log in turn.
+  Instant turn_at = arrived;
 };
 
 // Short enough to need no allocation: most LATEST reads meet it once.
@@ -43,6 +43,8 @@ inline Error NotYet() { return {ErrorCode::kNotYet, "not yet"}; }
 
 // The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
 // View may do, and otherwise with the error for the client. Read `now` after taking the View.
-Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now);
+// Unless the clock `counts_freezes`, only evidence from after the request arrived will do (F11).
+Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now,
+                                  bool counts_freezes);
 
 }  // namespace varve

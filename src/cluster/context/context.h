@@ -34,7 +34,7 @@ class NodeShared {
   const Tuning tuning;
   Instant started_at;  // Set with the first View.
   ViewCell views;
-  Freezes freezes{views, environment.host_clock};
+  Freezes freezes{views, environment.host_clock, environment.trust_clock};
   ProbeDemand probe_demand;
   OpenTickets open_tickets;
   const std::unique_ptr<BlobPacker> packer;

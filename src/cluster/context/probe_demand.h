@@ -6,7 +6,8 @@
 
 namespace varve {
 
-// How serving threads ask for a probe. Many requests cost the protocol thread one wake-up.
+// How serving threads ask for a probe, or on a leader for a proof that it still leads. Many
+// requests cost the protocol thread one wake-up.
 class ProbeDemand {
  public:
   explicit ProbeDemand(Executor& protocol) : protocol_(protocol) {}
@@ -23,6 +24,9 @@ class ProbeDemand {
 
   // When the newest read arrived that still needs a probe, or kLongAgo if none does.
   Instant newest() const { return newest_.load(); }
+
+  // The same, for a caller that will see to all of those reads.
+  Instant Take() { return newest_.exchange(kLongAgo); }
 
   void OnProbeSent(Instant sent) {
     Instant arrived = newest_.load();

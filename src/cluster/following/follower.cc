@@ -134,6 +134,7 @@ Task<Result<bool>> Follower::ReadStore() {
     co_return false;
   }
 
+  const Instant asked_at = Now();
   const Result<Tailer::Found> found = co_await tailer_.Poll();
   if (found.Is(ErrorCode::kCorrupt)) replica.SetDamage(found.error());
   if (found.ok() && *found == Tailer::Found::kTail) replica.SetDamage(std::nullopt);
@@ -144,9 +145,15 @@ Task<Result<bool>> Follower::ReadStore() {
   CO_RETURN_IF_ERROR(found);
 
   if (upstream_) upstream_->CreditReplies();
-  if (tailer_.fresh_at() > replica.freshness().fresh_at) {
-    REACHED("follower.fresh_from_store");
-    replica.freshness().fresh_at = tailer_.fresh_at();
+  // Records that have been read, but are not known to be confirmed, may have been acknowledged.
+  const bool has_all =
+      *found == Tailer::Found::kTail && replica.applied_slot() + 1 == tailer_.next().slot;
+  const Instant witnessed_at = has_all ? asked_at : tailer_.fresh_at();
+  Freshness& freshness = replica.freshness();
+  if (tailer_.fresh_at() > freshness.fresh_at) REACHED("follower.fresh_from_store");
+  if (tailer_.fresh_at() > freshness.fresh_at || witnessed_at > freshness.witnessed_at) {
+    freshness.fresh_at = std::max(freshness.fresh_at, tailer_.fresh_at());
+    freshness.witnessed_at = std::max(freshness.witnessed_at, witnessed_at);
     replica.Publish();
   }
   co_return *found == Tailer::Found::kTail;

@@ -60,6 +60,7 @@ Probe Prober::Next() {
 
 void Prober::OnLinkBroken() {
   unanswered_.clear();
+  unproved_.clear();
   marks_.clear();
   round_trips_.Forget();
   probed_at_ = kLongAgo;
@@ -82,8 +83,12 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (sent_at > freezes.noticed_at()) {
     leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   }
-  MakeRoom(uncredited_, tuning_.most_uncredited);
-  uncredited_.push_back({PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
+  for (std::deque<Answer>* answers : {&uncredited_, &unproved_}) {
+    MakeRoom(*answers, tuning_.most_uncredited);
+    answers->push_back(
+        {reply.id, PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
+  }
+  if (reply.proved) proved_id_ = reply.id;
   MakeRoom(marks_, tuning_.most_uncredited);
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
@@ -91,10 +96,17 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   freshness.clock = reply.clock;
   freshness.clock_at = now;
   round_trip_ = Elapsed(sent_at, now);
-  freshness.clock_unsure = round_trip_ > kMaxLag;
+  // A leader that has proved nothing for so long may have been frozen and deposed.
+  freshness.clock_unsure =
+      round_trip_ > kMaxLag || (!reply.proved && Elapsed(freshness.proved_at, now) > kMaxLag);
   round_trips_.Record(now, round_trip_);
   CreditReplies();
   return round_trip_;
+}
+
+void Prober::OnProof(const Proof& proof) {
+  proved_id_ = proof.id;
+  CreditReplies();
 }
 
 void Prober::CheckForFreeze(LeaderTime passed) {
@@ -111,6 +123,7 @@ void Prober::CheckForFreeze(LeaderTime passed) {
 
 void Prober::OnLull(const Lull& lull) {
   CheckForFreeze({lull.end.epoch, lull.end.since_start - lull.length});
+  if (!node_.shared.freezes.counted()) return;
   Freshness& freshness = node_.replica.freshness();
   // A node whose probes go unanswered is cut off, whatever it still hears (F3).
   const Instant end = std::min(leader_clock_.NoLaterThan(lull.end), freshness.vouched_at + kMaxLag);
@@ -125,17 +138,25 @@ void Prober::OnLull(const Lull& lull) {
 }
 
 void Prober::CreditReplies() {
-  Instant sent_at = kLongAgo;
-  while (!uncredited_.empty() && uncredited_.front().confirmed <= node_.replica.applied_slot()) {
-    sent_at = uncredited_.front().sent_at;
-    uncredited_.pop_front();
-  }
-  if (sent_at == kLongAgo) return;
+  const auto take = [applied = node_.replica.applied_slot()](std::deque<Answer>& answers,
+                                                             uint64_t last_id) {
+    Instant sent_at = kLongAgo;
+    for (;
+         !answers.empty() && answers.front().id <= last_id && answers.front().confirmed <= applied;
+         answers.pop_front()) {
+      sent_at = answers.front().sent_at;
+    }
+    return sent_at;
+  };
+  const Instant sent_at = take(uncredited_, last_id_);
+  const Instant proved_at = take(unproved_, proved_id_);
+  if (sent_at == kLongAgo && proved_at == kLongAgo) return;
   Freshness& freshness = node_.replica.freshness();
   // Views hide a lull from before a freeze only until the node is vouched for again.
   if (freshness.vouched_at <= node_.shared.freezes.noticed_at()) freshness.lull_until = kLongAgo;
   freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
   freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
+  freshness.Prove(proved_at);
   node_.replica.Publish();
 }
 

@@ -25,6 +25,7 @@ class Prober {
 
   // Gives the round trip, unless the reply answers no probe.
   std::optional<Duration> OnReply(const ProbeReply& reply);
+  void OnProof(const Proof& proof);
   void OnLull(const Lull& lull);
   // A reply shows that the View was current when its probe left, but only once the records that it
   // names have been applied (F3, F4). This records that for each such reply.
@@ -44,6 +45,7 @@ class Prober {
   };
   // A reply whose records have yet to be applied.
   struct Answer {
+    uint64_t id = 0;
     Instant sent_at;
     Slot confirmed;
   };
@@ -71,6 +73,8 @@ class Prober {
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;
+  std::deque<Answer> unproved_;  // The same, until the leader's proof has come too.
+  uint64_t proved_id_ = 0;
   std::deque<Mark> marks_;
   LeaderClock leader_clock_;
   Instant lull_heard_at_ = kLongAgo;

@@ -120,6 +120,7 @@ Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
   if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
+  if (const auto* proof = std::get_if<Proof>(&decoded)) prober_.OnProof(*proof);
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;

@@ -50,6 +50,7 @@ void Downstream::Push(const Confirmation& confirmation) {
       Send(peer, Encode(ToFollower(NewRecord{position})));
     }
   }
+  SendProofs();
   backlog_.push_back({position.slot, message});
   backlog_bytes_ += message.size() + sizeof(Pushed);
   while (backlog_bytes_ > tuning_.backlog_bytes) {
@@ -64,6 +65,18 @@ void Downstream::AnnounceLull(Instant end) {
       Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end), Elapsed(Now(), end)}));
   for (Peer& peer : peers_) {
     if (peer.subscribed) Send(peer, message);
+  }
+}
+
+void Downstream::SendProofs() {
+  const Instant proved_at = node_.replica.view().freshness.proved_at;
+  for (Peer& peer : peers_) {
+    std::optional<uint64_t> id;
+    for (auto& queue = peer.unproved; !queue.empty() && queue.front().second < proved_at;
+         queue.pop_front()) {
+      id = queue.front().first;
+    }
+    if (id) Send(peer, Encode(ToFollower(Proof{*id})));
   }
 }
 
@@ -190,10 +203,18 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_lease");
     return;
   }
-  Send(peer,
-       Encode(ToFollower(ProbeReply{
-           peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
-           tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now), BackedUp()})));
+  const bool proved = node_.shared.freezes.counted() || PLANTED_BUG("frozen_lease_is_proof");
+  if (!proved) {
+    // A later proof covers the one that is forgotten.
+    if (peer.unproved.size() > tuning_.probes.most_uncredited) peer.unproved.pop_back();
+    peer.unproved.emplace_back(peer.report->id, now);
+    // With no read waiting, the next record will do.
+    if (peer.report->for_read) node_.shared.probe_demand.Request(now);
+  }
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
+                                          view->EstimateTime(now),
+                                          tuning_.probes.spacing_per_follower * std::ssize(peers_),
+                                          TimeAt(now), BackedUp(), proved})));
 }
 
 void Downstream::LookAtLinks() {

@@ -34,6 +34,8 @@ class Downstream : public Census {
   // Call once the View has the record, and the lease that it earned.
   void Push(const Confirmation& confirmation);
   void AnnounceLull(Instant end);
+  // Tells the followers which of their replies the View's `proved_at` bears out.
+  void SendProofs();
 
   size_t links() const { return peers_.size(); }
   // The followers that have lately been heard from.
@@ -58,6 +60,8 @@ class Downstream : public Census {
     std::optional<Probe> report;  // Its last probe.
     Instant heard_at;
     bool awaits_reply = false;
+    // The probes whose replies await a proof, and when each was answered.
+    std::deque<std::pair<uint64_t, Instant>> unproved;
     bool subscribed = false;
     Instant looked_at = kLongAgo;
     std::optional<Instant> full_since;  // Its link has been backed up at every look since.

@@ -66,6 +66,7 @@ void Leader::OnRetire() {
 void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
   Freshness& freshness = node_.replica.freshness();
   freshness.fresh_at = freshness.vouched_at = confirmation.began;
+  freshness.Prove(confirmation.began);
   freshness.clock = closed;
   freshness.clock_at = closed_at;
   freshness.clock_unsure = false;

@@ -6,6 +6,7 @@
 #include "cluster/context/context.h"
 #include "cluster/leading/downstream.h"
 #include "cluster/leading/lulls.h"
+#include "cluster/leading/prover.h"
 #include "sequencer/checkpointer.h"
 #include "sequencer/collector.h"
 #include "sequencer/sequencer.h"
@@ -42,6 +43,7 @@ class Leader : public Role {
   Reserve reserve_;
   Sequencer sequencer_;
   Lulls lulls_;
+  Prover prover_{node_, sequencer_, [this] { downstream_.SendProofs(); }};
   Collector collector_;
   Checkpointer checkpointer_;
   TaskScope tasks_;

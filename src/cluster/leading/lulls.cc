@@ -18,6 +18,7 @@ Lulls::Lulls(NodeContext& node, Sequencer& sequencer, std::function<void(Instant
 }
 
 void Lulls::OnReadWaited(const std::string& follower) {
+  if (!node_.shared.freezes.counted()) return;
   const Instant now = Now();
   if (now >= counted_since_ + node_.shared.tuning.lulls.counting_time) {
     counted_since_ = now;

@@ -22,7 +22,7 @@ class Lulls {
 
  private:
   Task<> Run();
-  bool wanted() const { return Now() < wanted_until_; }
+  bool wanted() const { return Now() < wanted_until_ && node_.shared.freezes.counted(); }
 
   NodeContext& node_;
   Sequencer& sequencer_;

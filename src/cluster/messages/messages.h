@@ -85,6 +85,13 @@ struct ProbeReply {
   LeaderTime sent_at;
   // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
   bool backed_up = false;
+  // The leader's clock counts a freeze, so its lease is proof. Otherwise a Proof follows.
+  bool proved = false;
+};
+
+// The leader still led after its reply to this probe, and to the earlier ones on this link (F11).
+struct Proof {
+  uint64_t id = 0;
 };
 
 // No node will learn before `end` that any later slot is confirmed (F8).
@@ -104,7 +111,7 @@ struct UseRelay {
   std::string address;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord, Proof>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

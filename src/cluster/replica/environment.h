@@ -24,6 +24,8 @@ struct NodeEnvironment {
   // Help with flushes and compactions when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
   HostClock host_clock;  // May be null.
+  // The operator says that the monotonic clock runs on while the machine is frozen.
+  bool trust_clock = false;
   // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.
   // That is light enough to share a thread with clients. Leading and reading the store's log are
   // not.

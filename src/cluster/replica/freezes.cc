@@ -28,8 +28,15 @@ constexpr Duration kTimeWithoutClients = 1s;
 
 void Freezes::CompareWithHost() {
   const Instant before = Now();
-  const Timestamp host = host_clock_();
+  const std::optional<Timestamp> reading = host_clock_();
   const Instant after = Now();
+  if (!reading) {
+    if (!host_clock_failed_.exchange(true)) {
+      spdlog::warn("the host's clock could not be read, so reads no longer rely on it");
+    }
+    return;
+  }
+  const Timestamp host = *reading;
   const auto gained = [&] { return host - Elapsed({}, after) - host_origin_.load(); };
   if (after < compared_at_.load() + kComparisonLife && gained() <= kHostSlack) return;
 

@@ -9,8 +9,8 @@
 
 namespace varve {
 
-// Reads a clock that runs on while this machine is frozen: its hypervisor's.
-using HostClock = std::function<Timestamp()>;
+// Reads a clock that runs on while this machine is frozen: its hypervisor's. It may fail.
+using HostClock = std::function<std::optional<Timestamp>()>;
 
 // Notices that the machine has stood still together with its monotonic clock, as a virtual machine
 // can, and has the node act as after any pause (F10): what it knew of the leader is that much
@@ -19,8 +19,12 @@ using HostClock = std::function<Timestamp()>;
 class Freezes {
  public:
   // `host_clock` may be null.
-  Freezes(ViewCell& views, HostClock host_clock)
-      : views_(views), host_clock_(std::move(host_clock)) {}
+  Freezes(ViewCell& views, HostClock host_clock, bool trust_clock = false)
+      : views_(views), host_clock_(std::move(host_clock)), trust_clock_(trust_clock) {}
+
+  // Whether no freeze can go unnoticed, so that a read may rely on a lease, a lull or the lag
+  // (F11).
+  bool counted() const { return trust_clock_ || (host_clock_ && !host_clock_failed_); }
 
   // Call after taking a request, before trusting the monotonic clock to answer it, and in between
   // often enough for drift to hide little.
@@ -57,6 +61,8 @@ class Freezes {
 
   ViewCell& views_;
   const HostClock host_clock_;
+  const bool trust_clock_;
+  std::atomic<bool> host_clock_failed_ = false;
   const Instant made_at_ = Now();
 
   // Written under `mutex_`.

@@ -43,7 +43,7 @@ def without_store(timeline: Timeline, request: Request, writes: bool) -> list[Ev
     ]
     if writes and full_size(request.args) >= UPLOADED_SIZE:
         # To a node that has just thawed, the upload began before the freeze.
-        since = timeline.as_of(request, "clock")
+        since = timeline.own_time(request)
         faults += timeline.faults(["freeze"], request.node, since, request.received)
         faults += [
             fault

@@ -47,7 +47,7 @@ class Evidence:
 
     @cached_property
     def order(self) -> Order:
-        return Order(self.connections, self.writes, self.reads, self.timeline.as_of)
+        return Order(self.connections, self.writes, self.reads)
 
     @cached_property
     def deletes(self) -> Deletes:

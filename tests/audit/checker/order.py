@@ -40,9 +40,7 @@ class Order:
         connections: list[list[Request]],
         writes: list[Write],
         reads: list[Read],
-        as_of: Callable[[Request], float],
     ) -> None:
-        self._as_of = as_of
         applied = [(write, write.ts) for write in writes if write.ts is not None]
         acks = {copy: ts for write, ts in applied for copy in write.told(Outcome.ACKNOWLEDGED)}
         shown = [(read, read.ts) for read in reads if read.ts is not None]
@@ -93,7 +91,7 @@ class Order:
 
     def first(self, request: Request) -> int:
         """The oldest state that a linearizable request may have met."""
-        return max(self.linearized.before(self._as_of(request)), self.earlier[request])
+        return max(self.linearized.before(request.sent), self.earlier[request])
 
     def last(self, request: Request) -> int:
         """The newest: it cannot have met a write that was sent after it was answered."""

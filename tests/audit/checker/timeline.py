@@ -15,8 +15,6 @@ SEEN_WITHIN = 0.25
 # The docs let clocks differ by 5%, so a second of the cluster's may be this much of ours.
 CLOCK_RATE = 0.95
 STALENESS = 5
-# How long a thawed follower may give stale LATEST reads.
-FOLLOWER_THAW = 0.004
 
 
 class Term(NamedTuple):
@@ -64,22 +62,14 @@ class Timeline:
         """Those that may have touched the node, or every node, in that time."""
         return [fault for fault in self.in_force(kinds, start, end) if fault.node in (node, None)]
 
-    def fresh_again(self, freeze: Event, when: str) -> float:
-        """The end of the time after a thaw in which a node may not know of the freeze.
+    def own_time(self, request: Request, window: float | None = None) -> float:
+        """When a request was sent, or when its node froze if it thawed within `window`, or a lease.
 
-        `when` is "LATEST", "RECENT" or "clock". The docs give no figure for the last: the time
-        in which the node may refuse a request because its clock is behind.
+        No read is judged by this: only a write's deadline, and the lag that INFO reports.
         """
-        led = freeze.node in self.leaders(freeze.began, freeze.began)
-        windows = {"LATEST": self._lease if led else FOLLOWER_THAW, "RECENT": STALENESS}
-        window = windows.get(when, self._lease)
-        return float(freeze.at + window / CLOCK_RATE)
-
-    def as_of(self, request: Request, when: str = "LATEST") -> float:
-        """When a request was sent, or when its node froze if the node may not know of that yet."""
         for freeze in self._events["freeze"]:
             after = freeze.node == request.node and freeze.began < request.sent
-            if after and request.sent < self.fresh_again(freeze, when):
+            if after and request.sent < freeze.at + (window or self._lease) / CLOCK_RATE:
                 return float(freeze.began)
         return request.sent
 

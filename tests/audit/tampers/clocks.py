@@ -60,11 +60,10 @@ def timestamp_refused_like_a_date(f: Forgery) -> None:
 
 @breaks("thawed-reads", "latest")
 def thawed_node_trusts_its_lease(f: Forgery) -> None:
-    """Spoils the first read that each thawed node must get right."""
+    """Spoils the first read of each thawed node."""
     for freeze in f.real.timeline.events("freeze"):
-        start = f.real.timeline.fresh_again(freeze, "LATEST")
         reads = [read for read, _ in f.real.served("GETAT") if read.when == "LATEST"]
-        due = [r for r in reads if r.request.node == freeze.node and r.request.sent > start]
+        due = [r for r in reads if r.request.node == freeze.node and r.request.sent > freeze.end]
         first = min(due, key=lambda read: read.request.sent)
         f.rewind(first, f.real.order.acknowledged.before(freeze.began))
 

@@ -79,14 +79,11 @@ class Forgery:
         return write, next(iter(write.copies))
 
     def read(self, name: str, when: str, wanted: Callable[[Read], object] = lambda _: True) -> Read:
-        """A read that was answered, by a node that had not just thawed."""
+        """A read that was answered."""
         return middle(
             read
             for read in self.real.reads
-            if (read.name, read.when) == (name, when)
-            and not read.request.error
-            and self.real.timeline.as_of(read.request, "RECENT") == read.request.sent
-            and wanted(read)
+            if (read.name, read.when) == (name, when) and not read.request.error and wanted(read)
         )
 
     def rewind(self, read: Read, ts: int) -> None:

@@ -12,7 +12,7 @@ from audit.record import Request
 
 
 def _oldest_allowed(e: Evidence, read: Read) -> int:
-    sent = e.timeline.as_of(read.request, read.when)
+    sent = read.request.sent
     if read.when == "RECENT":
         return e.order.acknowledged.before(sent - STALENESS)
     return e.ledger.last_commit(e.order.linearized.before(sent))
@@ -50,7 +50,7 @@ def lag_is_honest(e: Evidence, v: Verdict) -> None:
         if life in previous and previous[life][0].received < request.sent:
             claim, claimed = previous[life]
             lag = (min(claimed["lag_ms"], claimed["leader_lag_ms"]) + 1) / 1000 / CLOCK_RATE
-            due = e.order.acknowledged.before(e.timeline.as_of(claim, "RECENT") - lag)
+            due = e.order.acknowledged.before(e.timeline.own_time(claim, STALENESS) - lag)
             behind = claimed["applied_ts"] < e.order.acknowledged.before(claim.sent)
             v.expect(info["applied_ts"] >= due, "misses", due, lag, claim, request, tested=behind)
         previous[life] = request, info
@@ -68,13 +68,12 @@ def returning_node(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def thawed_reads(e: Evidence, v: Verdict) -> None:
-    """Judges the 2 s after the time in which the docs let a thawed node's LATEST be stale."""
+    """Judges the reads that waited in a frozen node, and those of the 2 s after the thaw."""
     for freeze in e.timeline.events("freeze"):
-        start = e.timeline.fresh_again(freeze, "LATEST")
         for read, ts in e.served():
             request = read.request
-            here = request.node == freeze.node and read.when == "LATEST"
-            if here and start <= request.sent < start + 2:
+            here = request.node == freeze.node and read.fresh
+            if here and freeze.began <= request.sent < freeze.at + 2:
                 v.expect(ts >= _oldest_allowed(e, read), read, freeze)
 
 
@@ -104,7 +103,7 @@ def plain_reads(e: Evidence, v: Verdict) -> None:
         first = max(_oldest_allowed(e, read), e.order.earlier[request])
         first = max(first, on_connection[request.connection])
         if read.when == "LATEST":
-            first = max(first, linearized.before(e.timeline.as_of(request)))
+            first = max(first, linearized.before(request.sent))
         moments = e.ledger.moments(named, first, e.order.last(request))
         fits = [ts for ts in moments if [e.ledger.get(key, ts)[0] for key in named] == got]
         lately = any(e.ledger.changes(key, first - 10**5, first) for key in named)

@@ -74,7 +74,7 @@ def retention(e: Evidence, v: Verdict) -> None:
     for read in e.reads:
         request = read.request
         if read.when != "at" and request.error == "TOOOLD":
-            age = (read.asked or 0) / 1e6 + request.received - e.timeline.as_of(request, "clock")
+            age = (read.asked or 0) / 1e6 + request.received - request.sent
             v.expect(age >= e.settings.retention * CLOCK_RATE, read, tested=False)
 
 
@@ -96,7 +96,7 @@ def pins_last(e: Evidence, v: Verdict) -> None:
     for request in e.answered("PINS"):
         listed = {str(id): ts for id, ts, _ in request.reply}
         for id, pin in e.pins.by_id.items():
-            if pin.granted < e.timeline.as_of(request) and request.received < pin.until:
+            if pin.granted < request.sent and request.received < pin.until:
                 v.expect(listed.get(id) == pin.ts, "lacks", id, pin, request)
 
 
@@ -120,6 +120,6 @@ def future(e: Evidence, v: Verdict) -> None:
         if read.when == "at" and read.asked and read.asked > e.ledger.timestamps[-1] + DAY:
             v.expect(request.error, read, tested=request.error == "FUTURE")
         elif request.error == "FUTURE":
-            given = e.order.issued.before(e.timeline.as_of(request, "clock"))
+            given = e.order.issued.before(request.sent)
             asked = read.asked if read.when == "at" else None
             v.expect(asked and asked > given + 2 * 10**6, "issued", given, read, tested=False)

@@ -36,7 +36,7 @@ def _copies(e: Evidence) -> list[Request]:
 
 def _age(e: Evidence, copy: Request) -> float:
     """At its reply. A node that has just thawed dates a write from before the freeze."""
-    return copy.received - e.timeline.as_of(copy, "clock")
+    return copy.received - e.timeline.own_time(copy)
 
 
 def _pipelines(e: Evidence) -> Iterator[tuple[list[Request], bool]]:

@@ -1,0 +1,116 @@
+// Reads on nodes whose clocks are not known to count a freeze (F11).
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::AnyOf;
+
+class UntrustedClocks : public testing::Test {
+ protected:
+  UntrustedClocks() {
+    cluster_.Put("k", "old");
+    cluster_.RunFor(3s);
+  }
+
+  // They are frozen while the rest go on, and then hear of nobody but each other.
+  void FreezeAndOverwrite(std::initializer_list<TestNode*> frozen) {
+    for (TestNode* node : frozen) {
+      node->FreezeWithClock();
+      for (const TestNode& other : cluster_.nodes()) {
+        if (std::ranges::find(frozen, &other) != frozen.end()) continue;
+        cluster_.Block(*node, other);
+        cluster_.Block(other, *node);
+      }
+    }
+    cluster_.Put("k", "new");
+    cluster_.RunFor(8s);
+  }
+
+  static std::vector<Pending<std::string>> ReadInEveryWay(TestNode& node) {
+    std::vector<Pending<std::string>> reads;
+    for (const When when : {When::Latest(), When::Recent(), When::Ago(1s)}) {
+      reads.push_back(node.GetAsync("k", when));
+    }
+    return reads;
+  }
+
+  TestCluster cluster_{{.node = {.trust_clock = false}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& follower_ = cluster_.follower();
+};
+
+TEST_F(UntrustedClocks, AThawedLeaderServesNothingStale) {
+  FreezeAndOverwrite({&leader_});
+  auto reads = ReadInEveryWay(leader_);
+  leader_.Thaw();
+  for (auto& read : reads) EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
+}
+
+TEST_F(UntrustedClocks, AThawedFollowerServesNothingStale) {
+  FreezeAndOverwrite({&follower_});
+  auto reads = ReadInEveryWay(follower_);
+  follower_.Thaw();
+  for (auto& read : reads) EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
+}
+
+TEST_F(UntrustedClocks, NorDoesOneThatThawsTogetherWithItsLeader) {
+  FreezeAndOverwrite({&leader_, &follower_});
+  // The leader's next record would depose it.
+  const SimStore::Trap slow(cluster_.store(), Creates("log/", leader_), Fate::kHold);
+  auto reads = ReadInEveryWay(follower_);
+  leader_.Thaw();
+  follower_.Thaw();
+  for (auto& read : reads) EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
+}
+
+TEST_F(UntrustedClocks, ReadsShareOneGetAndWaitForNoRecord) {
+  cluster_.WaitUntil(
+      [&, last = leader_.view()->applied_ts()] { return leader_.view()->applied_ts() > last; },
+      "a heartbeat");
+  const WorldTime began = cluster_.world().now();
+  std::vector<Pending<std::string>> reads;
+  for (int i = 0; i < 100; ++i) {
+    for (TestNode& node : cluster_.nodes()) reads.push_back(node.GetAsync("k"));
+  }
+  for (auto& read : reads) EXPECT_EQ(read.get(), "old");
+  EXPECT_LT(cluster_.world().now() - began, 50ms);
+  EXPECT_LT(cluster_.times_reached("prover.next_slot_empty"), 20);
+}
+
+TEST_F(UntrustedClocks, TheStoreIsTheWitnessOfAFollowerThatIsCutOff) {
+  follower_.Isolate();
+  cluster_.Put("k", "new");
+  cluster_.RunFor(10s);
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "new");
+  EXPECT_EQ(follower_.Get("k", When::Ago(2s)), "new");
+  EXPECT_EQ(follower_.Get("k"), "LAGGING");
+}
+
+TEST(UntrustedClock, RecentGoesOnWithNoLeaderForFiveSeconds) {
+  TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+  TestNode& follower = cluster.AddNode({.may_lead = false, .trust_clock = false});
+  cluster.Put("k", "v");
+  cluster.CatchUp();
+  cluster.leader().Kill();
+  cluster.RunFor(2s);
+  EXPECT_EQ(follower.Get("k", When::Recent()), "v");
+  cluster.RunFor(4s);
+  EXPECT_EQ(follower.Get("k", When::Recent()), "LAGGING");
+}
+
+TEST(HostClockThatFails, IsNoLongerReliedOn) {
+  TestCluster cluster({.nodes = 1});
+  const Executor::Enter enter(cluster.outside().executor());
+  ViewCell views;
+  std::optional<Timestamp> reading = cluster.outside().WallTime();
+  Freezes freezes(views, [&] { return reading; });
+  freezes.CheckHostClock();
+  EXPECT_TRUE(freezes.counted());
+  reading.reset();
+  freezes.CheckHostClock();
+  EXPECT_FALSE(freezes.counted());
+}
+
+}  // namespace
+}  // namespace varve::sim
