@@ -10,7 +10,7 @@ READS = 20_000
 def allocations(start_cluster, connect, monkeypatch, command, reads):
     """All that one node makes from its start to its end."""
     monkeypatch.setenv("MALLOC_CONF", "stats_print:true,stats_print_opts:Jgablx")
-    cluster = start_cluster(nodes=1)
+    cluster = start_cluster(nodes=1, trust_clock=True)  # A round trip does allocate.
     monkeypatch.delenv("MALLOC_CONF")
     node = cluster.nodes[0]
     db = connect(node)
