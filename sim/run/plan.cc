@@ -1,5 +1,6 @@
 #include "sim/run/plan.h"
 
+#include "base/limits.h"
 #include "base/quantities.h"
 #include "sim/run/draw_copy_tuning.h"
 #include "sim/run/draw_tuning.h"
@@ -95,7 +96,7 @@ Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec) 
 Plan DrawPlan(Random& random, size_t nodes) {
   Plan plan;
   const bool long_run = nodes == 0 && random.Chance(0.04);
-  plan.duration = long_run ? random.Between(100s, 180s) : random.Spread(2s, 25s);
+  plan.duration = long_run ? kTokenLifetime + random.Between(0s, 75s) : random.Spread(2s, 25s);
   plan.nodes = DrawNodes(random, nodes > 0 ? nodes : random.OneOf({1, 2, 2, 3, 3, 3, 4, 5, 6, 7}));
 
   plan.store.most_latency = random.Spread(500us, 60ms);
@@ -114,7 +115,7 @@ Plan DrawPlan(Random& random, size_t nodes) {
   plan.most_value_bytes = random.Spread(8, 20 * kKiB);
 
   plan.fault_gap = 2 * plan.duration / random.Spread(2, 30);
-  plan.longest_fault = long_run ? Duration(100s) : random.Spread(300ms, 12s);
+  plan.longest_fault = long_run ? kTokenLifetime : random.Spread(300ms, 12s);
   plan.stall_rate = random.OneOf({0.0, 0.01, 0.05});
   plan.calm = random.Chance(0.05);
   if (plan.calm) plan.store.fault_rate = 0;
