@@ -27,4 +27,4 @@ silence would narrow that and never end it, and would reset connections on every
 s looks like a half-close. And a write that the node has already sent to the leader cannot be recalled. Those outcomes
 are unknown to the client, as they are with Redis.
 
-Tests: `tests/e2e/test_late_writes.py`.
+Tests: `tests/e2e/test_late_writes.py`. The one with a proxy shows what is left, and is expected to fail.

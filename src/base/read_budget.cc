@@ -99,7 +99,8 @@ Status ReadBudget::Reservation::Grow() {
   if (!is_running) GiveBack();
   Hold(line, line.running, bytes);
   passed_ = passed;
-  huge_ |= bytes > kLeastPurgedBytes;
+  // While the buffers are full, the node has no room for what its arenas keep of smaller ones.
+  huge_ |= bytes > (budget_.buffers_.tight() ? kMaxValueBytes : kLeastPurgedBytes);
   return kOk;
 }
 

@@ -8,9 +8,6 @@ namespace {
 
 // However many pages are open, the other nodes are asked at most this often.
 constexpr Duration kSurveySpacing = 200ms;
-constexpr Duration kWatchInterval = 1s;
-// Nothing tells a node that was removed from one that died, so both are shown for this long.
-constexpr Duration kMissedFor = 10min;
 
 HttpReply Verdict(const Status& status) {
   if (status.ok()) return {200, "ok\n"};
@@ -21,9 +18,9 @@ HttpReply Verdict(const Status& status) {
 
 Monitor::Monitor(NodeProcess& process, std::unique_ptr<Listener> listener,
                  client::Credentials credentials)
-    : process_(process), surveyor_(std::move(credentials)), server_(std::move(listener), Routes()) {
-  watching_.Spawn(WatchMembers());
-}
+    : process_(process),
+      surveyor_(std::move(credentials)),
+      server_(std::move(listener), Routes()) {}
 
 HttpRoutes Monitor::Routes() {
   return {
@@ -47,25 +44,14 @@ Task<HttpReply> Monitor::ClusterStatus() {
   co_return HttpReply{200, report_, "application/json"};
 }
 
-void Monitor::NoteMembers() {
-  const std::vector<Member> members = process_.Members();
-  std::erase_if(seen_, [&](const auto& entry) {
-    return Now() > entry.second.at + kMissedFor ||
-           std::ranges::count(members, entry.second.name, &Member::name) > 0;
-  });
-  for (const Member& member : members) seen_[member.client_address] = {member.name, Now()};
-}
-
-Task<> Monitor::WatchMembers() {
-  for (;; co_await Sleep(kWatchInterval)) NoteMembers();
-}
-
 Task<> Monitor::Survey() {
   co_await SleepUntil(surveyed_at_ + kSurveySpacing);
   std::vector<client::NodeEntry> nodes;
-  NoteMembers();
-  nodes.reserve(seen_.size());
-  for (const auto& [address, sighting] : seen_) nodes.push_back({sighting.name, address});
+  for (const Member& member : process_.Members()) {
+    // A node that has left may have been replaced at its address.
+    if (std::ranges::count(nodes, member.client_address, &client::NodeEntry::address) > 0) continue;
+    nodes.push_back({member.name, member.client_address});
+  }
   std::string cluster_id;
   for (const InfoField& field : process_.Info()) {
     if (field.name == "varve_cluster_id") cluster_id = std::get<std::string>(field.value);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
 
@@ -20,11 +19,6 @@ class Monitor {
           client::Credentials credentials);
 
  private:
-  struct Sighting {
-    std::string name;
-    Instant at;
-  };
-
   HttpRoutes Routes();
   Task<HttpReply> Page();
   Task<HttpReply> ClusterStatus();
@@ -33,18 +27,13 @@ class Monitor {
   Task<HttpReply> Ready();
   Task<HttpReply> ReadyFollower();
   Task<> Survey();
-  void NoteMembers();
-  Task<> WatchMembers();
 
   NodeProcess& process_;
   Surveyor surveyor_;
-  // By address. A node that dies soon leaves the members, and must not leave the page so soon.
-  std::map<std::string, Sighting> seen_;
   std::string report_;
   Instant surveyed_at_ = kLongAgo;
   Signal surveyed_;
   TaskScope surveying_;
-  TaskScope watching_;
   HttpServer server_;
 };
 

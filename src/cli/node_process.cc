@@ -209,7 +209,7 @@ std::vector<InfoField> NodeProcess::Info() const {
 }
 
 std::vector<Member> NodeProcess::Members() const {
-  return server_ ? node_->members() : std::vector<Member>();
+  return server_ ? node_->recent_members() : std::vector<Member>();
 }
 
 }  // namespace varve

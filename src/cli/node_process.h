@@ -42,6 +42,7 @@ class NodeProcess {
 
   // Both are empty until Start succeeds.
   std::vector<InfoField> Info() const;
+  // With those that have left lately, so that a node that died does not just vanish.
   std::vector<Member> Members() const;
 
  private:

@@ -127,5 +127,6 @@ const Tuning& Node::tuning() const { return shared_->tuning; }
 Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
 std::vector<Member> Node::members() const { return shared_->members(); }
+std::vector<Member> Node::recent_members() const { return shared_->recent_members(); }
 
 }  // namespace varve

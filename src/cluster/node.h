@@ -45,6 +45,7 @@ class Node {
   ViewPtr view() const;
   // The live nodes, as the leader last told them, itself included.
   std::vector<Member> members() const;
+  std::vector<Member> recent_members() const;
   Freezes& freezes() const;
   // Pickups since the node started.
   uint64_t checkpoints_adopted() const { return view()->pickups; }

@@ -1,8 +1,8 @@
 #include "net/tcp_state.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -36,7 +36,9 @@ void ResetWhenSilent(int socket, Duration patience) {
 }
 
 bool LeavesBytesUnanswered(int socket, Duration patience) {
-  return InfoOf(socket).tcpi_unacked > 0 && QuietOf(socket).since_packet >= patience;
+  // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing.
+  const tcp_info info = InfoOf(socket);
+  return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 && QuietOf(socket).since_packet >= patience;
 }
 
 Quiet QuietOf(int socket) {

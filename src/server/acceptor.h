@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/async.h"
 #include "net/listener.h"
-#include "server/pause_watch.h"
 #include "server/service.h"
 
 namespace varve::resp {
@@ -20,12 +20,15 @@ class Acceptor {
 
  private:
   void OnSocket(Descriptor socket);
+  void NoteIfClear();
+  Task<> Watch();
 
   Service& service_;
   std::unique_ptr<Listener> listener_;
   Handler handler_;
-  bool stale_backlog_ = false;  // It has not been empty since a long pause.
-  PauseWatch pauses_;
+  // No connection was waiting at the port then. A pause or a lack of descriptors leaves it behind.
+  Instant clear_at_ = Now();
+  TaskScope tasks_;
 };
 
 }  // namespace varve::resp

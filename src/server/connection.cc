@@ -60,25 +60,34 @@ void Connection::Drain() {
 }
 
 void Connection::NoteIfSocketDrained() {
-  const bool awaited = stale_before_ == kOpenEnded || (draining_ && serve_before_ == kOpenEnded);
+  const bool awaited = stale_before_ == kOpenEnded || overdue_before_ == kOpenEnded ||
+                       (draining_ && serve_before_ == kOpenEnded);
   if (!awaited || stream_.HasUnreadInput()) return;
   stale_before_ = std::min(stale_before_, received_);
+  overdue_before_ = std::min(overdue_before_, received_);
   if (draining_) serve_before_ = std::min(serve_before_, received_);
 }
 
-bool Connection::IsStale() {
+bool Connection::IsStale(const CommandSpec& spec) {
   worker_.pauses().Check();
-  return request_start_ < stale_before_;
+  return request_start_ < stale_before_ ||
+         (spec.Has(kTakesToken) && request_start_ < overdue_before_);
 }
 
-// A write that has waited for its turn this long could outlast its token, as after a pause.
+// A write that has waited for its turn this long could outlast its token. If the connection has
+// stood still for as long, its client may have given up on any write, as after a pause.
 void Connection::WatchBacklog() {
   const uint64_t next_to_run = parsed_ == Outcome::kRequest ? request_start_ : consumed_;
+  const Instant now = Now();
+  if (std::exchange(last_to_run_, next_to_run) != next_to_run) moved_at_ = now;
   std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.bytes <= next_to_run; });
-  if (!arrivals_.empty() && Now() >= arrivals_.front().by + kBacklogTime) {
-    DistrustInput();
+  // Unread bytes are counted as encrypted, so an arrival may lie past the end of the input.
+  if (!arrivals_.empty() && next_to_run == received_ && !stream_.HasUnreadInput()) arrivals_ = {};
+  if (!arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime) {
+    overdue_before_ = kOpenEnded;
+    now >= moved_at_ + kBacklogTime ? DistrustInput() : NoteIfSocketDrained();
   } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
-    arrivals_.push_back({Now(), received_ + stream_.UnreadBytes()});
+    arrivals_.push_back({now, received_ + stream_.UnreadBytes()});
   }
 }
 
@@ -191,7 +200,7 @@ bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
   if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return false;
   if (deadlocked_) {
     interpreter_.TurnAway(parser_.request());
-  } else if (!interpreter_.TryRun(parser_.request(), [this] { return IsStale(); })) {
+  } else if (!interpreter_.TryRun(parser_.request(), std::bind_front(&Connection::IsStale, this))) {
     return false;
   }
   parsed_ = Outcome::kIncomplete;
@@ -225,11 +234,14 @@ bool Connection::caught_up() const {
          !stream_.HasUnreadInput();
 }
 
-// A drain lets a request or a transaction that has begun come to its end.
+// A drain lets a request or a transaction that has begun come to its end. One begins with its
+// WATCH, which some clients do not send again when they reconnect.
 bool Connection::past_last_request() const {
   if (parsed_ != Outcome::kIncomplete) return false;
   if (input_ended_ && consumed_ == received_) return true;
-  return consumed_ >= serve_before_ && parser_.between_requests() && !interpreter_.client().multi;
+  const Client& client = interpreter_.client();
+  return consumed_ >= serve_before_ && parser_.between_requests() && !client.multi &&
+         client.watches.since.empty();
 }
 
 bool Connection::crowds_others() const {

@@ -61,7 +61,7 @@ class Connection final : private Stream::Handler {
   bool crowds_others() const;
   bool caught_up() const;
   bool past_last_request() const;
-  bool IsStale();
+  bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
 
   Worker& worker_;
@@ -77,6 +77,7 @@ class Connection final : private Stream::Handler {
   uint64_t consumed_ = 0;
   uint64_t request_start_ = 0;
   uint64_t stale_before_ = 0;
+  uint64_t overdue_before_ = 0;  // Stale only for a write that may carry a token.
   uint64_t serve_before_ = kOpenEnded;
 
   bool pumping_ = false;
@@ -92,6 +93,8 @@ class Connection final : private Stream::Handler {
   uint64_t last_activity_ = 0;
   // How much input had reached the machine at each recent look, while some of it has yet to run.
   std::vector<Arrival> arrivals_;
+  uint64_t last_to_run_ = 0;
+  Instant moved_at_ = Now();
   bool delivering_ = false;  // Some replies may not have reached the client's machine.
   int seconds_still_ = 0;
   int seconds_logged_out_ = 0;

@@ -99,7 +99,9 @@ def test_nonsense_is_answered_and_harms_nothing(start_node, connect):
     words = "LATEST RECENT FROM BEFORE PREFIX REV LIMIT PUT CHECK DEL READAT TOKEN GET SET NX IFEQ"
     words = [*words.split(), "", "-1s", "-87000h", 0, 1, -1, 2**63 - 1, -(2**63), "x" * 9000]
     for _ in range(4000):
-        db(draw.choice(names), *draw.choices(words, k=draw.randint(0, 5)))
+        db(name := draw.choice(names), *draw.choices(words, k=draw.randint(0, 5)))
+        if name == b"select":
+            db("SELECT", 0)  # Or the commands that follow would all be refused.
     for _ in range(100):
         noise = bytearray(frame("COMMIT", "PUT", "other", "v") * 3)
         noise[draw.randrange(len(noise))] = draw.randrange(256)

@@ -1,15 +1,22 @@
 """A write that its client gave up on, or that has waited for long, must not land on a newer one."""
 
 import ctypes
+import resource
 import socket
 import struct
+import threading
 import time
 
 import pytest
 from harness import wait_until
-from rig.resp import frame
+from rig.delay import delayed
+from rig.resp import frame, frames
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+
+
+class OverwrittenError(Exception):
+    pass
 
 
 @pytest.fixture
@@ -92,3 +99,44 @@ def test_a_backlog_is_timed_by_the_clock_on_a_node_that_seldom_runs(lone, connec
         time.sleep(0.3)
     assert [len(wire.read()) for _ in range(16)] == [4 << 20] * 16
     assert "waited" in wire.read().text
+
+
+def test_a_backlog_that_keeps_moving_refuses_only_what_may_carry_a_token(start_cluster, connect):
+    wire = connect(start_cluster(1, store_delay="100ms").nodes[0])
+    # Each waits for a commit of its own, so the last has its turn after 45 s.
+    swaps = [("SET", "k", count + 1, "GET") for count in range(450)]
+    wire.send(frames([("SET", "k", 0), *swaps, ("PUT", "late", 1, "TOKEN", "t")]))
+    assert wire.read() == "OK"
+    assert [wire.read() for _ in swaps] == [b"%d" % count for count in range(450)]
+    assert wire.read().word == "LAGGING"
+
+
+def test_a_write_that_waited_at_the_port_for_a_descriptor_is_refused(lone, connect):
+    limits = resource.prlimit(lone.process.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(lone.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    wire = connect(lone)
+    wire.send(frame("SET", "k", "late"))
+    time.sleep(5.5)  # The wait itself is what is tested.
+    resource.prlimit(lone.process.pid, resource.RLIMIT_NOFILE, limits)
+    assert "waited" in str(wire.read())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="a request does not say when it was sent"
+)
+def test_a_write_that_a_proxy_held_does_not_land_on_a_newer_one(lone, connect, free_port):
+    released = threading.Event()
+
+    def hold(piece):
+        released.wait()
+        return piece
+
+    with delayed(("127.0.0.1", free_port), ("127.0.0.1", lone.port), lambda: 0, edit=hold):
+        # Whatever its client does on giving up lies behind the write.
+        wire = connect(free_port)
+        wire.send(frame("SET", "k", "abandoned"))
+        assert lone.call("SET", "k", "newer")
+        released.set()
+        wire.read()
+    if lone.call("GET", "k") != b"newer":
+        raise OverwrittenError

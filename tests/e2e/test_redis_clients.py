@@ -6,10 +6,14 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE
+from harness import PATIENCE, wait_until
 from rig.resp import frame
 
 HERE = Path(__file__).parent
+
+
+class LostUpdateError(Exception):
+    pass
 
 
 @pytest.fixture
@@ -67,3 +71,20 @@ def test_the_newest_redis_py(port, protocol):
 def test_node_clients(port, library):
     require((HERE / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
     run("node", HERE / "node" / f"{library}.js", port, f"{library}:")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostUpdateError, reason="ioredis reconnects, and does not watch again"
+)
+def test_ioredis_keeps_its_watch_through_a_crash(start_cluster):
+    require((HERE / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
+    node = start_cluster(1).nodes[0]
+    command = ["node", HERE / "node" / "ioredis-watch.js", str(node.port)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline() == b"watching\n"
+        node.restart()
+        wait_until(lambda: node.call("SET", "stock", 50))
+        client.communicate(b"go\n", PATIENCE)
+    assert client.returncode == 0
+    if node.call("GET", "stock") != b"50":
+        raise LostUpdateError

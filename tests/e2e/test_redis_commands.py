@@ -187,7 +187,7 @@ def test_what_is_left_out_is_refused_by_name(db, key):
     assert "expiry" in db("SET", key, 1, "EX", 10).text
     assert "expiry" in db("EXPIRE", key, 10).text
     assert "data types" in db("LPUSH", key, 1).text
-    assert db("SELECT", 1).word == "ERR"
+    assert (db("SELECT", 1).word, db("SELECT", 0)) == ("ERR", "OK")
     replies = db.pipeline(["MULTI"], ("SET", key, 1), ("PUT", key, 1), ["EXEC"], ("GET", key))
     assert "not allowed inside MULTI" in replies[2].text
     assert (replies[3].word, replies[4]) == ("EXECABORT", None)

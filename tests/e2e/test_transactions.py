@@ -149,3 +149,22 @@ def test_a_transaction_with_many_words_gives_way(start_cluster, connect):
         other.socket.settimeout(4)
         while not running.done():
             assert other("PING") == "PONG"
+
+
+def test_a_drain_lets_a_watch_come_to_its_exec(start_cluster, connect):
+    node, other = start_cluster(2).nodes
+    db, idle = connect(node), connect(node)
+    assert (db("WATCH", "stock"), idle("PING")) == ("OK", "PONG")
+    other.call("SET", "stock", 50)
+    with ThreadPoolExecutor(1) as pool:
+        stopped = pool.submit(node.stop)
+        assert idle.rest() == b""
+        assert transact(db, ("SET", "stock", 9)) is None
+        stopped.result()
+
+
+def test_nothing_meant_for_another_database_reaches_this_one(db, key):
+    replies = db.pipeline(("SELECT", 1), ("SET", key, 1), ("GET", key), ("SCAN", 0), ["PING"])
+    assert [reply.word for reply in replies[:4]] + replies[4:] == ["ERR"] * 4 + ["PONG"]
+    assert transact(db, ("SET", key, 1)).word == "ERR"
+    assert db.pipeline(("SELECT", 0), ("GET", key)) == ["OK", None]

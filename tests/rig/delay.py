@@ -12,7 +12,11 @@ Address = tuple[str, int]
 
 
 def _carry(
-    source: socket.socket, target: socket.socket, delay: Callable[[], float], pace: float | None
+    source: socket.socket,
+    target: socket.socket,
+    delay: Callable[[], float],
+    pace: float | None,
+    edit: Callable[[bytes], bytes] = bytes,
 ) -> None:
     """Passes bytes on until either end closes, each `delay()` seconds after it came."""
     chunks: queue.SimpleQueue[tuple[float, bytes] | None] = queue.SimpleQueue()
@@ -29,17 +33,22 @@ def _carry(
     with contextlib.suppress(OSError):
         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while data := source.recv(1 << 18):
-            chunks.put((time.monotonic() + delay(), data))
+            chunks.put((time.monotonic() + delay(), edit(data)))
     chunks.put(None)
 
 
 @contextlib.contextmanager
 def delayed(
-    near: Address, far: Address, delay: Callable[[], float], pace: float | None = None
+    near: Address,
+    far: Address,
+    delay: Callable[[], float],
+    pace: float | None = None,
+    edit: Callable[[bytes], bytes] = bytes,
 ) -> Iterator[str]:
     """Listens at `near`, and gives that address. What is sent to `far` takes `delay()` seconds.
 
-    Each connection carries at most `pace` bytes a second each way.
+    Each connection carries at most `pace` bytes a second each way. `edit` may change each
+    piece on its way to `far`.
     """
 
     class Forward(socketserver.BaseRequestHandler):
@@ -47,7 +56,7 @@ def delayed(
             with socket.create_connection(far) as onward:
                 back = (onward, self.request, lambda: 0, pace)
                 threading.Thread(target=_carry, args=back, daemon=True).start()
-                _carry(self.request, onward, delay, pace)
+                _carry(self.request, onward, delay, pace, edit)
 
     class Proxy(socketserver.ThreadingTCPServer):
         daemon_threads = allow_reuse_address = True

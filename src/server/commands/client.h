@@ -61,6 +61,7 @@ struct Client {
   std::string name;
   bool logged_in = false;
   bool read_only = false;
+  bool wants_other_database = false;  // Some clients go on after a refused SELECT.
   bool quitting = false;
   bool gave_up = false;  // It has closed the connection after waiting in vain.
   std::optional<Multi> multi;

@@ -15,15 +15,14 @@ namespace {
 constexpr size_t kLongestName = 16;
 
 Status CheckKeys(const Request& request, KeyPlaces places) {
-  if (places.step == 0) return kOk;
-  const size_t last = places.last < 0 ? request.size() - 1 : places.last;
-  for (size_t i = places.first; i <= last; i += places.step) {
-    if (request[i].empty() || request[i].size() > kMaxKeyBytes) {
-      return Invalid("a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes,
-                     request[i].size());
+  Status status = kOk;
+  places.ForEach(request, [&status](std::string_view key) {
+    if ((key.empty() || key.size() > kMaxKeyBytes) && status.ok()) {
+      status =
+          Invalid("a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes, key.size());
     }
-  }
-  return kOk;
+  });
+  return status;
 }
 
 }  // namespace

@@ -59,10 +59,18 @@ enum CommandFlag : uint8_t {
   kQueues = 1 << 2,       // It may come between MULTI and EXEC.
   kSkipsQueue = 1 << 3,   // It runs at once, even after MULTI.
   kBeforeLogin = 1 << 4,  // It needs no password.
+  kTakesToken = 1 << 5,
 };
 
 // Which arguments are keys, as Redis's COMMAND tells it. A `last` of -1 is the last argument.
 struct KeyPlaces {
+  template <typename Function>
+  void ForEach(const Request& request, Function visit) const {
+    if (step == 0) return;
+    const size_t end = last < 0 ? request.size() : last + 1;
+    for (size_t i = first; i < end; i += step) visit(request[i]);
+  }
+
   int first = 0;
   int last = 0;
   int step = 0;
@@ -74,6 +82,9 @@ inline constexpr KeyPlaces kAllKeys{1, -1, 1};
 struct CommandSpec {
   bool Has(CommandFlag flag) const { return (flags & flag) != 0; }
   bool changes() const { return Has(kChanges) || std::holds_alternative<Planner>(handler); }
+  bool uses_data() const {
+    return changes() || keys.step != 0 || std::holds_alternative<Reader>(handler);
+  }
 
   std::string_view name;
   int arity = 0;  // The number of words, the name included. -n means n or more.

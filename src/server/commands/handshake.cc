@@ -136,7 +136,9 @@ Status CheckDatabase(const Request& request) {
 
 Status RunSelect(Call call) {
   RETURN_IF_ERROR(ParseNumber(call.request[1]));
-  RETURN_IF_ERROR(CheckDatabase(call.request));
+  const Status exists = CheckDatabase(call.request);
+  call.client.wants_other_database = !exists.ok();
+  RETURN_IF_ERROR(exists);
   call.reply.Ok();
   return kOk;
 }
@@ -154,6 +156,7 @@ Status RunReset(Call call) {
   client.watches = {};
   client.name.clear();
   client.read_only = false;
+  client.wants_other_database = false;
   client.logged_in = false;
   call.reply.set_protocol(Protocol::kResp2);
   call.reply.Simple("RESET");

@@ -44,7 +44,7 @@ size_t Interpreter::bytes() const {
          (client_.multi ? client_.multi->bytes : 0);
 }
 
-bool Interpreter::TryRun(Request& request, absl::FunctionRef<bool()> is_stale) {
+bool Interpreter::TryRun(Request& request, IsStale is_stale) {
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
   const bool runs = admitted.ok() && !client_.needs_login() && !Queues(**admitted);
   const auto* handler = runs ? &(*admitted)->handler : nullptr;
@@ -82,13 +82,17 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
   request.Clear();
 }
 
-Result<const CommandSpec*> Interpreter::Admit(const Request& request,
-                                              absl::FunctionRef<bool()> is_stale) const {
+Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is_stale) const {
   if (request.skipped()) return client_.service.memory.Refusal();
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
+  if (client_.wants_other_database && spec->uses_data()) {
+    return Invalid(
+        "this connection asked for a database other than 0, which is the only one; "
+        "send SELECT 0 to use that");
+  }
   if (Queues(*spec)) {
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
-  } else if (spec->changes() && is_stale()) {
+  } else if (spec->changes() && is_stale(*spec)) {
     return StaleWrite();
   } else if (spec->changes() && client_.gave_up) {
     stale_writes.Add();

@@ -13,6 +13,8 @@ namespace varve::resp {
 // writes that need no read, overlap. Any other request runs alone. It does no I/O.
 class Interpreter {
  public:
+  using IsStale = absl::FunctionRef<bool(const CommandSpec&)>;
+
   // After `on_progress`, call AddReplies.
   Interpreter(Service& service, Gateway& gateway, ReadPool& pool, Callback on_progress)
       : client_(service, gateway, std::move(on_progress)), pool_(pool) {}
@@ -34,7 +36,7 @@ class Interpreter {
 
   // False if the request must wait for those before it. Otherwise it is cleared when it is done
   // with, which is before the next ready(). A stale one may not change the cluster (W6).
-  bool TryRun(Request& request, absl::FunctionRef<bool()> is_stale);
+  bool TryRun(Request& request, IsStale is_stale);
   // Adds the replies that are known and have none missing before them.
   void AddReplies();
 
@@ -53,8 +55,7 @@ class Interpreter {
     uint64_t reads_before;
   };
 
-  Result<const CommandSpec*> Admit(const Request& request,
-                                   absl::FunctionRef<bool()> is_stale) const;
+  Result<const CommandSpec*> Admit(const Request& request, IsStale is_stale) const;
   Status CheckQueueable(const CommandSpec& spec, const Request& request) const;
   bool Queues(const CommandSpec& spec) const { return client_.multi && !spec.Has(kSkipsQueue); }
   ReadBudget::Reservation& reservation() { return client_.session.reservation(); }

@@ -72,6 +72,15 @@ std::span<const Step> FirstTurn(std::span<const Step> steps) {
   return steps.first(count);
 }
 
+// What it takes to copy the keys of these steps.
+size_t KeyBytes(std::span<const Step> steps) {
+  size_t bytes = 0;
+  for (const Step& step : steps) {
+    step.spec->keys.ForEach(step.request, [&](std::string_view key) { bytes += key.size(); });
+  }
+  return bytes;
+}
+
 size_t ValueBytes(const Commit& commit) {
   size_t bytes = 0;
   for (const Op& op : commit.ops) bytes += op.value.size();
@@ -215,6 +224,10 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
       if (done > 0) co_await Yield();
       const auto turn = FirstTurn(steps_.subspan(done));
       turn_end += turn.size();
+      // Planning copies keys before any is charged for, so their room is set aside first.
+      const size_t room = ReadBudget::kCopies * KeyBytes(turn);
+      CO_RETURN_IF_ERROR(reservation().Charge(room));
+      reservation().Refund(room);
       if (std::vector<std::string> keys = FirstKeysRead(turn); keys.size() > 1) {
         CO_RETURN_IF_ERROR(co_await transaction.Prefetch(std::move(keys)));
       }

@@ -85,11 +85,11 @@ Result<Write> PlanCommit(const Request& request) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"put", -3, PlanOneKey, 0, kOneKey},
-    {"insert", -3, PlanOneKey, 0, kOneKey},
-    {"update", -3, PlanOneKey, 0, kOneKey},
-    {"delete", -2, PlanOneKey, 0, kOneKey},
-    {"commit", -3, PlanCommit},
+    {"put", -3, PlanOneKey, kTakesToken, kOneKey},
+    {"insert", -3, PlanOneKey, kTakesToken, kOneKey},
+    {"update", -3, PlanOneKey, kTakesToken, kOneKey},
+    {"delete", -2, PlanOneKey, kTakesToken, kOneKey},
+    {"commit", -3, PlanCommit, kTakesToken},
 });
 
 }  // namespace

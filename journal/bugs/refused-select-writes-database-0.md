@@ -1,0 +1,11 @@
+# Clients that were set to another database overwrote database 0
+
+State: fixed
+
+Cost: none
+
+A lead from a tester of the clients: ioredis with `db: 1`, and `redis-cli -n 1`, report the refused `SELECT` and go on.
+
+Such a connection's reads and writes are now refused until it selects database 0.
+
+Test: `test_nothing_meant_for_another_database_reaches_this_one` in `tests/e2e/test_transactions.py`.
