@@ -5,7 +5,7 @@ had not yet left. A slow machine widens them, and cannot make a kept promise loo
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import cached_property
 from itertools import accumulate
 
