@@ -39,6 +39,7 @@ They found no hole in the rules. Each of these 23 removals gives a counterexampl
 | L3 | Fences are collected. A reader goes on past a fence in the old directory. |
 | L4 | Deleting starts before the root is durable. The floor falls. The floor reaches the replay point. A root names an older checkpoint. |
 | L5 | No look at the root after a fence. None after a "missing". |
+| L8 | With a store that lets a record replace a fence: a leader confirms without looking for a later epoch, or a replay applies that record. |
 | O1 | The node that finds an object does not sync its directory. |
 | F1 | The lease runs from the confirmation. |
 | F2 | A candidate does not wait. A record states only the current setting. |

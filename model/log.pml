@@ -1,8 +1,9 @@
-/* The log in the store: fences, roots, collection and power cuts (L1 to L5, O1).
+/* The log in the store: fences, roots, collection and power cuts (L1 to L5, L8, O1).
  *
  * There are no clocks, so a node may stand for election at any moment and pause for ever. Any
  * create that was ever sent may land at any later time, again and again. With POWER_CUTS an
- * object is visible before it is durable. Each WITHOUT_ macro removes one rule.
+ * object is visible before it is durable. With OVERWRITES the store may let a record replace a
+ * fence whose epoch has written a record. Each WITHOUT_ macro removes one rule.
  */
 
 #ifndef NODES
@@ -59,6 +60,23 @@ inline restart(m) {
 
 #define me node[id]
 #define NEXT AT(me.directory, me.applied + 1)
+
+#define HAS_RECORD(d) (object[AT(d, 1)] == RECORD || object[AT(d, 2)] == RECORD || \
+                       object[AT(d, 3)] == RECORD || object[AT(d, SLOTS)] == RECORD)
+#define SUCCEEDED(d) ((d) < 1 && HAS_RECORD(1) || (d) < 2 && HAS_RECORD(2))
+
+/* With no clocks, a leader's lease may always have lapsed. */
+#if defined(OVERWRITES) && !defined(WITHOUT_L8_LEADER_LOOKS)
+#define MAY_CONFIRM (!SUCCEEDED(me.directory))
+#else
+#define MAY_CONFIRM true
+#endif
+/* A record that nobody has confirmed needs a fence, whose writer first looks beyond it (L6). */
+#if defined(OVERWRITES) && !defined(WITHOUT_L8_REPLAY_STOPS)
+#define MAY_APPLY (history[me.applied + 1] == ENTRY(me.directory, RECORD) || !SUCCEEDED(me.directory))
+#else
+#define MAY_APPLY true
+#endif
 
 /* Acknowledges, applies or pushes a slot. */
 inline act_on(slot, entry) {
@@ -122,7 +140,9 @@ inline read_next() {
   if :: object[NEXT] != MISSING -> sync_directory() :: else fi;
 #endif
   if
-  :: object[NEXT] == RECORD -> apply(RECORD)
+  :: object[NEXT] == RECORD && MAY_APPLY -> apply(RECORD)
+  /* CORRUPT, until a checkpoint covers the slot. */
+  :: object[NEXT] == RECORD && !MAY_APPLY -> restart(id)
   :: else ->
      me.state = CheckFloor;
      me.found = object[NEXT];
@@ -170,6 +190,12 @@ inline cross_fence() {
 #else
 #define OLDEST_CUT (root.cut + 1)
 #endif
+/* The record that commits a checkpoint follows its cut, so an epoch's records never all go. */
+#ifdef OVERWRITES
+#define NEWEST_CUT (object[SLOT_OF(me.applied)] == RECORD -> me.applied - 1 : 0)
+#else
+#define NEWEST_CUT me.applied
+#endif
 
 /* Any confirmed slot may be a cut. The writer may have been deposed long ago. */
 inline write_root() {
@@ -177,7 +203,7 @@ inline write_root() {
   sync_roots();
 #endif
   root.cut = OLDEST_CUT;
-  do :: root.cut < me.applied -> root.cut++ :: break od;
+  do :: root.cut < NEWEST_CUT -> root.cut++ :: break od;
   root.floor = LOWEST_FLOOR;
   do :: root.floor < HIGHEST_FLOOR -> root.floor++ :: break od;
   me.found = root.floor;
@@ -203,7 +229,7 @@ proctype Member(byte id) {
        become(id, Follow)
      }
   /* The create succeeded, or the slot holds our own bytes (L2). */
-  :: d_step { LEADS(me.applied + 1) && object[NEXT] == RECORD -> confirm() }
+  :: d_step { LEADS(me.applied + 1) && object[NEXT] == RECORD && MAY_CONFIRM -> confirm() }
 #ifdef WITHOUT_L1
   :: d_step {
        LEADS(me.applied + 2) && object[SLOT_OF(me.applied + 2)] == RECORD ->
@@ -216,7 +242,7 @@ proctype Member(byte id) {
 #endif
   :: d_step { me.state == Lead -> me.state = Follow }
   :: d_step { me.state == Follow -> restart(id) }
-  :: atomic { me.state == Lead && me.applied >= OLDEST_CUT -> write_root() }
+  :: atomic { me.state == Lead && me.applied > 0 && NEWEST_CUT >= OLDEST_CUT -> write_root() }
   :: d_step {
        me.state == SyncRoot ->
        sync_roots();
@@ -238,6 +264,12 @@ proctype Requests(byte name) {
   :: d_step { object[name] == MISSING && sent[name] -> create(name, RECORD) }
   :: d_step { object[name] == MISSING && directories > 1 && fence_name[1] == name -> create(name, 1) }
   :: d_step { object[name] == MISSING && directories > 2 && fence_name[2] == name -> create(name, 2) }
+#ifdef OVERWRITES
+  :: d_step {
+       sent[name] && (object[name] == 1 && HAS_RECORD(1) || object[name] == 2 && HAS_RECORD(2)) ->
+       create(name, RECORD)
+     }
+#endif
   :: d_step {
        DELETABLE(name) && name % SLOTS < collectable -> object[name] = MISSING; unsynced[name] = false
      }
@@ -266,7 +298,13 @@ proctype PowerCut() {
   od
 }
 
-/* A new node could always replay the whole history from the newest root. */
+#ifdef OVERWRITES
+#define LOSS_SHOWS(d) SUCCEEDED(d)
+#else
+#define LOSS_SHOWS(d) false
+#endif
+
+/* A new node could always replay the whole history from the newest root, or see that it cannot. */
 proctype Durability() {
   do
   :: d_step {
@@ -275,7 +313,8 @@ proctype Durability() {
          :: history[i] != 0 ->
             assert(i == 1 || history[i - 1] != 0);
             walk = DIRECTORY_AFTER(i - 1);
-            assert(object[AT(walk, i)] != MISSING && ENTRY(walk, object[AT(walk, i)]) == history[i])
+            assert(object[AT(walk, i)] != MISSING &&
+                   (ENTRY(walk, object[AT(walk, i)]) == history[i] || LOSS_SHOWS(walk)))
          :: else
          fi
        }

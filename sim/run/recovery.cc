@@ -4,7 +4,6 @@
 
 #include <fmt/ranges.h>
 
-#include "compaction/blob_plan.h"
 #include "compaction/room.h"
 #include "sim/run/truth.h"
 
@@ -135,18 +134,6 @@ Task<Status> ReadMarkers(Stage& stage, Client& client) {
   co_return kOk;
 }
 
-// A leader that has run short of room leaves the blobs whose live values do not fit its reserve.
-uint64_t BytesTooLargeToFree(Stage& stage) {
-  const auto fill = std::ranges::find(stage.history.troubles, Harm::kStoreFull, &Trouble::harm);
-  if (fill == stage.history.troubles.end()) return 0;
-  const ViewPtr view = stage.Leader().view();
-  const Tree& tree = view->checkpoint->manifest().tree;
-  const uint64_t fits = DrainBytes(Extent::Of(tree), view->checkpoint->storage().tuning);
-  uint64_t bytes = 0;
-  for (const BlobInfo& blob : tree.blobs) bytes += blob.live_bytes > fits ? DeadBytes(blob) : 0;
-  return bytes;
-}
-
 Task<Status> AwaitSpace(Stage& stage) {
   // Covers a value's share of its blob's header and checksums.
   constexpr uint64_t kValueOverheadBytes = 64;
@@ -155,20 +142,10 @@ Task<Status> AwaitSpace(Stage& stage) {
   for (const PageRow& row : truth.oracle().Scan(Timestamp::Max())) {
     if (row.value.size() > kNeverSeparatedBytes) live += row.value.size() + kValueOverheadBytes;
   }
-  bool replaced = false;
-  for (Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
+  for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
     const uint64_t blobs = stage.store().TotalBytes("blobs/");
     // Dead values are at most half of the store.
-    const uint64_t most = 2 * live + stage.store().TotalBytes("tables/");
-    if (blobs <= most) co_return kOk;
-    // The cure for those that are left is a new leader.
-    if (!replaced && blobs <= most + BytesTooLargeToFree(stage)) {
-      Machine& leader = stage.Leader();
-      leader.Kill();
-      leader.Start();
-      replaced = true;
-      deadline = Now() + kRecoveryLimit;
-    }
+    if (blobs <= 2 * live + stage.store().TotalBytes("tables/")) co_return kOk;
     if (Now() > deadline) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "space is not given back: blobs hold {} bytes for {} live", blobs, live);

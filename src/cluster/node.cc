@@ -43,7 +43,7 @@ auto Assume(NodeContext& context, Role& role) {
 }  // namespace
 
 Node::Node(NodeEnvironment environment, Member self, Tuning tuning) {
-  environment.storage.uploads = &uploads_;
+  environment.storage.progress = &job_progress_;
   shared_ = std::make_unique<NodeShared>(environment, std::move(self), tuning);
 }
 

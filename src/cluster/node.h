@@ -59,7 +59,7 @@ class Node {
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);
 
-  std::atomic<uint64_t> uploads_ = 0;
+  std::atomic<uint64_t> job_progress_ = 0;
   std::unique_ptr<NodeShared> shared_;
   std::unique_ptr<NodeContext> context_;  // From Start until Stop.
   TaskScope tasks_;

@@ -103,6 +103,11 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
   return fitting;
 }
 
+bool HasBlobTooLargeToDrain(const Manifest& manifest, const StorageTuning& tuning) {
+  return BlobsToDrain(manifest, tuning, Room::kScarce).empty() &&
+         !BlobsToDrain(manifest, tuning, Room::kAmple).empty();
+}
+
 bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
   uint64_t left = 0;
   for (const BlobInfo& blob : tree.blobs) left += blob.draining ? blob.live_bytes : 0;

@@ -28,6 +28,9 @@ uint64_t DeadBytes(const BlobInfo& blob);
 std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
                                    Room room);
 
+// Whether a blob is worth draining, but only with ample room.
+bool HasBlobTooLargeToDrain(const Manifest& manifest, const StorageTuning& tuning);
+
 // Gives up a pass that has more than DrainBytes left to move, and says whether it did.
 bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree);
 

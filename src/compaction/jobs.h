@@ -27,6 +27,8 @@ struct Job {
   std::vector<Executor*> compressors;
   Lane upload_lane = Lane::kBulk;
   Room room = Room::kAmple;
+  // The last such job failed, so reading its input again is no sign of progress.
+  bool retry = false;
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.
@@ -49,5 +51,7 @@ bool DrainHasStalled(const Checkpoint& checkpoint);
 // Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
 // neither it nor any later one can use. A root must already name it, or a later one.
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept);
+// The same, and then CollectLog. Both delete all that they can before they report a failure.
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor);
 
 }  // namespace varve

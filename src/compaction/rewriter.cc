@@ -15,7 +15,11 @@ Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
   RunWriter writer(uploader_, rewrite.space, job_.compressors, rewrite.kept);
   size_t turn_bytes = 0;
   for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
-    if (cursor.waiting()) CO_RETURN_IF_ERROR(co_await cursor.Load());
+    if (cursor.waiting()) {
+      CO_RETURN_IF_ERROR(co_await cursor.Load());
+      // A purge may drop all that it reads, and so store nothing for minutes.
+      if (!job_.retry) uploader_.storage().NoteProgress();
+    }
     if (cursor.done()) break;
     const RowView& row = cursor.row();
     CO_RETURN_IF_ERROR(Pass(row, rewrite, writer));

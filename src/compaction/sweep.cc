@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "compaction/jobs.h"
+#include "log/collect.h"
 
 namespace varve {
 namespace {
@@ -12,7 +13,8 @@ namespace {
 Counter objects_swept("objects_swept", "Tables, blobs and manifests deleted from the store");
 
 // With more blobs than one page of a listing holds, all of them are listed only once in so many
-// checkpoints. That finds uploads that landed late, and deletes that a power cut undid.
+// checkpoints. That finds uploads that landed late, and deletes that failed or that a power cut
+// undid.
 constexpr size_t kFewBlobs = 1000;
 constexpr int64_t kCheckpointsBetweenListings = 64;
 
@@ -50,13 +52,16 @@ Task<Result<std::vector<CheckpointRef>>> ListManifestsBefore(Store& store, Check
   co_return refs;
 }
 
+bool ListsAllBlobs(const Manifest& kept, CheckpointRef swept) {
+  return kept.tree.blobs.size() <= kFewBlobs || swept.id.value / kCheckpointsBetweenListings !=
+                                                    kept.ref.id.value / kCheckpointsBetweenListings;
+}
+
 // Manifests are deleted last, so the oldest one left was swept to the end. New garbage is then
 // either a blob that it used, or one under a ticket that it had not closed.
 Task<Result<std::vector<ObjectId>>> SuspectBlobs(const Checkpoint& kept, CheckpointRef swept) {
   Store& store = *kept.storage().store;
-  if (kept.manifest().tree.blobs.size() > kFewBlobs &&
-      swept.id.value / kCheckpointsBetweenListings ==
-          kept.id().value / kCheckpointsBetweenListings) {
+  if (!ListsAllBlobs(kept.manifest(), swept)) {
     if (const Result<Manifest> before = co_await LoadManifest(kept.storage(), swept); before.ok()) {
       const ObjectId last_closed{ClosedBlobTicket(*before), UINT64_MAX};
       CO_ASSIGN_OR_RETURN(std::vector<ObjectId> ids,
@@ -120,11 +125,24 @@ Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept) {
   Names objects;
   CondemnTables(kept, tables, objects);
   CondemnBlobs(kept, blobs, objects);
-  CO_RETURN_IF_ERROR(co_await Delete(store, std::move(objects)));
+  const Status objects_deleted = co_await Delete(store, std::move(objects));
 
   Names manifests;
   for (const CheckpointRef ref : older) manifests.push_back(ManifestName(ref));
-  co_return co_await Delete(store, std::move(manifests));
+  // The oldest says where a retry must look for blobs, so it stays until all are listed again.
+  if (!objects_deleted.ok() && !older.empty() && !ListsAllBlobs(kept, older.front())) {
+    manifests.erase(manifests.begin());
+  }
+  CO_RETURN_IF_ERROR(co_await Delete(store, std::move(manifests)));
+  co_return objects_deleted;
+}
+
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor) {
+  const Storage& storage = oldest_kept->storage();
+  PAUSE_POINT("collect.before_sweep");
+  const Status swept = co_await Sweep(oldest_kept);
+  CO_RETURN_IF_ERROR(co_await CollectLog(*storage.store, storage.cluster, own, floor));
+  co_return swept;
 }
 
 }  // namespace varve

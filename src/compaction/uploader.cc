@@ -24,7 +24,7 @@ Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
 Task<Status> Uploader::Upload(ObjectKind kind, ObjectId id, Bytes bytes) {
   const uint64_t size = bytes.size();
   CO_RETURN_IF_ERROR(co_await Create(ObjectName(kind, id), std::move(bytes)));
-  if (storage_.uploads != nullptr) ++*storage_.uploads;
+  storage_.NoteProgress();
   if (kind == ObjectKind::kTable) storage_.cache->Announce(id, size);
   co_return kOk;
 }

@@ -14,6 +14,7 @@ namespace {
 Counter written_bytes("reserve_written_bytes", "Bytes of filler written to hold room in the store");
 
 constexpr std::string_view kPrefix = "reserve/";
+constexpr uint64_t kCrumbBytes = 1;
 
 std::string FillerName(uint64_t nonce) { return fmt::format("{}{:016x}", kPrefix, nonce); }
 
@@ -36,6 +37,11 @@ Task<Status> Filler::List() {
   std::erase_if(objects_, [](const ObjectInfo& object) {
     return object.name != FillerName(HexField(object.name, kPrefix.size()).value_or(0));
   });
+  crumbs_.clear();
+  std::erase_if(objects_, [this](const ObjectInfo& object) {
+    if (object.size == kCrumbBytes) crumbs_.push_back(object.name);
+    return object.size == kCrumbBytes;
+  });
   std::ranges::sort(objects_, {}, &ObjectInfo::size);
   bytes_ = 0;
   for (const ObjectInfo& object : objects_) bytes_ += object.size;
@@ -54,6 +60,14 @@ Task<Status> Filler::Add(uint64_t bytes, Lane lane, Executor& background) {
   co_return kOk;
 }
 
+Task<Status> Filler::AddCrumb() {
+  std::string name = FillerName(Executor::Current().Random());
+  CO_RETURN_IF_ERROR(
+      co_await store_.Create(name, Bytes(std::string(kCrumbBytes, '.')), Lane::kClient));
+  crumbs_.push_back(std::move(name));
+  co_return kOk;
+}
+
 // Here and below, what a failed delete leaves is found by the next listing.
 Task<> Filler::Release(uint64_t bytes) {
   if (objects_.empty()) std::ignore = co_await List();
@@ -61,6 +75,14 @@ Task<> Filler::Release(uint64_t bytes) {
   std::vector<std::string> names;
   while (!objects_.empty() && (names.empty() || before - bytes_ < bytes)) {
     names.push_back(Take(objects_.size() - 1));
+  }
+  if (!names.empty()) std::ignore = co_await store_.Delete(std::move(names));
+}
+
+Task<> Filler::ReleaseCrumbs(size_t count, size_t spared) {
+  std::vector<std::string> names;
+  for (; names.size() < count && crumbs_.size() > spared; crumbs_.pop_back()) {
+    names.push_back(std::move(crumbs_.back()));
   }
   if (!names.empty()) std::ignore = co_await store_.Delete(std::move(names));
 }

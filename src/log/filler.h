@@ -9,19 +9,25 @@
 namespace varve {
 
 // Objects that only hold room in the store. Nobody reads them, so any node may delete any of them.
+// Pieces hold bytes. Crumbs, of one byte, each hold what a small record takes: a block and an
+// inode.
 class Filler {
  public:
   explicit Filler(Store& store) : store_(store) {}
 
   // As far as this node knows.
   uint64_t bytes() const { return bytes_; }
+  size_t crumbs() const { return crumbs_.size(); }
 
   // Learns what the store holds.
   Task<Status> List();
-  // Creates one object, whose bytes are drawn on `background`.
+  // Creates one piece, whose bytes are drawn on `background`.
   Task<Status> Add(uint64_t bytes, Lane lane, Executor& background);
-  // Deletes at least one object, and `bytes` if there are so many.
+  Task<Status> AddCrumb();
+  // Deletes at least one piece, and `bytes` if there are so many.
   Task<> Release(uint64_t bytes);
+  // Deletes up to `count` crumbs, but not the last `spared`.
+  Task<> ReleaseCrumbs(size_t count, size_t spared);
   // Deletes what it can without going under `bytes`.
   Task<> ShrinkTo(uint64_t bytes);
 
@@ -29,7 +35,8 @@ class Filler {
   std::string Take(size_t index);
 
   Store& store_;
-  std::vector<ObjectInfo> objects_;  // The largest last.
+  std::vector<ObjectInfo> objects_;  // The pieces, the largest last.
+  std::vector<std::string> crumbs_;
   uint64_t bytes_ = 0;
 };
 

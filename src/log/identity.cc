@@ -48,8 +48,9 @@ Task<Status> CheckUnclaimed(Store& store) {
 
 Task<Status> ClaimStore(Store& store, Identity identity) {
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
-  const Status created = co_await CreateExactly(store, std::string(kIdentityName),
-                                                Seal({}, kIdentityName, identity), Lane::kLog, 10s);
+  const Status created =
+      co_await CreateExactly(store, std::string(kIdentityName),
+                             Seal({}, kIdentityName, identity, kMarkedVersion), Lane::kLog, 10s);
   co_return created.Is(ErrorCode::kExists) ? Taken() : created;
 }
 

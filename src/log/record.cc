@@ -70,7 +70,7 @@ Record Compressed(Record record) {
 }
 
 Bytes SealRecord(ClusterId cluster, const Record& record) {
-  return Seal(cluster, RecordName(record.position), record);
+  return Seal(cluster, RecordName(record.position), record, kMarkedVersion);
 }
 
 Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes& object) {

@@ -7,10 +7,33 @@
 
 #include "base/envelope.h"
 #include "base/hooks.h"
+#include "log/identity.h"
 #include "store/create.h"
 #include "store/object_id.h"
 
 namespace varve {
+namespace {
+
+constexpr int64_t kMarkedRoot = 2;
+
+// Says whether the store needs that root. Like one that a late create has brought back, it names a
+// checkpoint that is long gone, and the next milestone hides it (L7).
+Task<Result<bool>> KeepMarkedRoot(Store& store, ClusterId cluster) {
+  const Result<Bytes> identity = co_await store.Get(std::string(kIdentityName), {Lane::kBulk});
+  if (identity.Is(ErrorCode::kNotFound)) co_return false;
+  CO_RETURN_IF_ERROR(identity);
+  if (IsMarked(*identity)) co_return false;
+
+  const std::string name = RootName(kMarkedRoot);
+  const Result<Bytes> found = co_await store.Get(name, {Lane::kBulk});
+  if (found.ok() && IsMarked(*found)) co_return true;
+  if (found.ok()) CO_RETURN_IF_ERROR(co_await store.Delete({name}));
+  const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot}, kMarkedVersion);
+  CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, mark, Lane::kBulk, 10s));
+  co_return true;
+}
+
+}  // namespace
 
 std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kRootPrefix, number); }
 
@@ -25,15 +48,21 @@ Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after, Lane l
   co_return numbers;
 }
 
-Task<Status> CollectRoots(Store& store, int64_t newest) {
+Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
+  if (!MayBeDeleted(kMarkedRoot, newest)) co_return kOk;
+  // A store that has no room for the mark needs the deletes all the more.
+  const Result<bool> marked = co_await KeepMarkedRoot(store, cluster);
+  if (!marked.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(marked);
   CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers,
                       co_await ListRoots(store, 0, Lane::kBulk));
   std::vector<std::string> names;
   for (const int64_t number : numbers) {
+    if (number == kMarkedRoot && marked.ok() && *marked) continue;
     if (MayBeDeleted(number, newest)) names.push_back(RootName(number));
   }
-  if (names.empty()) co_return kOk;
-  co_return co_await store.Delete(std::move(names));
+  if (!names.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(names)));
+  CO_RETURN_IF_ERROR(marked);
+  co_return kOk;
 }
 
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number) {
@@ -105,14 +134,15 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
   co_return known_;
 }
 
-Task<Result<Root>> Roots::Publish(Root root) {
-  while (known_.number == 0 || known_.checkpoint.id < root.checkpoint.id) {
+Task<Result<Root>> Roots::Publish(Root root, uint8_t version) {
+  const auto rank = [](const Root& of) { return std::pair(of.checkpoint.id, of.floor); };
+  while (known_.number == 0 || rank(known_) < rank(root)) {
     root.number = known_.number + 1;
     root.floor = std::max(root.floor, known_.floor);
     INVARIANT_LE(root.floor, root.cut_slot, "the floor stays below the replay point");
     const std::string name = RootName(root.number);
     const Status created =
-        co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
+        co_await CreateExactly(store_, name, Seal(cluster_, name, root, version), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {
       REACHED("roots.number_taken");
     } else {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/envelope.h"
 #include "base/task.h"
 #include "layers/manifest.h"
 #include "store/store.h"
@@ -41,8 +42,10 @@ constexpr bool MayBeDeleted(int64_t number, int64_t newest) {
 Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after = 0,
                                              Lane lane = Lane::kLog);
 
-// Deletes the roots that may go once `newest` is durable.
-Task<Status> CollectRoots(Store& store, int64_t newest);
+// Deletes the roots that may go once `newest` is durable, but spares a marked root 2 in a store
+// that release 0.1.0 made. That release ends its search at the first gap, and then refuses the
+// mark.
+Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest);
 
 // Fails with kNotFound, kUnavailable or kCorrupt.
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number);
@@ -64,8 +67,8 @@ class Roots {
   Task<Result<Root>> Advance() { return AdvanceFrom(known_); }
 
   // Makes `root` the newest, numbering it and raising its floor as needed, unless a root already
-  // names that checkpoint or a later one. Returns the root that stands.
-  Task<Result<Root>> Publish(Root root);
+  // names a later checkpoint, or that one with as high a floor. Returns the root that stands.
+  Task<Result<Root>> Publish(Root root, uint8_t version = kFormatVersion);
 
  private:
   // `start` is a root that the store has held.

@@ -141,6 +141,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   const auto ticket = open_tickets_.insert(began);
   Job job{.base = base_, .ticket = began, .cancelled = cancelled_, .room = reserve.room()};
   if (!cut) job.upload_lane = Lane::kCompaction;
+  job.retry = compaction_failing_;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
     REACHED("checkpoint.job_hurried");
     job.compressors = options_.compressors;

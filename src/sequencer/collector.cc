@@ -6,7 +6,6 @@
 
 #include "base/hooks.h"
 #include "compaction/jobs.h"
-#include "log/collect.h"
 
 namespace varve {
 namespace {
@@ -14,13 +13,7 @@ namespace {
 // How often to look whether the nodes have let go of a checkpoint.
 constexpr Duration kRetireCheckInterval = 100ms;
 constexpr Duration kRetryPause = 1s;
-
-Task<Status> Collect(CheckpointPtr oldest_kept, Epoch epoch, Slot floor) {
-  const Storage& storage = oldest_kept->storage();
-  PAUSE_POINT("collect.before_sweep");
-  CO_RETURN_IF_ERROR(co_await Sweep(oldest_kept));
-  co_return co_await CollectLog(*storage.store, storage.cluster, epoch, floor);
-}
+constexpr Duration kLongestRetryPause = 30s;
 
 }  // namespace
 
@@ -59,14 +52,15 @@ Task<> Collector::RootLoop() {
                     .cut_slot = newest.cut.slot,
                     .confirmed = kept_.back().confirmed,
                     .floor = inherited_retired_ ? oldest_needed : Slot{}};
-    const Result<Root> standing = co_await roots_.Publish(root);
+    const Result<Root> standing = co_await roots_.Publish(root, kMarkedVersion);
     if (!standing.ok()) {
       if (standing.Is(ErrorCode::kFull)) {
         co_await reserve_.MakeRoom(0);
       } else {
         spdlog::warn("writing a root failed, and will be tried again: {}", standing.error());
       }
-      co_await Sleep(kRetryPause);
+      // The log would soon take the room that has just been made.
+      co_await Sleep(standing.Is(ErrorCode::kFull) ? kRetireCheckInterval : kRetryPause);
       continue;
     }
     PAUSE_POINT("checkpoint.root_written");
@@ -81,42 +75,45 @@ Task<> Collector::RootLoop() {
 Task<> Collector::SweepLoop() {
   while (!rooted_) co_await root_written_.Wait();
   for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
+  Instant retry_at = Instant::max();
+  Duration pause = kRetryPause;
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
     const std::pair goal(kept_.front().checkpoint->id(), floor_);
-    if (swept == goal) {
-      co_await root_written_.WaitUntil(kept_.size() > 1 ? Now() + kRetireCheckInterval
-                                                        : Instant::max());
+    if (swept == goal && Now() < retry_at) {
+      co_await root_written_.WaitUntil(
+          std::min(retry_at, kept_.size() > 1 ? Now() + kRetireCheckInterval : Instant::max()));
       continue;
     }
     const int64_t milestone = milestone_;
     const Status done =
         co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
                                    floor = floor_] { return Collect(oldest, epoch, floor); });
-    if (done.ok()) {
-      swept = goal;
-      reserve_.OnSwept(goal.first);
-      swept_milestone_ = milestone;
-      swept_.Notify();
-    } else {
-      spdlog::warn("collection failed, and will be tried again: {}", done.error());
-      co_await Sleep(kRetryPause);
-    }
+    // What is left must not hold up the rest, since it may never go.
+    swept = goal;
+    reserve_.OnSwept(goal.first);
+    swept_milestone_ = milestone;
+    swept_.Notify();
+    retry_at = done.ok() ? Instant::max() : Now() + pause;
+    pause = done.ok() ? kRetryPause : std::min(2 * pause, kLongestRetryPause);
+    if (!done.ok()) spdlog::warn("collection failed, and will be tried again: {}", done.error());
   }
 }
 
 Task<> Collector::RootSweepLoop() {
+  Backoff backoff(kRetryPause, kLongestRetryPause);
   for (int64_t cleared = 1;;) {
     while (cleared == swept_milestone_) co_await swept_.Wait();
     const int64_t milestone = swept_milestone_;
-    Store* store = kept_.front().checkpoint->storage().store;
-    const Status done =
-        co_await RunOn(executor_, [store, milestone] { return CollectRoots(*store, milestone); });
+    const Storage storage = kept_.front().checkpoint->storage();
+    const Status done = co_await RunOn(executor_, [storage, milestone] {
+      return CollectRoots(*storage.store, storage.cluster, milestone);
+    });
     if (done.ok()) {
       cleared = milestone;
     } else {
       spdlog::warn("deleting old roots failed, and will be tried again: {}", done.error());
-      co_await Sleep(kRetryPause);
+      co_await backoff.Wait();
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "compaction/blob_plan.h"
 #include "proposal/command.h"
 
 namespace varve {
@@ -23,6 +24,15 @@ constexpr uint64_t kMostFillerBytes = 8 * kMiB;
 // One upload at a time would be slower than the log.
 constexpr size_t kHurriedUploads = 4;
 
+// A file system may run out of inodes first, and each record takes one. So once the log is this
+// long, crumbs hold room for a minute of heartbeats.
+constexpr Slot kCrumbsFromSlot{512};
+constexpr size_t kCrumbs = 256;
+constexpr size_t kCrumbsForARecord = 4;
+constexpr size_t kCrumbsForAJob = 16;
+// If the leader fails all the same, these let a candidate write a root, and so free the log.
+constexpr size_t kCrumbsForACandidate = 4;
+
 constexpr Duration kRetryPause = 500ms;
 // A store may be slow to free what was deleted, and the whole reserve must not go meanwhile.
 constexpr Duration kReleaseInterval = 100ms;
@@ -30,6 +40,9 @@ constexpr Duration kReleaseInterval = 100ms;
 constexpr Duration kFreeingTime = 1500ms;
 // How often a full store is tried for room that somebody else has made.
 constexpr Duration kMeasureInterval = 1s;
+// A search that fails fills the store for a moment, so the pause after each is twice the last.
+constexpr Duration kFirstSeekPause = 1s;
+constexpr Duration kLongestSeekPause = 10min;
 // Ingest rises and falls with each checkpoint, so the reserve shrinks only to its peak over these.
 constexpr int kIntervalsBeforeShrinking = 4;
 
@@ -73,6 +86,8 @@ Reserve::Shares Reserve::shares() const {
           .deletes = std::max(std::min(share, kMostDeleteBytes), tuning_.reserve_bytes / 2)};
 }
 
+size_t Reserve::WantedCrumbs() const { return last_slot_ < kCrumbsFromSlot ? 0 : kCrumbs; }
+
 double Reserve::LogShareUsed(int64_t records) const {
   const Shares wanted = shares();
   return static_cast<double>(records * kRecordFootprint + wanted.flush) /
@@ -84,6 +99,8 @@ Task<> Reserve::MakeRoom(uint64_t bytes) {
   if (Now() < released_at_ + kReleaseInterval) co_return;
   released_at_ = Now();
   co_await filler_.Release(bytes);
+  co_await filler_.ReleaseCrumbs(kCrumbsForARecord, kCrumbsForACandidate);
+  if (sought_bytes_ > 0) co_await EndSearch();
   if (filler_.bytes() < shares().all()) SetFull(true);
 }
 
@@ -130,6 +147,7 @@ Task<> Reserve::BeginJob(bool flush) {
   const uint64_t kept =
       std::max(filler_.bytes() - std::min(needed, filler_.bytes()), wanted.log / 4);
   co_await filler_.ShrinkTo(flush ? kept : std::min(kept, wanted.log));
+  co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kCrumbsForACandidate);
 }
 
 void Reserve::EndJob(CheckpointId committed) {
@@ -151,6 +169,7 @@ void Reserve::SetFull(bool full) {
     REACHED("reserve.store_full");
     spdlog::warn("the store is full: until there is room, the only writes are deletes");
     ran_short_ = true;
+    sought_bytes_ = 0;
     SetDeleteAllowance();
   } else {
     REACHED("reserve.rebuilt");
@@ -181,6 +200,7 @@ Task<> Reserve::KeepWhole() {
       ran_short_ = true;
       on_change_();
     }
+    co_await SeekSpareRoom();
     const uint64_t wanted = shares().all();
     peak = std::max(peak, wanted);
     const Instant shrink_time =
@@ -190,6 +210,14 @@ Task<> Reserve::KeepWhole() {
       done = co_await filler_.List();
     } else if (filler_.bytes() < wanted) {
       done = co_await Grow(wanted - filler_.bytes());
+    } else if (filler_.crumbs() < WantedCrumbs()) {
+      done = co_await filler_.AddCrumb();
+    } else if (filler_.bytes() < wanted + sought_bytes_) {
+      done = co_await filler_.Add(PieceBytes(), Lane::kBulk, background_);
+      if (done.Is(ErrorCode::kFull)) {
+        co_await EndSearch();
+        done = kOk;
+      }
     } else if (Now() >= shrink_time) {
       co_await filler_.ShrinkTo(std::exchange(peak, 0));
       peak_since = Now();
@@ -204,6 +232,29 @@ Task<> Reserve::KeepWhole() {
     if (done.Is(ErrorCode::kFull)) SetFull(true);
     if (!done.ok() && !full()) co_await Sleep(kRetryPause);
   }
+}
+
+Task<> Reserve::SeekSpareRoom() {
+  if (sought_bytes_ > 0 && filler_.bytes() >= shares().all() + sought_bytes_) {
+    co_await EndSearch();
+    if (full()) co_return;
+    ran_short_ = false;
+    on_change_();
+  } else if (sought_bytes_ == 0 && room() == Room::kScarce && Now() >= seek_at_) {
+    seek_at_ = Now() + kMeasureInterval;
+    const CheckpointPtr checkpoint = views_.Load()->checkpoint;
+    const StorageTuning& tuning = checkpoint->storage().tuning;
+    if (!HasBlobTooLargeToDrain(checkpoint->manifest(), tuning)) co_return;
+    sought_bytes_ =
+        std::min<uint64_t>(Extent::Of(checkpoint->manifest().tree).stored(), tuning.step_bytes);
+  }
+}
+
+Task<> Reserve::EndSearch() {
+  sought_bytes_ = 0;
+  seek_pause_ = std::clamp(2 * seek_pause_, kFirstSeekPause, kLongestSeekPause);
+  seek_at_ = Now() + seek_pause_;
+  co_await filler_.ShrinkTo(shares().all());
 }
 
 Task<> Reserve::Rebuild() {
@@ -239,11 +290,13 @@ Task<Result<bool>> Reserve::TakeRoom() {
   Lane lane = Lane::kBulk;
   // With no room beyond the reserve, the first write would fill the store again.
   for (const uint64_t shortages = shortages_;
-       filler_.bytes() < shares().all() + shares().log / 2;) {
+       filler_.crumbs() < WantedCrumbs() || filler_.bytes() < shares().all() + shares().log / 2;) {
     // It must not take back what the log has just been given.
     if (shortages != shortages_) co_return false;
     const Status added =
-        co_await filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_);
+        co_await (filler_.crumbs() < WantedCrumbs()
+                      ? filler_.AddCrumb()
+                      : filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_));
     if (added.Is(ErrorCode::kFull)) co_return false;
     CO_RETURN_IF_ERROR(added);
   }
@@ -269,7 +322,7 @@ Task<Status> Reserve::Grow(uint64_t missing) {
 // A small reserve is in small pieces, so that it can be spent and measured finely.
 uint64_t Reserve::PieceBytes() const {
   const uint64_t bytes = std::max(filler_.bytes() / 8, tuning_.reserve_bytes / 16);
-  return std::clamp<uint64_t>(bytes, 1, kMostFillerBytes);
+  return std::clamp<uint64_t>(bytes, 2, kMostFillerBytes);
 }
 
 }  // namespace varve

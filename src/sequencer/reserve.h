@@ -33,6 +33,7 @@ class Reserve {
 
   // The size of the verdicts that are not yet in ingest.
   void SetUnapplied(uint64_t bytes) { unapplied_bytes_ = bytes; }
+  void SetLastSlot(Slot slot) { last_slot_ = slot; }
   // Whether more commits may be judged. They wait while the reserve could not flush them.
   bool Covers();
   // Fails with kFull if there is no room for a verdict's mutations.
@@ -60,6 +61,10 @@ class Reserve {
   };
 
   Shares shares() const;
+  size_t WantedCrumbs() const;
+  // Starts a search for spare room if one is due, and ends one that has found it.
+  Task<> SeekSpareRoom();
+  Task<> EndSearch();
   void SetDeleteAllowance();
   Task<> Run();
   // These return when the store becomes full, and when it no longer is.
@@ -80,6 +85,12 @@ class Reserve {
   bool full_;
   bool uploads_fail_ = false;
   bool ran_short_ = full_;
+  // A leader that has run short takes only steps that fit in the reserve. When a blob is too large
+  // for those, it tries to hold this much more for a moment, to learn that room is ample again.
+  uint64_t sought_bytes_ = 0;
+  Instant seek_at_ = kLongAgo;
+  Duration seek_pause_{};
+  Slot last_slot_;
   bool listed_ = false;
   uint64_t unapplied_bytes_ = 0;
   bool commits_wait_ = false;

@@ -316,6 +316,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  reserve_.SetLastSlot(confirmation.record.position.slot);
   if (part.last) {
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
     cuts_in_flight_ -= batch.cut ? 1 : 0;

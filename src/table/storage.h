@@ -50,10 +50,14 @@ struct Storage {
   Cache* cache = nullptr;
   ClusterId cluster;
   StorageTuning tuning;
-  // Counts the objects that flushes and compactions have stored, as a sign of life. May be null.
-  std::atomic<uint64_t>* uploads = nullptr;
+  // Counts the reads and uploads of flushes and compactions, as a sign of life. May be null.
+  std::atomic<uint64_t>* progress = nullptr;
   // If null, each page of a scan reads only for itself.
   ReadAheadPool* read_ahead = nullptr;
+
+  void NoteProgress() const {
+    if (progress != nullptr) ++*progress;
+  }
 };
 
 }  // namespace varve

@@ -125,8 +125,9 @@ def main(data):
         if varve("backup", "--node", node.address, "--to", mixed, check=False).returncode != 0:
             shutil.rmtree(mixed)
     add_quiet_backups(data)
-    for temporaries in data.glob("*/.*"):
-        shutil.rmtree(temporaries)
+    # Filler is megabytes of random bytes, which nobody reads.
+    for needless in [*data.glob("*/.*"), *data.glob("*/reserve")]:
+        shutil.rmtree(needless)
 
 
 if __name__ == "__main__":

@@ -2,14 +2,12 @@
 
 import itertools
 import json
-import os
 import random
-import subprocess
-from pathlib import Path
 
 import pytest
 import redis
 from harness import varve, wait_until
+from small_disk import mounted_tmpfs
 
 CAPACITY = 64 << 20
 # The size of a value, and how many go in a commit.
@@ -18,16 +16,8 @@ SHAPES = {"small rows": (200, 2000), "large values": (100_000, 8)}
 
 @pytest.fixture
 def small_disk(tmp_path):
-    """A tmpfs in a mount namespace of its own, which goes with the process that holds it."""
-    script = f'mount -t tmpfs -o size={CAPACITY} tmpfs "$0" && echo mounted && cat'
-    disk = tmp_path / "disk"
-    disk.mkdir()
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, disk]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not holder.stdout.readline():
-            missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-            missing("this machine allows no mount namespace")
-        yield Path(f"/proc/{holder.pid}/root{disk}")
+    with mounted_tmpfs(tmp_path / "disk", f"size={CAPACITY}") as disk:
+        yield disk
 
 
 @pytest.fixture

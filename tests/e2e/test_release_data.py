@@ -5,7 +5,7 @@ and a step ages no pin, token or history.
 """
 
 import pytest
-from harness import varve
+from harness import varve, wait_until
 from make_release_data import fingerprint
 from release_data import DATA, Release, rows_at
 
@@ -72,3 +72,22 @@ def test_backups_restore_before_and_after_another(release, start_cluster, new_st
         store = new_store()
         varve("restore", "--from", backups, "--store", store, "--at", line.split()[0])
         assert rows_at(start_cluster(nodes=1, store=store).nodes[0], "LATEST") == rows
+
+
+def format_version(path):
+    return path.read_bytes()[5]
+
+
+def test_first_leader_marks_the_store_for_earlier_releases_to_refuse(release, start_cluster):
+    """They refuse any version but 1: a starting node in the newest root, and others in the log."""
+    store = release / "store"
+    before = set(store.glob("log/*/*"))
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    wait_until(lambda: format_version(max(store.glob("roots/*"))) == 2, "a marked root")
+    node.kill()
+    assert {format_version(record) for record in set(store.glob("log/*/*")) - before} == {2}
+
+
+def test_new_store_is_marked(tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    assert format_version(tmp_path / "store" / "cluster") == 2

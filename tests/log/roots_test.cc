@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/identity.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {
@@ -17,7 +18,7 @@ class CollectedRoots : public testing::Test {
     while (newest_.number < number) {
       newest_ = *box_.Run(leader_.Publish({.checkpoint = {{newest_.number + 1}}}));
     }
-    EXPECT_TRUE(box_.Run(CollectRoots(box_.store(), number)).ok());
+    EXPECT_TRUE(box_.Run(CollectRoots(box_.store(), kCluster, number)).ok());
     return newest_;
   }
 
@@ -29,6 +30,17 @@ class CollectedRoots : public testing::Test {
 TEST_F(CollectedRoots, LeaveOnlyMilestonesAndWhatFollowsTheLast) {
   PublishUpTo(515);
   EXPECT_EQ(*box_.Run(ListRoots(box_.store())), (std::vector<int64_t>{1, 257, 513, 514, 515}));
+}
+
+TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
+  box_.objects().Write(std::string(kIdentityName), Seal({}, kIdentityName, Identity{kCluster}));
+  for (const int64_t number : {258, 515}) {
+    PublishUpTo(number);
+    EXPECT_TRUE(IsMarked(*box_.objects().Read(RootName(2))));
+    EXPECT_FALSE(box_.objects().Read(RootName(3)));
+    Roots searcher(box_.store(), kCluster);
+    EXPECT_EQ(box_.Run(searcher.Newest())->number, number);
+  }
 }
 
 TEST_F(CollectedRoots, HideNoNewerOneFromASearchThatStartsAnywhere) {

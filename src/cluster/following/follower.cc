@@ -9,7 +9,6 @@
 #include "base/hooks.h"
 #include "cluster/following/leader_clock.h"
 #include "cluster/messages/complaints.h"
-#include "log/filler.h"
 
 namespace varve {
 namespace {
@@ -27,7 +26,8 @@ constexpr Duration kReportInterval = 5s;
 
 }  // namespace
 
-Follower::Follower(NodeContext& node) : node_(node), tailer_(node.replica.tailer()) {
+Follower::Follower(NodeContext& node)
+    : node_(node), tailer_(node.replica.tailer()), salvage_(node) {
   OnLogMoved();
 }
 
@@ -65,8 +65,7 @@ Task<> Follower::Run() {
     const Instant asked_at = Now();
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
-    // Short of the tail, this store's log may yet name another leader.
-    if (polled_at_ != kLongAgo && !log_moved_ && upstream_->elsewhere()) RefuseOtherStore();
+    RefuseOtherStore();
     if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
       if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
         at_tail = stood.error();
@@ -90,6 +89,8 @@ Task<> Follower::Run() {
 }
 
 void Follower::RefuseOtherStore() {
+  // Short of the tail, this store's log may yet name another leader.
+  if (polled_at_ == kLongAgo || log_moved_ || !upstream_ || !upstream_->elsewhere()) return;
   node_.retiring = true;
   node_.shared.environment.on_fatal(MakeError(
       ErrorCode::kInvalid,
@@ -248,7 +249,7 @@ Task<Status> Follower::Campaign() {
   PAUSE_POINT("election.fenced");
   if (created.Is(ErrorCode::kFull)) {
     REACHED("election.made_room");
-    co_await Filler(*storage.store).Release(0);
+    co_await salvage_.MakeRoom();
   }
   // Whatever the store said, only reading the slot back, under L5, tells who won.
   if (created.Is(ErrorCode::kExists)) REACHED("election.slot_taken");

@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/following/salvage.h"
 #include "cluster/following/upstream.h"
 
 namespace varve {
@@ -25,6 +26,7 @@ class Follower : public Role {
   Instant PollTime() const;
   // Reads on in the store, and says whether it reached the tail.
   Task<Result<bool>> ReadStore();
+  // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);
   void ComplainIfUnheard();
@@ -37,6 +39,7 @@ class Follower : public Role {
 
   NodeContext& node_;
   Tailer& tailer_;
+  Salvage salvage_;
   std::optional<Upstream> upstream_;
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;

@@ -11,7 +11,7 @@ namespace {
 
 // Longer than the leader's heartbeat.
 constexpr Duration kTick = 1s;
-// A job that works stores a table or a blob, or commits a checkpoint, far more often than this.
+// A job that works reads or stores something, or commits a checkpoint, far more often than this.
 constexpr Duration kPatience = 20s;
 constexpr int kSuccessorsPatienceFactor = 10;
 
@@ -24,8 +24,8 @@ class CheckpointWatch {
     if (std::exchange(applied_, view_.applied_ts()) == view_.applied_ts()) return;
     WatchPickup();
     const CheckpointId committed = view_.committed_checkpoint.id;
-    const uint64_t uploads = *node_.shared.environment.storage.uploads;
-    const bool uploaded = std::exchange(uploads_, uploads) != uploads;
+    const uint64_t progress = *node_.shared.environment.storage.progress;
+    const bool progressed = std::exchange(progress_, progress) != progress;
     // No other leader would find more room in a full store.
     const bool flush_due = view_.generations.size() > 1 && !view_.state->added->store_full;
     const bool due = flush_due || pickup_due();
@@ -35,7 +35,7 @@ class CheckpointWatch {
       // If it is this follower's own pickup that hangs, the leader is not to blame.
       if (!pickup_due() || node_.replica.pickup_failing()) stuck_before_ += kTick;
       stuck_before_ += std::exchange(stuck_here_, {});
-    } else if (uploaded) {
+    } else if (progressed) {
       stuck_here_ = {};
     } else {
       stuck_here_ += kTick;
@@ -72,7 +72,7 @@ class CheckpointWatch {
   // As of the last tick.
   Timestamp applied_;
   CheckpointId committed_;
-  uint64_t uploads_ = 0;
+  uint64_t progress_ = 0;
   uint64_t pickups_ = 0;
 
   Duration picking_up_{};

@@ -1,0 +1,47 @@
+#include "cluster/following/salvage.h"
+
+#include "base/async.h"
+#include "compaction/jobs.h"
+
+namespace varve {
+namespace {
+
+// Collection lists much of the store.
+constexpr Duration kCollectInterval = 5s;
+// For a fence and its folder, or a root.
+constexpr size_t kCrumbsAtOnce = 2;
+
+}  // namespace
+
+Task<> Salvage::MakeRoom() {
+  co_await filler_.Release(0);
+  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
+  if (Now() < collected_at_ + kCollectInterval) co_return;
+  collected_at_ = Now();
+  std::ignore = co_await CollectGarbage();
+}
+
+Task<Status> Salvage::CollectGarbage() {
+  const NodeEnvironment& environment = node_.shared.environment;
+  CO_ASSIGN_OR_RETURN(Root root, co_await node_.roots.Newest());
+  CO_ASSIGN_OR_RETURN(Manifest manifest,
+                      co_await LoadManifest(environment.storage, root.checkpoint));
+  const auto checkpoint =
+      std::make_shared<const Checkpoint>(environment.storage, std::move(manifest));
+  const Epoch epoch = node_.replica.view().leadership->epoch;
+  // Another node has been elected meanwhile.
+  if (root.cut_slot > node_.replica.applied_slot()) co_return kOk;
+  const auto collect = [&](Slot floor) {
+    return RunOn(*environment.flush,
+                 [checkpoint, epoch, floor] { return Collect(checkpoint, epoch, floor); });
+  };
+
+  // The rest of the log before the cut can go only once a root says so, which may need this room.
+  const Status collected = co_await collect(root.floor);
+  if (root.floor == root.cut_slot) co_return collected;
+  root.floor = root.cut_slot;
+  CO_ASSIGN_OR_RETURN(const Root standing, co_await node_.roots.Publish(root, kMarkedVersion));
+  co_return co_await collect(std::min(root.floor, standing.floor));
+}
+
+}  // namespace varve

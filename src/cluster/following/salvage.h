@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/task.h"
+#include "cluster/context/context.h"
+#include "log/filler.h"
+
+namespace varve {
+
+// What a candidate deletes when the store has no room for its fence (G4). That is filler, and all
+// that the newest root's checkpoint has made needless, which a leader keeps a while for slow nodes.
+class Salvage {
+ public:
+  explicit Salvage(NodeContext& node)
+      : node_(node), filler_(*node.shared.environment.storage.store) {}
+
+  // Call at the tail of the log. What fails is left for the next call.
+  Task<> MakeRoom();
+
+ private:
+  Task<Status> CollectGarbage();
+
+  NodeContext& node_;
+  Filler filler_;
+  Instant collected_at_ = kLongAgo;
+};
+
+}  // namespace varve
