@@ -322,11 +322,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   const Spans behind =
       setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
-  // It may jump to a checkpoint, which it warms first, even after a pickup has got there.
-  const Spans loading = Prolonged(At(node, kOutdated), During(node, {kFetching, kAskingPeers}), 0s);
-  const Spans warming =
-      loading & Extended(Prolonged(behind, reading, redial_time_), kLongestWarming);
-  At(node, kCatchingUp) = Prolonged(behind, reading + warming, redial_time_) - setbacks;
+  At(node, kCatchingUp) = Prolonged(behind, reading, redial_time_) - setbacks;
   // Until it is current with a leader again, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.
   Spans stalls = During(node, {kDown, kLeaderUnfit});
@@ -334,7 +330,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }
   At(node, kUnsureOfTime) &=
-      Prolonged(stalls, setbacks + reading + warming + At(node, kAskingPeers), redial_time_);
+      Prolonged(stalls, setbacks + reading + At(node, kAskingPeers), redial_time_);
   At(node, kStoreFull) =
       Extended(Prolonged(At(node, kStoreFull), setbacks, kLongestRebuilding), kLongestRebuilding);
   // The store may hold that job's upload, or the measuring itself, for any time.
@@ -346,7 +342,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   full += Extended(Prolonged(full, leader_held, 0s) - full, kLongestRebuilding);
   // It takes the log for damaged until it has read on.
   At(node, kLogGarbled) =
-      Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}) + warming, usual_time_);
+      Prolonged(At(node, kLogGarbled), During(node, {kLogFaulty, kFrozen}), usual_time_);
 }
 
 // A queue of a few bytes, as some plans have, is filled by a second write.

@@ -42,26 +42,6 @@ Task<Status> InsistEverywhere(Stage& stage, Client& client, Function make) {
   co_return kOk;
 }
 
-// Whether the empty generations that begin during one warming can fill a node's ingest. A real
-// node's holds thousands of times as many.
-bool CutsOutrunPickups(Stage& stage) {
-  const Duration interval = stage.Leader().view()->state->settings.checkpoint_interval;
-  const size_t bytes = kLongestWarming / interval * Generation(Timestamp{}).bytes();
-  return std::ranges::any_of(stage.plan.nodes, [bytes](const NodeOptions& node) {
-    return node.tuning.ingest_bytes <= bytes;
-  });
-}
-
-Task<Status> WriteEverywhere(Stage& stage, Client& client) {
-  const auto commit = [&] { return CommitCall{&client.Prepare({})}; };
-  const Status written = co_await InsistEverywhere(stage, client, commit);
-  if (written.ok() || !CutsOutrunPickups(stage)) co_return written;
-  // Such cuts are an overload, so the nodes need only recover once it ends.
-  const AdminCall cut_seldom{Configure{{{"checkpoint-interval", kLongestWarming}}}};
-  CO_RETURN_IF_ERROR(co_await Insist(client, stage.Leader(), Call(cut_seldom)));
-  co_return co_await InsistEverywhere(stage, client, commit);
-}
-
 Task<Status> LetHistoryGo(Stage& stage, Client& client) {
   Machine& machine = stage.AnyMachine();
   for (const Configure& setting :
@@ -174,7 +154,8 @@ Task<Status> AwaitSmallReserve(Stage& stage) {
 }  // namespace
 
 Task<Status> Recover(Stage& stage, Client& client) {
-  CO_RETURN_IF_ERROR(co_await WriteEverywhere(stage, client));
+  CO_RETURN_IF_ERROR(
+      co_await InsistEverywhere(stage, client, [&] { return CommitCall{&client.Prepare({})}; }));
   CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));

@@ -34,14 +34,8 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     // The fence that ended an epoch outlives the records around it.
     const bool collected =
         branch == "tailer.slot_collected" || branch == "tailer.fence_below_floor";
-    if (collected &&
-        (HasImpatientLeader(plan) || world().now() < unheard_until_[&Process::Current()])) {
+    if (collected && HasImpatientLeader(plan)) {
       Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
-    }
-    // It cannot dial the new leader until it has warmed a checkpoint and jumped, so even a patient
-    // one may collect the records that follow.
-    if (branch == "tailer.fence_below_floor") {
-      unheard_until_[&Process::Current()] = world().now() + kLongestWarming + kLongestRetryPause;
     }
     if (branch == "downstream.slow_follower_dropped") {
       Note(Harm::kDropping, Process::Current().name(), 0s);

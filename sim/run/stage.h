@@ -38,7 +38,6 @@ class Stage : public Deployment {
   std::map<const Process*, Timestamp> horizons_;
   std::map<const Process*, Instant> alarms_;
   std::map<const Process*, int> paced_fills_;
-  std::map<const Process*, WorldTime> unheard_until_;
 };
 
 }  // namespace varve::sim

@@ -17,9 +17,6 @@ inline constexpr Duration kLongestLook = 50ms;
 // The longest that a node waits before it tries a failed request for the log again.
 inline constexpr Duration kLongestRetryPause = 500ms;
 
-// Of the disk cache and then memory, in a pickup.
-inline constexpr Duration kLongestWarming = 4s;
-
 // A fault, named by what it does to a node. excuses.cc says what each can explain.
 enum class Harm : uint8_t {
   kDown,         // No process runs, or it is stopping.

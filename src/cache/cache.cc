@@ -78,7 +78,7 @@ class TieredCache : public Cache {
 
   void SetMembers(std::vector<std::string> addresses, std::string_view leader) override {
     peers_.SetMembers(std::move(addresses), leader);
-    if (disk_ && server_ && !stocked_.exchange(true)) peers_.Spawn(disk_->Stock());
+    if (disk_ && server_ && !stocking_.exchange(true)) peers_.Spawn(disk_->Stock());
   }
 
   void SparePeerLinks() override { peers_.SpareLinks(); }
@@ -90,6 +90,7 @@ class TieredCache : public Cache {
     return records_.Find(std::move(name));
   }
 
+  bool stocked() const override { return !disk_ || !server_ || disk_->stocked(); }
   bool has_disk() const override { return disk_ != nullptr; }
   size_t memory_bytes() const override { return memory_.bytes(); }
   uint64_t disk_bytes() const override { return disk_ ? disk_->bytes() : 0; }
@@ -138,7 +139,7 @@ class TieredCache : public Cache {
   RecordCache records_{store_, memory_, peers_, tuning_};
   std::unique_ptr<UnitTier> disk_;  // May be null.
   std::optional<PieceServer> server_;
-  std::atomic<bool> stocked_ = false;
+  std::atomic<bool> stocking_ = false;
 };
 
 }  // namespace

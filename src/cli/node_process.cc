@@ -195,6 +195,7 @@ Status NodeProcess::CheckReady() const {
   if (draining_) return Error{ErrorCode::kUnavailable, "draining"};
   if (!server_) return Error{ErrorCode::kUnavailable, "starting"};
   if (node_->view()->Unvouched(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
+  if (!cache_->stocked()) return Error{ErrorCode::kUnavailable, "warming"};
   return kOk;
 }
 

@@ -279,10 +279,11 @@ TEST(Handover, PassesOverANodeThatIsBehind) {
   TestCluster cluster({.nodes = 2});
   TestNode& current = cluster.follower();
   TestNode& behind = cluster.AddNode({.tuning = {.ingest_bytes = 1}});
-  Pause pickup("pickup.loaded", behind.name());
+  const SimStore::Trap pickup(cluster.store(), {StoreOp::kGet, "manifests/", behind.name()},
+                              Fate::kHold);
   cluster.Put("k", "v");
   cluster.Checkpoint();
-  pickup.WaitUntilReached();
+  WaitUntilCaught(cluster, pickup);
   cluster.RunFor(1s);
   // Its waiting read makes it the last to be heard from.
   TestNode& leader = cluster.leader();

@@ -11,6 +11,8 @@ namespace {
 
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
 
+constexpr Duration kStockLookInterval = 50ms;
+
 Task<> Pass(Future<PeerAnswer> answer, Promise<PeerAnswer> first) { first.Set(co_await answer); }
 
 }  // namespace
@@ -210,6 +212,7 @@ void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
   uint64_t bytes = 0;
   for (const Piece& table : tables) bytes += table.size;
   share_.SetTableBytes(bytes);
+  if (bytes <= tuning_.cold_home_bytes) stocked_ = true;
   std::vector<Piece> replaced;
   for (const Piece& table : live_tables_.Replace(tables)) {
     for (const UnitPart& part : PartsOf(table, table_unit_bytes_)) replaced.push_back(part.unit);
@@ -221,7 +224,13 @@ Task<> UnitTier::Stock() {
   co_await Sleep(tuning_.stock_after);
   copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
   stocking_began_ = true;
+  peers_.Spawn(NoteWhenStocked());
   co_await DropLater(std::move(inherited_));
+}
+
+Task<> UnitTier::NoteWhenStocked() {
+  while (home_.cold()) co_await Sleep(kStockLookInterval);
+  stocked_ = true;
 }
 
 // Eviction alone would not do: replaced tables were read until just now, so it would keep them and

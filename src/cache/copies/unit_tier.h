@@ -36,6 +36,7 @@ class UnitTier {
   // Once, when the node knows its peers: brings its share of the tables, with no time limit, and
   // drops those that were replaced while it was away.
   Task<> Stock();
+  bool stocked() const { return stocked_; }
 
   void YieldToReplay() { pace_.YieldToReplay(); }
 
@@ -54,6 +55,7 @@ class UnitTier {
   Task<PeerAnswer> RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece, Lane lane);
   Task<> GetAfterHeadStart(Placement home, Piece piece, Lane lane, Promise<PeerAnswer> first);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
+  Task<> NoteWhenStocked();
   // Drops the units among these whose tables are not live by then.
   Task<> DropLater(std::vector<Piece> units);
   // The units of these tables that belong on this node's disk.
@@ -71,6 +73,7 @@ class UnitTier {
   Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_, tuning_};
   Copier copier_{*units_, peers_, home_, pace_, tuning_};
   std::atomic<bool> stocking_began_ = false;
+  std::atomic<bool> stocked_ = false;
   LiveTables live_tables_;
   std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.
 };

@@ -103,12 +103,7 @@ void Follower::RefuseOtherStore() {
 Instant Follower::PollTime() const {
   const Duration lease = node_.replica.view().state->settings.lease;
   const Tailer::Tail& tail = tailer_.tail();
-  // With ingest full, wait for the pickup. If that is failing, look in the store for a newer
-  // checkpoint.
-  if (node_.replica.full()) {
-    return node_.replica.pickup_failing() ? kLongAgo : Now() + kLongestPollInterval;
-  }
-  if (tailer_.has_gap()) return kLongAgo;
+  if (node_.replica.full() || tailer_.has_gap()) return kLongAgo;
   const bool handing_over = tail.handover && Now() < tail.read_at + lease / 4;
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
                                                  : std::min(lease / 20, kLongestPollInterval));
@@ -127,6 +122,7 @@ Task<Result<bool>> Follower::ReadStore() {
   Replica& replica = node_.replica;
   if (replica.full()) {
     REACHED("follower.ingest_full");
+    if ((co_await replica.LoadCommitted()).ok()) co_return false;
     CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
     if (replica.full()) {
       co_return Error{ErrorCode::kUnavailable,

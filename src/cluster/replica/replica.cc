@@ -151,7 +151,7 @@ Task<> Replica::PickupLoop() {
     co_await committed_.Wait();
     for (Backoff backoff(20ms, 1s); view_.checkpoint->id() < view_.committed_checkpoint.id;) {
       const Instant began = Now();
-      const auto checkpoint = co_await Load(view_.committed_checkpoint);
+      const auto checkpoint = co_await Load(view_.committed_checkpoint, /*warm=*/true);
       pickup_time.Add(Elapsed(began, Now()) / 1us);
       PAUSE_POINT("pickup.loaded");
       const Status adopted = checkpoint.ok() ? Adopt(*checkpoint) : checkpoint.error();
@@ -183,8 +183,7 @@ Task<> Replica::RescueLoop() {
 Task<Status> Replica::Rescue(Misses::Miss miss) {
   if (view_.committed_checkpoint.id > view_.checkpoint->id()) {
     REACHED("rescue.from_log");
-    const auto checkpoint = co_await Load(view_.committed_checkpoint, /*warm=*/false);
-    if (checkpoint.ok()) co_return Adopt(*checkpoint);
+    if ((co_await LoadCommitted()).ok()) co_return kOk;
   }
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
   if (root.checkpoint.id <= view_.checkpoint->id()) {
@@ -212,8 +211,14 @@ Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
 Task<Status> Replica::LoadNewestRoot() {
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
   if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
-  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint));
+  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint, /*warm=*/false));
   co_return MoveTo(checkpoint, root);
+}
+
+Task<Status> Replica::LoadCommitted() {
+  CO_ASSIGN_OR_RETURN(const auto checkpoint,
+                      co_await Load(view_.committed_checkpoint, /*warm=*/false));
+  co_return Adopt(checkpoint);
 }
 
 Status Replica::MoveTo(const CheckpointPtr& checkpoint, const Root& root) {

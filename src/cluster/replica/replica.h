@@ -38,6 +38,9 @@ class Replica {
   // Adopts the newest root's checkpoint, jumping ahead in the log if need be. The first call gives
   // the node its first View. Not for a leader, whose position must not move under it.
   Task<Status> LoadNewestRoot();
+  // Adopts the checkpoint that the log has committed. Neither waits to warm the checkpoint, since
+  // the node applies no records meanwhile.
+  Task<Status> LoadCommitted();
   // Whether the node is a follower, so that it may do the same when a reader misses an object.
   void SetFollowing(bool following);
 
@@ -69,7 +72,7 @@ class Replica {
   Task<> PickupLoop();
   Task<> RescueLoop();
   Task<Status> Rescue(Misses::Miss miss);
-  Future<Result<CheckpointPtr>> Load(CheckpointRef ref, bool warm = true);
+  Future<Result<CheckpointPtr>> Load(CheckpointRef ref, bool warm);
   Status MoveTo(const CheckpointPtr& checkpoint, const Root& root);
   Status Adopt(const CheckpointPtr& checkpoint);
   void Jump(const CheckpointPtr& checkpoint, const Root& root);
