@@ -100,8 +100,6 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "behind with large values", kWriter, upload,
        plan.Range(TimeToBeginUpload).min},
       {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
-      // A node dates its tickets by its View, so one that is replaying can issue closed ones.
-      {Code::kUnavailable, "took too long", kWriter, {kDown, kCatchingUp}},
       {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},

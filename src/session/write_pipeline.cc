@@ -12,6 +12,9 @@
 namespace varve {
 namespace {
 
+// A node that has had no reply for this long may be unknown to the leader.
+constexpr Duration kLeaderSilence = 1s;
+
 // The size from which this commit's values go to a blob.
 size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
   const bool bulky = proposal.bytes() > node.tuning.inline_commit_bytes;
@@ -39,13 +42,11 @@ std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view
   return repeats ? std::optional(use->receipt) : std::nullopt;
 }
 
-// A blob's ticket is dated by the View. One that is out of date, as just after a pause, may give a
-// ticket that a new leader has already closed (B2).
-Task<> AwaitRecentView(Gateway& gateway) {
-  constexpr Duration kRecent = 1s;
-  constexpr Duration kPatience = 500ms;
-  const Instant deadline = Now() + kPatience;
-  while (gateway.TakeView()->Lag(Now()) > kRecent && Now() < deadline) co_await Sleep(5ms);
+// A blob's ticket is dated by the View, and a leader keeps it open only for a node that it hears
+// from. Otherwise, as just after a pause or a cut, the ticket may be closed from the start (B2).
+Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
+  while (gateway.TakeView()->Unvouched(Now()) > kLeaderSilence && Now() < deadline)
+    co_await Sleep(5ms);
 }
 
 }  // namespace
@@ -97,13 +98,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     // take room.
     const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
     if (uploads && !no_room) {
-      co_await AwaitRecentView(gateway_);
-      // That wait is no sign that the store is behind.
-      const Instant start_by =
-          submission.deadline - node.tuning.pipeline.upload_and_commit_time + Elapsed(now, Now());
-      ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
-      prepared = co_await Within([&turn] { return turn.Deadline(); },
-                                 Separate(proposal, threshold, start_by));
+      prepared = co_await Upload(submission, threshold, turn, ticket);
       PAUSE_POINT("write.uploaded");
     }
     if (WantsEvidence(*commit, prepared)) {
@@ -137,6 +132,22 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
 void WritePipeline::NoteVerdict(uint64_t place, const Result<Receipt>& verdict) {
   if (verdict.ok()) last_committed_ = std::max(last_committed_, place);
   if (verdict.Is(ErrorCode::kUnknown)) last_unknown_ = std::max(last_unknown_, place);
+}
+
+Task<Status> WritePipeline::Upload(Submission& submission, size_t threshold, const Turn& turn,
+                                   std::optional<OpenTickets::Hold>& ticket) {
+  NodeShared& node = gateway_.shared();
+  const Instant began = Now();
+  const Duration upload_time = node.tuning.pipeline.upload_and_commit_time;
+  co_await AwaitLeader(gateway_, began + kRequestTimeout - upload_time);
+  // That wait is no sign that the store is behind.
+  const Duration waited = Elapsed(began, Now());
+  const Instant start_by = submission.deadline - upload_time + waited;
+  ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
+  const Status uploaded = co_await Within([&turn] { return turn.Deadline(); },
+                                          Separate(submission.proposal, threshold, start_by));
+  const bool ran_out = !uploaded.ok() && Now() >= turn.Deadline();
+  co_return ran_out && waited > kLeaderSilence / 2 ? NoLeaderInTime() : uploaded;
 }
 
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {

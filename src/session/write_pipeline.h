@@ -7,6 +7,7 @@
 #include "base/async.h"
 #include "base/read_budget.h"
 #include "cluster/forwarding/submission.h"
+#include "cluster/context/open_tickets.h"
 #include "session/gateway.h"
 #include "session/pipeline_depth.h"
 
@@ -50,6 +51,9 @@ class WritePipeline {
   };
 
   Task<Result<Receipt>> Write(Command command, Instant awaited_until);
+  // Takes the ticket, and moves the commit's values of `threshold` bytes or more to blobs.
+  Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
+                      std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/base/manual_executor.h"
@@ -132,6 +133,13 @@ TEST_F(ReadBudgetTest, ReadIsRefusedOnlyIfItsLineStandsStill) {
   EXPECT_TRUE(Served(holder));
   EXPECT_TRUE(Refused(last));
   EXPECT_EQ(last.ended, Instant{} + 200s);
+}
+
+TEST_F(ReadBudgetTest, OpenBugLetsAReadWaitForAsLongAsItsLineMoves) {
+  for (int i = 0; i < 20; ++i) Begin({.bytes = 10 * kMiB, .length = 30s});
+  const Read& last = Begin({.bytes = 10 * kMiB});
+  executor_.RunAll();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last.ended, Instant{} + 1min), "last.ended");
 }
 
 TEST_F(ReadBudgetTest, ReadsThatFitPassOneThatWaitsForASlowClient) {

@@ -1,8 +1,11 @@
 // Peers that are silent, slow, damaged or malformed.
+#include <gtest/gtest-spi.h>
 #include "base/codec.h"
 #include "cache/copies/copy_pace.h"
 #include "cache/peers/messages.h"
 #include "cache/peers/ring.h"
+
+#include "base/limits.h"
 #include "tests/cache/shared_cache.h"
 
 namespace varve {
@@ -78,7 +81,8 @@ TEST_F(SharedCacheTest, HomeWithAStuckUnitCostsEachReadAMoment) {
 // The second of two nodes has a narrow link, on which it still answers pings in time.
 class SlowPeerTest : public SharedCacheTest {
  protected:
-  SlowPeerTest() {
+  explicit SlowPeerTest(Duration stock_after = CopyTuning().stock_after) {
+    tuning_.stock_after = stock_after;
     unit_bytes_ = kMiB;
     box_.objects().Write(NameOf(large_), ContentOf(large_));
     AddHosts(2);
@@ -123,6 +127,19 @@ TEST_F(SlowPeerTest, HomeDoesNotWaitForEverySliceFromAFormerHome) {
   EXPECT_LT(Now() - began, 300ms);
   EXPECT_EQ(NewGets(), 1);
   EXPECT_TRUE(hosts_[0].disk->Contains(unit));
+}
+
+class SlowPeerOfAWarmingNodeTest : public SlowPeerTest {
+ protected:
+  SlowPeerOfAWarmingNodeTest() : SlowPeerTest(1h) {}
+};
+
+TEST_F(SlowPeerOfAWarmingNodeTest, OpenBugOutlastsTheRequest) {
+  const std::vector<Piece> units = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false);
+  std::vector<Piece> pieces;
+  while (pieces.size() < 24) pieces.push_back(Part(large_, units.front().offset, 190 * kKiB));
+  const Duration taken = ReadInRounds(pieces);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(taken, kRequestTimeout), "taken");
 }
 
 TEST_F(SlowPeerTest, RoundsOfValuesWaitOnceForAFormerHome) {

@@ -2,6 +2,7 @@
 #include <list>
 #include <map>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -220,6 +221,21 @@ TEST_F(NarrowLink, OutOfTheLeaderSlowsWritersBehindRelays) {
   Crowd::Tally tally = Flood(0);
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK"), Key("OVERLOADED")));
   EXPECT_GT(tally.outcomes["OK"], 10 * 1000);
+}
+
+TEST_F(NarrowLink, OpenBugLeavesAFollowerBehindANewLeader) {
+  TestNode& heir = cluster_.follower(3);
+  cluster_.network().NarrowInto(heir.name(), 60'000);
+  cluster_.network().NarrowOutOf(heir.name(), 60'000);
+  std::ignore = cluster_.leader().SubmitAsync(HandOver{heir.name()});
+  Duration worst{};
+  for (int tick = 0; tick < 200; ++tick) {
+    crowd_.Offer(3000, 100ms);
+    for (TestNode& node : cluster_.nodes()) {
+      worst = std::max(worst, node.view()->Unvouched(node.process().Now()));
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMaxLag), "worst");
 }
 
 // The seed decides, among other things, whether the crowd's followers are behind relays.
@@ -477,6 +493,29 @@ TEST(DistantStore, IsNotOverload) {
   const Crowd::Tally tally = crowd.Offer(1000, 6s);
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
   EXPECT_LT(tally.longest, 1s);
+}
+
+Task<> NoteHeld(const ReadBudget& budget, size_t& held) {
+  held = budget.held();
+  co_return;
+}
+
+TEST(ColdLookups, OpenBugChargesThemToNoBudget) {
+  TestCluster cluster({.nodes = 1});
+  for (int row = 0; row < 100; ++row) cluster.Put(Shipment(row), "v");
+  cluster.Cycle();
+  TestNode& cold = cluster.AddNode();
+  cluster.CatchUp();
+  const SimStore::Trap slow(cluster.store(), {StoreOp::kGet, "tables/", cold.name()}, Fate::kHold);
+  TestClient client = cold.Connect();
+  for (int row = 0; row < 4000; ++row) {
+    std::ignore = client.SubmitAsync(Write(OpKind::kUpdate, Shipment(row % 100), "v"));
+  }
+  WaitUntilCaught(cluster, slow);
+  size_t held = SIZE_MAX;
+  cold.Serve([&held](Gateway& /*gateway*/, ReadBudget& budget) { return NoteHeld(budget, held); });
+  cluster.WaitUntil([&] { return held != SIZE_MAX; }, "the budget");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(held, 0), "held");
 }
 
 TEST(ColdLookups, DelayOnlyTheirOwnConnection) {

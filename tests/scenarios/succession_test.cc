@@ -1,7 +1,8 @@
 // If some node that may lead reaches the store, and most nodes reach it, then within 10 s such a
 // node leads, and stays (F5).
-#include <numeric>
 #include <set>
+
+#include <gtest/gtest-spi.h>
 
 #include "sim/world/random.h"
 #include "tests/scenarios/stories.h"
@@ -154,6 +155,17 @@ TEST(Succession, ReplacesALeaderWhoseOwnWayToTheStoreIsSlow) {
       }
     }
   }
+}
+
+TEST(Succession, OpenBugWaitsLongerForALeaderWhoseRecordsLandUnconfirmed) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  const SimStore::Trap lost(cluster.store(), Creates("log/", cluster.leader()), Fate::kHoldReply);
+  WaitUntilCaught(cluster, lost);
+  const WorldTime began = cluster.world().now();
+  follower.Put("k", "v");
+  const WorldTime held = cluster.world().now() - began;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(held, 1300ms), "held");
 }
 
 TEST(Succession, DeletesNothingButComplaints) {

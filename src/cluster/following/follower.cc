@@ -46,13 +46,7 @@ Task<> Follower::Run() {
   };
   const Backoff first_pauses(10ms, 500ms);
   for (Backoff backoff = first_pauses; !elected();) {
-    if (std::exchange(log_moved_, false)) {
-      upstream_.emplace(node_, [this] { wake_.Notify(); });
-      node_.turns.Note(node_.replica.view().leadership->name);
-      stagger_ =
-          Jitter(std::min(node_.replica.view().state->settings.lease / 16, kLongestPollInterval));
-    }
-    if (const auto& successor = tailer_.tail().handover) node_.turns.Note(*successor);
+    NoteLeadership();
     WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
       on_light_work(upstream_->established() && !upstream_->withheld());
@@ -86,6 +80,16 @@ Task<> Follower::Run() {
     }
   }
   node_.shares_store = true;
+}
+
+void Follower::NoteLeadership() {
+  if (std::exchange(log_moved_, false)) {
+    const View& view = node_.replica.view();
+    upstream_.emplace(node_, [this] { wake_.Notify(); });
+    node_.turns.Note(view.leadership->name);
+    stagger_ = Jitter(std::min(view.state->settings.lease / 16, kLongestPollInterval));
+  }
+  if (const auto& successor = tailer_.tail().handover) node_.turns.Note(*successor);
 }
 
 void Follower::RefuseOtherStore() {

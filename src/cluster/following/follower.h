@@ -26,6 +26,8 @@ class Follower : public Role {
   Instant PollTime() const;
   // Reads on in the store, and says whether it reached the tail.
   Task<Result<bool>> ReadStore();
+  // Dials a new leader, and notes whose turn it is.
+  void NoteLeadership();
   // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);

@@ -18,6 +18,12 @@ Error Unknown(std::string_view why) {
 
 }  // namespace
 
+Error NoLeaderInTime() {
+  return {ErrorCode::kNoLeader,
+          "this node could not reach a leader in time; nothing was applied. Send it again, to any "
+          "node"};
+}
+
 Forwarder::Forwarder(const ViewCell& views, const Freezes& freezes, const Tuning& tuning)
     : views_(views),
       freezes_(freezes),
@@ -130,10 +136,7 @@ Error Forwarder::TooLate(const WriteGate::Entry& unsent) const {
             "the leader was too busy to be sent the write in time; nothing was applied. Send it "
             "again later"};
   }
-  return view->damage.value_or(
-      Error{ErrorCode::kNoLeader,
-            "this node could not reach a leader in time; nothing was applied. Send it again, to "
-            "any node"});
+  return view->damage.value_or(NoLeaderInTime());
 }
 
 Task<> Forwarder::ExpireLoop() {

@@ -12,6 +12,8 @@
 
 namespace varve {
 
+Error NoLeaderInTime();
+
 // Carries this node's commands to the leader, which may be this node, and learns their verdicts
 // from the log. No command is applied twice (W4): each has a sequence number, by which a leader
 // ignores repeats, and goes to a new epoch only after the fence that ended the old one.
