@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -112,6 +113,8 @@ def test_a_backlog_that_keeps_moving_refuses_only_what_may_carry_a_token(start_c
 
 
 def test_a_write_that_waited_at_the_port_for_a_descriptor_is_refused(lone, connect):
+    if "jemalloc" not in Path(f"/proc/{lone.process.pid}/maps").read_text():
+        pytest.skip("a sanitizer needs descriptors of its own")
     limits = resource.prlimit(lone.process.pid, resource.RLIMIT_NOFILE)
     resource.prlimit(lone.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     wire = connect(lone)

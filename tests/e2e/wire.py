@@ -16,6 +16,7 @@ class Wire:
     def __init__(self, port, tls=None):
         self.socket = socket.create_connection(("127.0.0.1", port), PATIENCE)
         if tls:
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self.socket = tls.wrap_socket(
                 self.socket, server_hostname="127.0.0.1", suppress_ragged_eofs=False
             )
