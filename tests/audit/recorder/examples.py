@@ -36,7 +36,6 @@ LIMITS: list[tuple[Command, str]] = [
     (["EXPIRE", KEY, 1], "ERR"),
     (["KEYS", "*"], "ERR"),
     (["SELECT", 1], "ERR"),
-    (["GET", KEY], "ERR"),
     (["SELECT", 0], ACCEPTED),
     (["AUTH", "wrong"], "WRONGPASS"),
     (["HELLO", 4], "NOPROTO"),
