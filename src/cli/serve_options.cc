@@ -1,9 +1,20 @@
 #include "cli/serve_options.h"
 
+#include "base/quantities.h"
+#include "bench/rig.h"
 #include "cli/options.h"
 
 namespace varve {
 namespace {
+
+// The cache makes its index at the start, in proportion to its size. A size that is only somewhat
+// too large does no harm until it fills, so one file can serve unequal machines.
+std::string FitsTheMachine(const std::string& text) {
+  const Result<uint64_t> bytes = ParseSize(text);
+  const uint64_t memory = bench::MachineMemoryBytes();
+  if (!bytes.ok() || *bytes <= 8 * memory) return "";
+  return fmt::format("{} is over 8 times this machine's {} of memory", text, FormatSize(memory));
+}
 
 void AddTlsOptions(CLI::App& command, TlsOptions& tls) {
   const auto add = [&command](const char* flag, std::string& file, const char* help) {
@@ -33,7 +44,8 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
       ->check(CLI::Range(1, 1000).description(""))
       ->type_name("N");
   FromEnvironment(AddSize(command, "--cache-memory", options.cache.memory_bytes,
-                          "Memory for cached checkpoints and values"));
+                          "Memory for cached checkpoints and values"))
+      ->check(FitsTheMachine);
   FromEnvironment(AddSize(command, "--cache-disk", options.cache.disk_bytes,
                           "Disk for the same, or 0 for no disk cache"));
   AddPasswordOption(command, options.server.password);

@@ -199,6 +199,7 @@ AS_SAVED = {
     "a title that is the key column's name": "ID\nWeek 1\n" + SEMICOLONS,
     "that title in a row of cells": "Id,,\n" + CLEAN,
     "the header again in capitals": CLEAN.replace("\n9", "\nID,Status,Note\n9"),
+    "copied with its code block": f"```csv\n{CLEAN}```\n",
     "two files joined": CLEAN.replace("lost", "found") + "\ufeff" + CLEAN,
 }
 

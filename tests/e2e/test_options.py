@@ -48,6 +48,12 @@ def test_a_number_is_decimal(shared_cluster, tmp_path):
         assert "--expect" in refusal(tmp_path, "status", scan[1], "--expect", number)
 
 
+def test_a_cache_far_larger_than_the_machine_is_refused(tmp_path):
+    varve("init", "--store=store", cwd=tmp_path)
+    serve = ["serve", "--store=store", "--name=a", "--cache-disk=0", "--listen=127.0.0.1:0"]
+    assert "--cache-memory" in refusal(tmp_path, *serve, "--cache-memory=1000000TiB")
+
+
 def test_a_value_that_only_starts_with_a_dash_is_taken(shared_cluster):
     node = shared_cluster.leader()
     varve("import", f"--node={node.address}", "--prefix", "--dashes=", input=ROW)

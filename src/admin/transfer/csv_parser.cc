@@ -15,6 +15,7 @@ namespace varve::transfer {
 namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::string_view kFence = "```";
 constexpr uint64_t kLastHeaderLine = 100;
 constexpr size_t kShownColumns = 20;
 
@@ -58,6 +59,7 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
   if (!whole) return kOk;
   const Cells filled = WithoutEmptyEnd(splitter_->cells());
   if (filled.empty() || std::ranges::equal(filled, header_, SameName)) return kOk;
+  if (fenced_ && filled.size() == 1 && filled.front() == kFence) return kOk;
   if (LooksLikeHeader(filled)) {
     return BadLine(splitter_->first_line(),
                    "this looks like another header than the one on line {}. Import each part by "
@@ -90,6 +92,7 @@ bool CsvParser::LooksLikeHeader(Cells cells) const {
 
 Status CsvParser::SeekHeader(std::string_view text, uint64_t line) {
   if (json_line_ == 0 && text.starts_with("{\"")) json_line_ = line;
+  fenced_ |= !lone_name_ && text.starts_with(kFence);
   if (lone_name_) lone_name_->later_lines.emplace_back(text);
   CsvSplitter* best = nullptr;
   for (CsvSplitter& splitter : splitters_) {

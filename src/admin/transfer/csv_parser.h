@@ -58,6 +58,7 @@ class CsvParser final : public RowParser {
   std::vector<std::string> likely_header_;
   uint64_t likely_line_ = 1;
   uint64_t json_line_ = 0;  // The first that starts as a JSON object does.
+  bool fenced_ = false;     // A Markdown code block opens above the header.
   std::optional<LoneName> lone_name_;
 
   CsvSplitter* splitter_ = nullptr;  // Null until the header is found.
