@@ -18,8 +18,6 @@ A pause can still fall between a check and the request that it allows.
 - A sweep lists, checks, and then deletes what it listed. Tables, blobs, manifests, records and filler all have nonces in
   their names, so those names are not in any other store.
 - A stray record fails the new cluster's checksums, and a candidate no longer takes it for a later epoch.
-- A stray root is found by a second check, and taken back.
-
-Roots have no nonce, which leaves two gaps: see [old-root-names](old-root-names.md).
+- Roots have [the cluster's id in their names](old-root-names.md). A stray one is also found by a second check, and taken back.
 
 Tests: `tests/e2e/test_own_store.py`, `tests/log/owned_store_test.cc`, and `RecordOfAnotherClusterIsNoLaterEpoch`.

@@ -53,7 +53,8 @@ class Verifier {
  private:
   // Gives the newest root, if it is sound. What an older one names may rightly be gone.
   Task<Result<std::optional<Root>>> CheckRoots(bool collected) {
-    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListRoots(store_));
+    CO_ASSIGN_OR_RETURN(const RootOwner owner, co_await LoadRootOwner(store_, cluster_));
+    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListRoots(store_, owner));
     const int64_t plausible =
         (std::ssize(listed) * (collected ? kRootsToAMilestone : 1)) + kMostMissing;
     int64_t count = 1;
@@ -69,13 +70,13 @@ class Verifier {
     std::deque<Future<Result<Bytes>>> reads;
     for (size_t i = 0; i < numbers.size(); ++i, reads.pop_front()) {
       while (reads.size() < kReadsInFlight && i + reads.size() < numbers.size()) {
-        reads.push_back(store_.Get(RootName(numbers[i + reads.size()]), {}));
+        reads.push_back(store_.Get(RootName(numbers[i + reads.size()], owner), {}));
       }
-      const int64_t number = numbers[i];
+      const std::string name = RootName(numbers[i], owner);
       const Result<Bytes> object = co_await reads.front();
       const Result<Root> root =
-          object.ok() ? Unseal<Root>(cluster_, RootName(number), *object) : object.error();
-      CO_RETURN_IF_ERROR(report_.Note(RootName(number), StatusOf(root)));
+          object.ok() ? Unseal<Root>(cluster_, name, *object) : object.error();
+      CO_RETURN_IF_ERROR(report_.Note(name, StatusOf(root)));
       newest = root.ok() ? std::optional(*root) : std::nullopt;
     }
     report_.roots = numbers.size();

@@ -26,7 +26,7 @@ Task<Status> KeepCluster(Store& store, std::string url) {
   constexpr Duration kPatienceWithAnotherInit = 5s;
   for (const Instant deadline = Now() + kPatienceWithAnotherInit; Now() < deadline;
        co_await Sleep(100ms)) {
-    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> roots, co_await ListRoots(store));
+    CO_ASSIGN_OR_RETURN(const auto roots, co_await store.List(std::string(kRootPrefix), "", {}));
     if (roots.empty()) continue;
     fmt::print("{} already holds a cluster, which keeps its settings.\n", url);
     co_return kOk;

@@ -31,7 +31,7 @@ Task<Status> LoadFirstCheckpoint(NodeContext& context) {
   if (newest.number != root.number) co_return loaded;
   co_return MakeError(ErrorCode::kCorrupt,
                       "the store has lost {}, which {} names, or else a later root",
-                      ManifestName(root.checkpoint), RootName(root.number));
+                      ManifestName(root.checkpoint), context.roots.NameOf(root.number));
 }
 
 // Tells `role` of the replica's events while the result lives.

@@ -24,12 +24,12 @@ class OwnedStore::Claim {
   Task<Status> Check(Lane lane) {
     if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await ReadId(lane));
     if (owner_ == Owner::kThis) co_return kOk;
-    co_return MakeError(ErrorCode::kCorrupt,
-                        "the store has been {}: its object `{}` {} {:016x}. This process has "
-                        "stopped using it",
-                        owner_ == Owner::kAnother ? "replaced" : "emptied or has lost its id",
-                        id_name_, owner_ == Owner::kAnother ? "no longer names" : "is gone, and named",
-                        id_.value);
+    co_return MakeError(
+        ErrorCode::kCorrupt,
+        "the store has been {}: its object `{}` {} {:016x}. This process has "
+        "stopped using it",
+        owner_ == Owner::kAnother ? "replaced" : "emptied or has lost its id", id_name_,
+        owner_ == Owner::kAnother ? "no longer names" : "is gone, and named", id_.value);
   }
 
   bool lost() const { return owner_ != Owner::kThis; }
@@ -38,8 +38,8 @@ class OwnedStore::Claim {
                              Lane lane) {
     const Instant began = Now();
     const Lane quick_lane = lane == Lane::kLog ? lane : Lane::kClient;
-    // A root has no nonce, so in another store it would hide that store's own. Anything else is
-    // only litter there, and so it need not wait.
+    // Some roots are named by number alone, and in another store would hide that store's own.
+    // Anything else is only litter there, and so it need not wait.
     const bool root = name.starts_with(kRootPrefix);
     const bool wait = root || self->lost() || began >= self->read_at_.load() + kStaleAfter;
     if (wait) CO_RETURN_IF_ERROR(co_await self->Check(quick_lane));

@@ -13,8 +13,8 @@ namespace varve {
 // kCorrupt. Callers must be on an executor.
 //
 // A create succeeds only if the id was read after the call began. A delete reads it first, which
-// shows that the caller listed the names in its own store. Those that hold a nonce are then no
-// other store's, however long the delete is held up.
+// shows that the caller listed the names in its own store. Each holds a nonce or the id, so
+// it is no other store's, however long the delete is held up.
 class OwnedStore : public Store {
  public:
   // `id_name` is kIdentityName or kBackupIdName. It must go on naming `id`.

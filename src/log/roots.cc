@@ -16,59 +16,77 @@ namespace {
 
 constexpr int64_t kMarkedRoot = 2;
 
-// Says whether the store needs that root. Like one that a late create has brought back, it names a
-// checkpoint that is long gone, and the next milestone hides it (L7).
-Task<Result<bool>> KeepMarkedRoot(Store& store, ClusterId cluster) {
-  const Result<Bytes> identity = co_await store.Get(std::string(kIdentityName), {Lane::kBulk});
-  if (identity.Is(ErrorCode::kNotFound)) co_return false;
-  CO_RETURN_IF_ERROR(identity);
-  if (IsMarked(*identity)) co_return false;
-
+// Like a root that a late create has brought back, it names a checkpoint that is long gone, and the
+// next milestone hides it (L7).
+Task<Status> KeepMarkedRoot(Store& store, ClusterId cluster) {
   const std::string name = RootName(kMarkedRoot);
   const Result<Bytes> found = co_await store.Get(name, {Lane::kBulk});
-  if (found.ok() && IsMarked(*found)) co_return true;
+  if (found.ok() && IsMarked(*found)) co_return kOk;
   if (found.ok()) CO_RETURN_IF_ERROR(co_await store.Delete({name}));
   const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot}, kMarkedVersion);
-  CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, mark, Lane::kBulk, 10s));
-  co_return true;
+  co_return co_await CreateExactly(store, name, mark, Lane::kBulk, 10s);
 }
 
 }  // namespace
 
-std::string RootName(int64_t number) { return fmt::format("{}{:016x}", kRootPrefix, number); }
+Task<Result<RootOwner>> LoadRootOwner(Store& store, ClusterId cluster) {
+  const Result<Bytes> object = co_await store.Get(std::string(kIdentityName), {Lane::kLog});
+  if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(object);
+  // The caller has read it whole before, so the next reading may be sound again.
+  if (const auto identity = Unseal<Identity>({}, kIdentityName, *object); !identity.ok()) {
+    co_return Error{ErrorCode::kUnavailable, identity.error().message};
+  }
+  co_return IsMarked(*object) ? RootOwner(cluster) : std::nullopt;
+}
 
-Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after, Lane lane) {
+std::string RootName(int64_t number, RootOwner owner) {
+  if (!owner || number == 1) return fmt::format("{}{:016x}", kRootPrefix, number);
+  return fmt::format("{}{:016x}-{:016x}", kRootPrefix, number, owner->value);
+}
+
+Task<Result<std::vector<int64_t>>> ListRoots(Store& store, RootOwner owner, int64_t after,
+                                             Lane lane) {
   CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await store.List(std::string(kRootPrefix), RootName(after), lane));
+                      co_await store.List(std::string(kRootPrefix), RootName(after, owner), lane));
   std::vector<int64_t> numbers;
   for (const ObjectInfo& object : objects) {
     const auto number = static_cast<int64_t>(HexField(object.name, kRootPrefix.size()).value_or(0));
-    if (RootName(number) == object.name) numbers.push_back(number);
+    if (RootName(number, owner) == object.name) numbers.push_back(number);
   }
   co_return numbers;
 }
 
 Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
   if (!MayBeDeleted(kMarkedRoot, newest)) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const RootOwner owner, co_await LoadRootOwner(store, cluster));
   // A store that has no room for the mark needs the deletes all the more.
-  const Result<bool> marked = co_await KeepMarkedRoot(store, cluster);
+  Status marked = kOk;
+  if (!owner) marked = co_await KeepMarkedRoot(store, cluster);
   if (!marked.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(marked);
   CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers,
-                      co_await ListRoots(store, 0, Lane::kBulk));
+                      co_await ListRoots(store, owner, 0, Lane::kBulk));
   std::vector<std::string> names;
   for (const int64_t number : numbers) {
-    if (number == kMarkedRoot && marked.ok() && *marked) continue;
-    if (MayBeDeleted(number, newest)) names.push_back(RootName(number));
+    if (number == kMarkedRoot && !owner) continue;
+    if (MayBeDeleted(number, newest)) names.push_back(RootName(number, owner));
   }
   if (!names.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(names)));
-  CO_RETURN_IF_ERROR(marked);
-  co_return kOk;
+  co_return marked;
 }
 
-Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number) {
+Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number, RootOwner owner) {
+  const std::string name = RootName(number, owner);
   CO_ASSIGN_OR_RETURN(const Bytes object,
-                      co_await store.Get(RootName(number), {.lane = Lane::kLog, .durable = true}));
-  co_return Unseal<Root>(cluster, RootName(number), object);
+                      co_await store.Get(name, {.lane = Lane::kLog, .durable = true}));
+  co_return Unseal<Root>(cluster, name, object);
+}
+
+Task<Status> Roots::LearnOwner() {
+  if (owner_known_) co_return kOk;
+  CO_ASSIGN_OR_RETURN(owner_, co_await LoadRootOwner(store_, cluster_));
+  owner_known_ = true;
+  co_return kOk;
 }
 
 Task<Result<Root>> Roots::Newest() {
@@ -81,18 +99,19 @@ Task<Result<Root>> Roots::Newest() {
     if (manifest.ok()) co_return known_;
   }
 
-  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> later, co_await ListRoots(store_, found.number));
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> later,
+                      co_await ListRoots(store_, owner_, found.number));
   if (!later.empty()) {
     const int64_t next = found.number + 1;
     const int64_t expected = MayBeDeleted(next, later.back()) ? MilestoneOf(next) : next;
     if (later.front() > expected) {
       spdlog::warn("the store has lost {}. A later root stands in, but run `varve verify`",
-                   RootName(expected));
+                   NameOf(expected));
     }
     // The last may have been deleted since it was listed, but then its milestone is there.
-    Result<Root> last = co_await LoadRoot(store_, cluster_, later.back());
+    Result<Root> last = co_await LoadRoot(store_, cluster_, later.back(), owner_);
     if (last.Is(ErrorCode::kNotFound)) {
-      last = co_await LoadRoot(store_, cluster_, MilestoneOf(later.back()));
+      last = co_await LoadRoot(store_, cluster_, MilestoneOf(later.back()), owner_);
     }
     CO_RETURN_IF_ERROR(last);
     CO_RETURN_IF_ERROR(co_await AdvanceFrom(*last));
@@ -107,6 +126,7 @@ Task<Result<Root>> Roots::Newest() {
 }
 
 Task<Result<Root>> Roots::AdvanceFrom(Root start) {
+  CO_RETURN_IF_ERROR(co_await LearnOwner());
   // Gallop, then bisect. A deleted root looks like one that is yet to be written, and a late create
   // can bring one back. So the search ends only by finding the next milestone missing too (L7).
   int64_t present = start.number;
@@ -116,7 +136,7 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
     const bool ending = missing == present + 1;
     const int64_t number =
         ending ? MilestoneOf(present + 1) : present + (missing ? (*missing - present) / 2 : step);
-    Result<Root> found = co_await LoadRoot(store_, cluster_, number);
+    Result<Root> found = co_await LoadRoot(store_, cluster_, number, owner_);
     if (found.Is(ErrorCode::kNotFound)) {
       if (ending) break;
       missing = number;
@@ -135,12 +155,13 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
 }
 
 Task<Result<Root>> Roots::Publish(Root root, uint8_t version) {
+  CO_RETURN_IF_ERROR(co_await LearnOwner());
   const auto rank = [](const Root& of) { return std::pair(of.checkpoint.id, of.floor); };
   while (known_.number == 0 || rank(known_) < rank(root)) {
     root.number = known_.number + 1;
     root.floor = std::max(root.floor, known_.floor);
     INVARIANT_LE(root.floor, root.cut_slot, "the floor stays below the replay point");
-    const std::string name = RootName(root.number);
+    const std::string name = NameOf(root.number);
     const Status created =
         co_await CreateExactly(store_, name, Seal(cluster_, name, root, version), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {

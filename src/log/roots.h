@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,13 @@ struct Root {
 };
 
 inline constexpr std::string_view kRootPrefix = "roots/";
-std::string RootName(int64_t number);
+
+// The cluster whose id is in the names of a store's roots after the first, so that no process of
+// another can name them (O4). Unset in a backup store, and in one that an earlier release made.
+using RootOwner = std::optional<ClusterId>;
+Task<Result<RootOwner>> LoadRootOwner(Store& store, ClusterId cluster);
+
+std::string RootName(int64_t number, RootOwner owner = {});
 
 // Milestones are roots 1, 257, 513 and so on. Every node must agree on this, so it is no tuning.
 inline constexpr int64_t kRootsToAMilestone = 256;
@@ -39,7 +46,7 @@ constexpr bool MayBeDeleted(int64_t number, int64_t newest) {
 
 // The numbers of the store's roots above `after`, in order. A directory store reads every root's
 // name for this.
-Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after = 0,
+Task<Result<std::vector<int64_t>>> ListRoots(Store& store, RootOwner owner = {}, int64_t after = 0,
                                              Lane lane = Lane::kLog);
 
 // Deletes the roots that may go once `newest` is durable, but spares a marked root 2 in a store
@@ -48,7 +55,7 @@ Task<Result<std::vector<int64_t>>> ListRoots(Store& store, int64_t after = 0,
 Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest);
 
 // Fails with kNotFound, kUnavailable or kCorrupt.
-Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number);
+Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number, RootOwner owner = {});
 
 // Finds and writes roots, for one thread.
 class Roots {
@@ -70,13 +77,19 @@ class Roots {
   // names a later checkpoint, or that one with as high a floor. Returns the root that stands.
   Task<Result<Root>> Publish(Root root, uint8_t version = kFormatVersion);
 
+  // For messages, once a search has succeeded.
+  std::string NameOf(int64_t number) const { return RootName(number, owner_); }
+
  private:
+  Task<Status> LearnOwner();
   // `start` is a root that the store has held.
   Task<Result<Root>> AdvanceFrom(Root start);
 
   Store& store_;
   ClusterId cluster_;
   Root known_;
+  bool owner_known_ = false;
+  RootOwner owner_;
 };
 
 }  // namespace varve

@@ -190,7 +190,6 @@ def test_missing_manifest_is_named(start_cluster, store):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="roots are named by number alone")
 def test_no_name_that_a_sweep_deletes_is_in_another_store(start_cluster, tmp_path):
     """A sweep that is paused after it has checked the store's id deletes by name alone."""
     names = []

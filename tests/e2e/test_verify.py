@@ -98,9 +98,9 @@ def test_store_with_no_cluster_is_a_usage_error(tmp_path):
 
 def test_deleted_roots_are_not_missed_but_a_lost_milestone_is(store, start_cluster):
     node = start_cluster(nodes=1, store=store).nodes[0]
-    milestone = store / "roots" / f"{257:016x}"
-    while not (store / "roots" / f"{258:016x}").exists():
+    while not any(store.glob(f"roots/{258:016x}-*")):
         node.call("CHECKPOINT")
+    (milestone,) = store.glob(f"roots/{257:016x}-*")
     wait_until(lambda: objects(store, "roots")[1] == milestone, "old roots to be deleted")
     node.stop()
     varve("verify", "--store", store)

@@ -14,6 +14,11 @@ constexpr ClusterId kCluster{7};
 // Root n names checkpoint n.
 class CollectedRoots : public testing::Test {
  protected:
+  void SetIdentity(uint8_t version) {
+    box_.objects().Write(std::string(kIdentityName),
+                         Seal({}, kIdentityName, Identity{kCluster}, version));
+  }
+
   Root PublishUpTo(int64_t number) {
     while (newest_.number < number) {
       newest_ = *box_.Run(leader_.Publish({.checkpoint = {{newest_.number + 1}}}));
@@ -28,12 +33,14 @@ class CollectedRoots : public testing::Test {
 };
 
 TEST_F(CollectedRoots, LeaveOnlyMilestonesAndWhatFollowsTheLast) {
+  SetIdentity(kMarkedVersion);
   PublishUpTo(515);
-  EXPECT_EQ(*box_.Run(ListRoots(box_.store())), (std::vector<int64_t>{1, 257, 513, 514, 515}));
+  EXPECT_EQ(*box_.Run(ListRoots(box_.store(), kCluster)),
+            (std::vector<int64_t>{1, 257, 513, 514, 515}));
 }
 
 TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
-  box_.objects().Write(std::string(kIdentityName), Seal({}, kIdentityName, Identity{kCluster}));
+  SetIdentity(kFormatVersion);
   for (const int64_t number : {258, 515}) {
     PublishUpTo(number);
     EXPECT_TRUE(IsMarked(*box_.objects().Read(RootName(2))));
@@ -41,6 +48,16 @@ TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
     Roots searcher(box_.store(), kCluster);
     EXPECT_EQ(box_.Run(searcher.Newest())->number, number);
   }
+}
+
+TEST_F(CollectedRoots, OfAnotherClusterAreNeitherReadNorDeleted) {
+  SetIdentity(kMarkedVersion);
+  const std::vector<std::string> strays = {RootName(3), RootName(259, ClusterId{8})};
+  for (const std::string& name : strays) box_.objects().Write(name, Bytes("stray"));
+  PublishUpTo(258);
+  Roots searcher(box_.store(), kCluster);
+  EXPECT_EQ(box_.Run(searcher.Newest())->number, 258);
+  for (const std::string& name : strays) EXPECT_TRUE(box_.objects().Read(name));
 }
 
 TEST_F(CollectedRoots, HideNoNewerOneFromASearchThatStartsAnywhere) {
@@ -63,7 +80,7 @@ TEST_F(CollectedRoots, ThatADeposedLeaderBringsBackNeverStand) {
   PublishUpTo(300);
   const Root late{.checkpoint = {{256}, /*nonce=*/1}};
   {
-    const SimStore::Trap search(box_.objects(), {StoreOp::kGet}, Fate::kFail);
+    const SimStore::Trap search(box_.objects(), {StoreOp::kGet, "roots/"}, Fate::kFail);
     ASSERT_FALSE(box_.Run(deposed.Publish(late)).ok());
   }
   ASSERT_TRUE(box_.objects().Read(RootName(256)));

@@ -17,7 +17,7 @@ _NUMBER = "[0-9a-f]" * 16
 
 
 def _numbers(paths: Iterable[Path]) -> list[int]:
-    return sorted(int(path.name, 16) for path in paths)
+    return sorted(int(path.name[:16], 16) for path in paths)
 
 
 def damage_file(path: Path, rng: random.Random) -> None:
@@ -83,7 +83,7 @@ class Directory:
                 damage_file(path, rng)
 
     def roots(self) -> list[int]:
-        return _numbers(self._root.glob(f"roots/{_NUMBER}"))
+        return _numbers(self._root.glob(f"roots/{_NUMBER}*"))
 
     def _resize(self, size: int) -> None:
         options = ["--options-mode", "ignore", "-o", f"remount,size={size}"]
@@ -126,7 +126,7 @@ class Minio:
                 shutil.rmtree(blob)
 
     def roots(self) -> list[int]:
-        objects = self._data.glob(f"minio/audit/cluster/roots/{_NUMBER}")
+        objects = self._data.glob(f"minio/audit/cluster/roots/{_NUMBER}*")
         return _numbers(path for path in objects if (path / "xl.meta").exists())
 
     @contextmanager
