@@ -12,6 +12,7 @@ since it says nothing of MinIO's disk. They come only once the log has had 512 r
 and kept an idle store's reserve changing for a quarter of an hour.
 
 Only a leader used to collect. A candidate that finds no room now deletes what the newest root condemns, and writes a root whose
-floor is its cut, so that the log before it can go too. The leader leaves four of the small objects for that.
+floor is its cut, so that the log before it can go too. The leader leaves four of the small objects for that. At first the
+candidate waited for all this, and the simulator showed a node that stopped following meanwhile. It now runs in the background.
 
 Tests: `tests/e2e/test_no_room.py`, and `StoreWithNoRoomAndNoReserve` in `tests/scenarios/stuck_collection_test.cc`.

@@ -30,8 +30,6 @@ constexpr Slot kCrumbsFromSlot{512};
 constexpr size_t kCrumbs = 256;
 constexpr size_t kCrumbsForARecord = 4;
 constexpr size_t kCrumbsForAJob = 16;
-// If the leader fails all the same, these let a candidate write a root, and so free the log.
-constexpr size_t kCrumbsForACandidate = 4;
 
 constexpr Duration kRetryPause = 500ms;
 // A store may be slow to free what was deleted, and the whole reserve must not go meanwhile.
@@ -99,7 +97,7 @@ Task<> Reserve::MakeRoom(uint64_t bytes) {
   if (Now() < released_at_ + kReleaseInterval) co_return;
   released_at_ = Now();
   co_await filler_.Release(bytes);
-  co_await filler_.ReleaseCrumbs(kCrumbsForARecord, kCrumbsForACandidate);
+  co_await filler_.ReleaseCrumbs(kCrumbsForARecord, kLastCrumbs);
   if (sought_bytes_ > 0) co_await EndSearch();
   if (filler_.bytes() < shares().all()) SetFull(true);
 }
@@ -147,7 +145,7 @@ Task<> Reserve::BeginJob(bool flush) {
   const uint64_t kept =
       std::max(filler_.bytes() - std::min(needed, filler_.bytes()), wanted.log / 4);
   co_await filler_.ShrinkTo(flush ? kept : std::min(kept, wanted.log));
-  co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kCrumbsForACandidate);
+  co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kLastCrumbs);
 }
 
 void Reserve::EndJob(CheckpointId committed) {

@@ -1,4 +1,5 @@
 // Space comes back, whatever stands in its way.
+#include "log/filler.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -90,6 +91,26 @@ TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromTheGarbageThatTheLastOneLeft) {
   for (const std::string& name : store.Names("reserve/")) store.Remove(name);
   store.SetCapacity(store.UsedBytes());
   EXPECT_EQ(cluster.leader().Get("k"), "1999");
+}
+
+TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromTheLogBeforeTheNewestCheckpoint) {
+  TestCluster cluster;
+  SimStore& store = cluster.store();
+  // A reader's hold on an old checkpoint keeps the floor low.
+  const ViewPtr slow_reader = cluster.follower().view();
+  for (int i = 0; i < 2000; ++i) cluster.Put("k", std::to_string(i));
+  cluster.Cycle();
+  cluster.leader().Kill();
+  size_t crumbs = 0;
+  for (const std::string& name : store.Names("reserve/")) {
+    if (store.Read(name)->size() > 1 || ++crumbs > kLastCrumbs) store.Remove(name);
+  }
+  ASSERT_GT(store.Names("log/").size(), 2000);
+  store.SetCapacity(store.UsedBytes());
+  EXPECT_EQ(cluster.leader().Get("k"), "1999");
+  cluster.RunFor(20s);
+  cluster.Put("k", "room");
+  EXPECT_EQ(EpochOf(cluster.leader()), 2);
 }
 
 }  // namespace

@@ -15,10 +15,13 @@ constexpr size_t kCrumbsAtOnce = 2;
 
 Task<> Salvage::MakeRoom() {
   co_await filler_.Release(0);
-  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
-  if (Now() < collected_at_ + kCollectInterval) co_return;
-  collected_at_ = Now();
+  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, kLastCrumbs);
+  if (tasks_.empty()) tasks_.Spawn(CollectAndRest());
+}
+
+Task<> Salvage::CollectAndRest() {
   std::ignore = co_await CollectGarbage();
+  co_await Sleep(kCollectInterval);
 }
 
 Task<Status> Salvage::CollectGarbage() {
@@ -38,6 +41,7 @@ Task<Status> Salvage::CollectGarbage() {
 
   // The rest of the log before the cut can go only once a root says so, which may need this room.
   const Status collected = co_await collect(root.floor);
+  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
   if (root.floor == root.cut_slot) co_return collected;
   root.floor = root.cut_slot;
   CO_ASSIGN_OR_RETURN(const Root standing, co_await node_.roots.Publish(root, kMarkedVersion));

@@ -13,15 +13,16 @@ class Salvage {
   explicit Salvage(NodeContext& node)
       : node_(node), filler_(*node.shared.environment.storage.store) {}
 
-  // Call at the tail of the log. What fails is left for the next call.
+  // Call at the tail of the log. It waits only for the filler, since the node must go on following.
   Task<> MakeRoom();
 
  private:
+  Task<> CollectAndRest();
   Task<Status> CollectGarbage();
 
   NodeContext& node_;
   Filler filler_;
-  Instant collected_at_ = kLongAgo;
+  TaskScope tasks_;
 };
 
 }  // namespace varve
