@@ -103,6 +103,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},
+      {Code::kInvalid, "no age can be counted", kReader, {kTimeInDoubt}},
       {Code::kFull, "", kWriter, {kStoreFull}},
       OrPlace({Code::kCorrupt, "log/", kAny, {kLogGarbled}}),
       {Code::kCorrupt, "roots/", kAny, {kLogGarbled}},

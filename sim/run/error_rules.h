@@ -16,6 +16,7 @@ namespace varve::sim {
 enum class Excuse : uint8_t {
   kDown,
   kUnsureOfTime,
+  kTimeInDoubt,
   kFrozen,
   kHungUp,
   kReadHeld,
@@ -52,6 +53,7 @@ enum class Excuse : uint8_t {
 inline constexpr auto kExcuseNames = std::to_array<std::string_view>({
     "down or starting",
     "noticed a freeze, or took a stalled log for one",
+    "the cluster's clock has been at odds with the wall clocks",
     "frozen",
     "a client hung up",
     "a read held",

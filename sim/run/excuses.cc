@@ -171,6 +171,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       return add(kCatchingUp);
     case Harm::kAsking:
       return add(kAskingPeers);
+    case Harm::kTimeInDoubt:
+      return add(kTimeInDoubt);
     case Harm::kHungUp:
       return add(kHungUp, 1ms);
     case Harm::kStoreFull:

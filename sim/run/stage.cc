@@ -37,6 +37,10 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     if (collected && HasImpatientLeader(plan)) {
       Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
     }
+    if (branch == "clock.majority_step" || branch == "clock.disputed" ||
+        branch == "clock.downtime_unknown") {
+      Note(Harm::kTimeInDoubt, "", kForever);
+    }
     if (branch == "downstream.slow_follower_dropped") {
       Note(Harm::kDropping, Process::Current().name(), 0s);
     }

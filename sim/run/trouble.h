@@ -31,6 +31,7 @@ enum class Harm : uint8_t {
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
   kDropping,     // No fault: as leader, it has just dropped a follower whose link was too full.
+  kTimeInDoubt,  // As leader, it found the cluster's clock at odds with the wall clocks.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.
   // The subject of these is an object's name.

@@ -36,11 +36,15 @@ bool IsSound(const ClusterState& state) {
   const auto in_range = [&](const SettingSpec& spec) {
     return state.settings.*spec.field >= spec.least && state.settings.*spec.field <= spec.most;
   };
+  const auto sound_span = [](TimeSpan span) { return IsSound(span.from) && IsSound(span.until); };
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
          IsSound(state.last_step_ts) && IsSound(state.added->doubtful_dates.from) &&
          IsSound(state.added->disputed_since.value_or(Timestamp{})) &&
+         IsSound(state.added->ages_from) &&
+         state.added->earlier_doubts.size() <= kMostEarlierDoubts &&
+         std::ranges::all_of(state.added->earlier_doubts, sound_span) &&
          state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
 }
 

@@ -55,6 +55,8 @@ struct TimeSpan {
   Timestamp until;
 };
 
+inline constexpr size_t kMostEarlierDoubts = 16;
+
 struct AddedState {
   // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
   TimeSpan doubtful_dates;
@@ -63,6 +65,10 @@ struct AddedState {
   // If set, half of the wall clocks have since been ahead of the cluster's. Later dates are in
   // doubt until most clocks show who is right.
   std::optional<Timestamp> disputed_since;
+  // The spans that `doubtful_dates` held before, oldest first.
+  std::vector<TimeSpan> earlier_doubts;
+  // The clock may have gained or lost any time up to here, so no age can be counted past it (F9).
+  Timestamp ages_from;
 };
 
 struct ClusterState {

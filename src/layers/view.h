@@ -40,6 +40,7 @@ struct Freshness {
   // A leaseholder's clock said `clock` no later than `clock_at`. Unset until one has spoken.
   std::optional<ClusterTime> clock;
   Instant clock_at = kLongAgo;
+  Duration clock_slack{};  // Nor earlier than this long before it.
   // It may have been long before: the news was slow, or the machine may have been frozen (F10).
   bool clock_unsure = false;
 };

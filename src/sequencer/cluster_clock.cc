@@ -1,6 +1,7 @@
 #include "sequencer/cluster_clock.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -14,6 +15,8 @@ namespace {
 
 // The clock runs at most one part in this many fast or slow.
 constexpr int kSlewDivisor = 200;
+// A follower that is in touch asks the time several times in this.
+constexpr Duration kLatelyHeard = 500ms;
 
 // How far the wall clocks are ahead of the cluster's.
 struct Votes {
@@ -31,12 +34,34 @@ Votes Count(std::vector<ClockLead>& leads) {
   return votes;
 }
 
+void JoinClosest(std::vector<TimeSpan>& spans) {
+  const auto gap_after = [&](size_t i) { return spans[i + 1].from - spans[i].until; };
+  const size_t i = std::ranges::min(std::views::iota(size_t{0}, spans.size() - 1), {}, gap_after);
+  spans[i + 1].from = spans[i].from;
+  spans.erase(spans.begin() + static_cast<ptrdiff_t>(i));
+}
+
 // Commits made while the clock was behind would be found at dates before they were made.
 void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
-  TimeSpan& doubtful = state.added->doubtful_dates;
-  if (doubtful.until > state.horizon) behind_since = std::min(behind_since, doubtful.from);
-  doubtful = {behind_since, state.last_step_ts};
-  state.added->disputed_since.reset();
+  AddedState& added = state.added.fields;
+  std::vector<TimeSpan>& spans = added.earlier_doubts;
+  spans.push_back(added.doubtful_dates);
+  std::erase_if(spans, [&](TimeSpan span) { return span.until <= state.horizon; });
+  for (; !spans.empty() && spans.back().until >= behind_since; spans.pop_back()) {
+    behind_since = std::min(behind_since, spans.back().from);
+  }
+  if (spans.size() > kMostEarlierDoubts) JoinClosest(spans);
+  added.doubtful_dates = {behind_since, state.last_step_ts};
+  added.disputed_since.reset();
+  added.ages_from = state.last_step_ts;
+}
+
+// How far the last leader's clock has come at the least, if it was heard to its end, and so is the
+// clock that stamped the last batch.
+Timestamp LastLeadersTime(const View& view) {
+  const std::optional<ClusterTime>& told = view.freshness.clock;
+  const bool heard = told && told->ts + kLatelyHeard >= view.applied_ts();
+  return heard ? view.EstimateTime(Now()).ts : view.applied_ts();
 }
 
 }  // namespace
@@ -64,8 +89,16 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
   const bool cold = !view.freshness.clock;
   const Timestamp later =
       std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));
-  const Duration behind =
-      (cold ? EarlierDate(store) : std::min(later, view.EstimateTime(Now()).ts)) - Read().ts;
+  Timestamp reached = EarlierDate(store);
+  if (!cold) {
+    // Its last word may have waited through a pause, which both wall clocks then show.
+    const Timestamp told = view.EstimateTime(Now()).ts;
+    reached = std::max(std::min(later, told), std::min(reached, told + view.freshness.clock_slack));
+  }
+  // Wall clocks that are not to be believed cannot say for how long every node was down.
+  const bool in_doubt = state.added->disputed_since || later + kClockTolerance < Read().ts ||
+                        state.added->doubtful_dates.until == Timestamp::Max();
+  const Duration behind = reached - Read().ts;
   if (behind > (cold ? 0s : kClockTolerance)) {
     Adjust(behind);
     // Before the first epoch there is no history for the step to put at risk.
@@ -74,8 +107,17 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
       state.last_step_ts = Read().ts;
       if (const auto since = state.added->disputed_since) DoubtUntilStep(*since, state);
     }
+  } else if (const Duration lost = LastLeadersTime(view) - Read().ts;
+             lost > 0s && lost <= kClockTolerance) {
+    // The last batch took this long to get here. Such losses would add up to a step.
+    REACHED("clock.handover_made_up");
+    Adjust(lost);
   }
   in_time_ts_ = Read().ts;
+  if (in_doubt && (cold || behind > kClockTolerance)) {
+    REACHED("clock.downtime_unknown");
+    state.added->ages_from = in_time_ts_;
+  }
 }
 
 bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state) {
@@ -99,6 +141,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
     in_time_ts_ = Read().ts;
     disputed_since.reset();
   } else if (votes.half_at_least > kClockTolerance && !disputed_since) {
+    REACHED("clock.disputed");
     disputed_since = in_time_ts_;
     spdlog::warn("the cluster's clock is {} ms behind half of the nodes' and store's clocks",
                  votes.half_at_least / 1ms);

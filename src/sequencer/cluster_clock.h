@@ -18,8 +18,8 @@ class ClusterClock {
   // Later than every timestamp given before, in this epoch or an earlier one.
   ClusterTime Next();
 
-  // Makes up, before the epoch's first timestamp, for time in which the log stood still. It goes no
-  // further than two clocks have come.
+  // Makes up, before the epoch's first timestamp, for time in which the log stood still. A step
+  // goes no further than two clocks have come.
   void Resume(const Store& store, const View& view, ClusterState& state);
 
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead

@@ -23,14 +23,30 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
 
 Status CheckDate(Timestamp date, const AddedState& state) {
   const bool disputed = date >= state.disputed_since.value_or(Timestamp::Max());
-  if (!disputed && !state.doubtful_dates.Contains(date)) return kOk;
+  const auto holds_date = [date](TimeSpan span) { return span.Contains(date); };
+  if (!disputed && !holds_date(state.doubtful_dates) &&
+      std::ranges::none_of(state.earlier_doubts, holds_date)) {
+    return kOk;
+  }
   const char* why = "was off the machines' clocks at that date";
   if (disputed) why = "is behind half of the clocks, among the nodes' and the store's";
   if (state.doubtful_dates.until == Timestamp::Max()) why = "is ahead of the machines' clocks";
   return MakeError(ErrorCode::kInvalid,
                    "the cluster's clock {}, so timestamp {} may not be the state at that date. "
-                   "Give a timestamp, or an age such as -30s",
+                   "Give a timestamp",
                    why, date);
+}
+
+// An age is the distance between two readings of the clock, so it must have run evenly in between.
+Status CheckAge(Timestamp ts, const View& view) {
+  const AddedState& state = view.state->added.fields;
+  const Timestamp from = std::max(state.ages_from, state.disputed_since.value_or(Timestamp{}));
+  if (ts >= from || ts < view.horizon()) return kOk;
+  return MakeError(
+      ErrorCode::kInvalid,
+      "the cluster's clock {} at timestamp {}, so no age can be counted past that. "
+      "Give a shorter age, or a timestamp",
+      from == state.ages_from ? "stepped or lost time" : "fell behind half of the clocks", from);
 }
 
 // What a View is known to be, for one request.
@@ -64,7 +80,7 @@ std::optional<Timestamp> ClockAt(Instant moment, const View& view, Currency curr
   if (!currency.timed) return std::nullopt;
   if (const std::optional<ClusterTime>& told = view.freshness.clock;
       told && !view.freshness.clock_unsure &&
-      view.applied.gained <= told->gained + kClockTolerance) {
+      std::chrono::abs(view.applied.gained - told->gained) <= kClockTolerance) {
     return view.EstimateTime(std::max(moment, view.freshness.clock_at)).ts;
   }
   if (!currency.recent || !view.leader_has_written) return std::nullopt;
@@ -93,6 +109,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
         request.aged_ts = std::clamp(request.aged_ts, aged - Elapsed(request.turn_at, now), aged);
         const Duration queued = Elapsed(request.arrived, request.turn_at);
         ts = std::clamp(view.applied_ts(), request.aged_ts - queued, request.aged_ts);
+        RETURN_IF_ERROR(CheckAge(request.aged_ts, view));
         break;
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);

@@ -10,12 +10,14 @@
 namespace varve {
 
 // The date by the store's clock. If that agrees with this machine's, as far as the whole seconds
-// that S3 gives can show, it is the machine's.
+// that S3 gives can show, it is the machine's. But it is never one that the store's rules out, or a
+// clock that is a little wrong would have two votes.
 inline std::optional<Timestamp> StoreDate(const Store& store) {
   constexpr Duration kAgreement = 1500ms;
   const Timestamp own = Executor::Current().WallTime();
   const std::optional<Timestamp> date = store.date();
-  return date && std::chrono::abs(own - *date) <= kAgreement ? own : date;
+  if (!date || std::chrono::abs(own - *date) > kAgreement) return date;
+  return std::clamp(own, *date, *date + 1s);
 }
 
 // A date that both clocks have reached. A cluster's clock can never be set back, so it is set by

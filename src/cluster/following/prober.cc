@@ -95,7 +95,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   Freshness& freshness = node_.replica.freshness();
   freshness.clock = reply.clock;
   freshness.clock_at = now;
-  round_trip_ = Elapsed(sent_at, now);
+  freshness.clock_slack = round_trip_ = Elapsed(sent_at, now);
   // A leader that has proved nothing for so long may have been frozen and deposed.
   freshness.clock_unsure =
       round_trip_ > kMaxLag || (!reply.proved && Elapsed(freshness.proved_at, now) > kMaxLag);

@@ -1,6 +1,7 @@
 #include "cluster/leading/downstream.h"
 
 #include <algorithm>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -350,10 +351,15 @@ Holds Downstream::holds() const {
 std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
   const Duration own = Executor::Current().WallTime() - now;
   std::vector<ClockLead> leads = {{own, own}};
+  std::set<std::string_view> voters = {node_.shared.self.name};
   for (const Peer& peer : peers_) {
-    // A node that has lately gone quiet still counts, or the clock of a leader that is cut off
-    // would be a majority by itself.
-    if (!peer.report) continue;
+    if (!peer.report || !peer.member) continue;
+    // A node that has lately gone quiet abstains. It may be back under another name or address. But
+    // it still counts, or the clock of a leader that is cut off would be a majority by itself.
+    if (!IsLive(peer) || !voters.insert(peer.member->name).second) {
+      leads.push_back({Duration::min(), Duration::max()});
+      continue;
+    }
     const Timestamp wall_time = peer.report->wall_time;
     leads.push_back({.least = wall_time + Elapsed(peer.heard_at, Now()) - now,
                      .most = wall_time - peer.report->cluster_time});

@@ -36,6 +36,13 @@ class Dates:
         """Whether a node with a wrong clock had started alone, and was not yet outvoted."""
         return bool(self._timeline.in_force(["clock-unsure"], time - TOLERANCE, time + TOLERANCE))
 
+    def even(self, since: float, until: float) -> bool:
+        """Whether the cluster had no cause to refuse an age that spans that time."""
+        times = [*(since + second for second in range(math.ceil(until - since))), until]
+        return until < self.outvoted and not any(
+            self.in_doubt(t) or self.disputed(t) for t in times
+        )
+
     def disputed(self, time: float) -> bool:
         """Whether a wrong clock ran at about that time, while some right ones went unheard."""
         since, until = time - AFTERMATH, time + TOLERANCE

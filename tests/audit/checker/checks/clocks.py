@@ -43,6 +43,9 @@ def dates_are_served(e: Evidence, v: Verdict) -> None:
         request = read.request
         if read.dated and read.asked and e.dates.sure(read.asked, request.received):
             v.expect(request.error != "ERR", read, tested=not request.error)
+        elif read.when == "ago" and request.error == "ERR":
+            since = request.sent - (read.asked or 0) / 1e6
+            v.expect(not e.dates.even(since, request.received), read, tested=False)
 
 
 @promise(nodes=3)

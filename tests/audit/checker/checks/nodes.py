@@ -103,7 +103,9 @@ def error_words(e: Evidence, v: Verdict) -> None:
     }
     writing = {copy for write in e.writes for copy in write.copies}
     # `dates-are-served` judges these.
-    doubted = {read.request for read in e.reads if read.request.error == "ERR" and read.dated}
+    doubted = {
+        r.request for r in e.reads if r.request.error == "ERR" and (r.dated or r.when == "ago")
+    }
     for request in e.requests:
         word, name = request.error, request.args[0]
         if word in (None, SILENCE, CLOSED) or request in reusing or request in doubted:

@@ -1,0 +1,136 @@
+// Reads by age, when the cluster's clock could lose time or step (F7, F9).
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::AnyOf;
+
+class Ages : public testing::Test {
+ protected:
+  explicit Ages(size_t nodes = 3)
+      : cluster_({.nodes = nodes, .settings = {.retention = 24h, .checkpoint_interval = 1h}}) {}
+
+  When TrueDate() { return When::Date(cluster_.outside().WallTime()); }
+  Duration ClockError() { return std::chrono::abs(cluster_.leader().Now() - TrueDate().ts); }
+  void StepAllClocks(Duration step) {
+    for (TestNode& node : cluster_.nodes()) node.StepWallClock(step);
+    cluster_.RunFor(3s);
+  }
+
+  TestCluster cluster_;
+};
+
+TEST_F(Ages, ChangesOfLeaderLoseNoTime) {
+  cluster_.Set("lease", 2s);
+  cluster_.store().conditions().least_latency = cluster_.store().conditions().most_latency = 200ms;
+  for (int i = 0; i < 10; ++i) {
+    cluster_.Promote(cluster_.follower());
+    cluster_.RunFor(1s);
+  }
+  EXPECT_EQ(cluster_.times_reached("clock.majority_step"), 0);
+  const Timestamp sent = TrueDate().ts;
+  EXPECT_GT(cluster_.Put("k", "v"), sent - 100ms);
+}
+
+TEST_F(Ages, ThatReachPastAStepAreRefusedAndTheRestAreServed) {
+  cluster_.Put("k", "old");
+  cluster_.RunFor(1min);
+  cluster_.Put("k", "new");
+  StepAllClocks(1h);
+  for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k", When::Ago(30s)), "ERR");
+  cluster_.RunFor(30s);
+  cluster_.Cycle();
+  RestartAll(cluster_);
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(30s)), "new");
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(1min)), "ERR");
+}
+
+TEST_F(Ages, ReachPastAColdStartWithRightClocks) {
+  cluster_.Put("k", "old");
+  cluster_.RunFor(10s);
+  cluster_.Put("k", "new");
+  cluster_.CutPower();
+  cluster_.RunFor(1min);
+  RestartAll(cluster_);
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(30s)), "new");
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(66s)), "old");
+}
+
+TEST_F(Ages, AreRightOrRefusedAfterAColdStartWithASlowClock) {
+  TestNode& first = cluster_.nodes().front();
+  cluster_.Put("k", "older");
+  first.StepWallClock(-1h);
+  for (const std::string value : {"old", "new"}) {
+    cluster_.RunFor(20s);
+    cluster_.Put("k", value);
+    cluster_.CutPower();
+    cluster_.RunFor(30s);
+    first.Restart();
+    cluster_.RunFor(3s);
+    EXPECT_THAT(first.Get("k", When::Ago(10s)), AnyOf(value, "ERR"));
+    EXPECT_EQ(first.Get("k", When::Ago(1s)), value);
+  }
+  cluster_.Put("k", "newest");
+  cluster_.nodes()[1].Restart();
+  cluster_.RunFor(3s);
+  EXPECT_THAT(first.Get("k", When::Ago(10s)), AnyOf("new", "ERR"));
+}
+
+TEST_F(Ages, DatesBetweenTwoStepsStayReadable) {
+  StepAllClocks(5s);
+  cluster_.Put("k", "between");
+  cluster_.RunFor(5s);
+  const When between = When::Date(cluster_.leader().Now());
+  cluster_.RunFor(5s);
+  const When skipped = When::Date(cluster_.leader().Now() + 2s);
+  for (int i = 0; i < 40; ++i) StepAllClocks(5s);
+  cluster_.Cycle();
+  RestartAll(cluster_);
+  EXPECT_EQ(cluster_.follower().Get("k", between), "between");
+  EXPECT_EQ(cluster_.follower().Get("k", skipped), "ERR");
+}
+
+class TwoNodes : public Ages {
+ protected:
+  TwoNodes() : Ages(2) {}
+};
+
+TEST_F(TwoNodes, APausedFollowerLeadsWithTheRightTime) {
+  TestNode& leader = cluster_.leader();
+  TestNode& paused = cluster_.follower();
+  cluster_.Put("k", "old");
+  // So that some reply is always on its way.
+  cluster_.network().conditions() = {.least_latency = 150ms, .most_latency = 160ms};
+  cluster_.RunFor(15s);
+  paused.Freeze();
+  leader.Put("k", "new");
+  cluster_.RunFor(500ms);
+  leader.Kill();
+  cluster_.RunFor(20s);
+  paused.Thaw();
+  EXPECT_LT(ClockError(), kClockTolerance);
+  EXPECT_EQ(paused.Get("k", When::Ago(10s)), "new");
+}
+
+TEST_F(TwoNodes, AWrongClockThatComesBackAtOtherAddressesHasOneVote) {
+  cluster_.RunFor(3s);
+  cluster_.follower().Kill();
+  for (int i = 0; i < 3; ++i) {
+    TestNode& node = cluster_.AddNode({.clock = {.wall_offset = 1h}});
+    cluster_.RunFor(1s);
+    node.Kill();
+  }
+  EXPECT_LT(ClockError(), kClockTolerance);
+}
+
+TEST_F(TwoNodes, ALeaderThatIsALittleFastDoesNotBorrowTheStoresVote) {
+  cluster_.RunFor(3s);
+  cluster_.leader().StepWallClock(1400ms);
+  cluster_.RunFor(5s);
+  EXPECT_LT(ClockError(), kClockTolerance);
+}
+
+}  // namespace
+}  // namespace varve::sim
