@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/logging.h"
 #include "base/quantities.h"
 #include "cli/client_options.h"
 #include "cli/options.h"
@@ -25,10 +26,11 @@ Task<Status> BackUpAndReport(Store& store, Options options) {
   client::Client client(options.cluster.nodes, std::move(credentials));
   CO_ASSIGN_OR_RETURN(const BackupReport report, co_await Backup(client, store, options.backup));
   const CopyCounts& counts = report.counts;
-  fmt::print("Backed up {} rows at timestamp {} to {}: {} copied ({}), {} deleted.\n",
-             client::FormatCount(counts.rows), report.ts, options.to.url,
-             client::FormatCount(counts.copied_rows), FormatSize(counts.copied_bytes),
-             client::FormatCount(counts.deleted_rows));
+  Print(stdout,
+        fmt::format("Backed up {} rows at timestamp {} to {}: {} copied ({}), {} deleted.\n",
+                    client::FormatCount(counts.rows), report.ts, options.to.url,
+                    client::FormatCount(counts.copied_rows), FormatSize(counts.copied_bytes),
+                    client::FormatCount(counts.deleted_rows)));
   co_return kOk;
 }
 
