@@ -55,14 +55,15 @@ def test_nodes_that_outlive_their_store_leave_its_replacement_alone(
     varve(replacement, *source, "--store", store)
     new = start_cluster(nodes=1, store=store).nodes[0]
     new.call("SET", "new", "acknowledged")
-    before = {path for path in contents(store) if "reserve" not in path.parts}
+    new.kill()  # Or it would collect its own objects.
+    before = contents(store)
 
     for node in old.nodes:
         node.resume()
         assert not is_acknowledged(node, "SET", "old", "lost")
         expect_exit(node, "the store has been replaced")
     assert before <= contents(store)
-    new.restart()
+    new.start()
     assert new.call("MGET", "k", "new") == [b"backed up" if source else None, b"acknowledged"]
     new.stop()
     varve("verify", "--store", store)
@@ -143,12 +144,12 @@ def wait_until_noted(node, store):
     )
 
 
-def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, store):
+def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, tmp_path):
+    store = tmp_path / "store"
+    varve("init", "--store", store, "--checkpoint-interval=1h")
     node = start_cluster(nodes=1, store=store).nodes[0]
-    node.call("CONFIG", "SET", "checkpoint-interval", "1h")
     node.call("SET", "k", "old")
-    published = node.call("CHECKPOINT")
-    wait_until(lambda: len(list(store.glob("roots/*"))) > published, "its root")
+    wait_until(lambda: len(list(store.glob("roots/*"))) > 1, "the new leader's checkpoint")
     kept = set(store.glob("log/*/*"))
     node.call("SET", "k", "new")
     wait_until_noted(node, store)
