@@ -110,9 +110,17 @@ Task<Status> ReadPipeline::RunAlone(Read& read, Instant arrived) {
 bool ReadPipeline::LetsWriteGo() {
   // Reads that are about to start again may wait long for memory, and need new timestamps then.
   if (to_try_again_ != nullptr) return false;
+  bool would_keep_ts = false;
   for (const Read& read : reads_ | std::views::reverse) {
-    if (read.overtaken_ || read.stage_ != Stage::kUnopened) break;
+    if (read.overtaken_) break;
     const When when = read.when;
+    if (read.stage_ != Stage::kUnopened) {
+      // One that is running may yet do so, and take the later ones with it.
+      would_keep_ts |= when.kind != When::Kind::kAt;
+      write_waits_ = would_keep_ts && read.stage_ == Stage::kRunning;
+      if (write_waits_) return false;
+      continue;
+    }
     // Only a LATEST read is placed, since any other must be answered even with no leader.
     const bool may_be_placed = when.kind == When::Kind::kLatest && !writes_.idle();
     const bool is_past =
@@ -314,7 +322,9 @@ void ReadPipeline::Continue(Read& read) {
 
 Task<> ReadPipeline::Fetch(Read& read) {
   EndTry(read, co_await read.Fetch(patience_.For(ReadPatience::kFetch, Now()) > 0s));
-  if (&read == &first() && !gateway_.visiting()) gateway_.Visit(*this);
+  const bool frees_write = std::exchange(write_waits_, false);
+  progressed_ |= frees_write;
+  if ((&read == &first() || frees_write) && !gateway_.visiting()) gateway_.Visit(*this);
 }
 
 void ReadPipeline::EndTry(Read& read, Status status) {

@@ -57,7 +57,8 @@ class ReadPipeline final : public Gateway::Customer {
   // and does not wait for memory: the caller does that, with Reservation::Run.
   Task<Status> RunAlone(Read& read, Instant arrived);
 
-  // Whether a write may be submitted now. If not, a read before it is about to be opened.
+  // Whether a write may be submitted now. If not, a read before it is about to be opened, or
+  // is being fetched.
   bool LetsWriteGo();
   // Call before submitting it.
   void Overtake();
@@ -139,6 +140,7 @@ class ReadPipeline final : public Gateway::Customer {
   Read* to_try_again_ = nullptr;  // The earliest such.
 
   bool progressed_ = false;
+  bool write_waits_ = false;  // For a running read.
   bool awaiting_view_ = false;
   bool awaiting_writes_ = false;
   bool awaiting_room_ = false;

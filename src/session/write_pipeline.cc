@@ -83,6 +83,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   submission.deadline = turn.latest = last_deadline_ =
       std::min(turn_deadline + transfer, now + kTransferTimeout);
   turn.allowed = kRequestTimeout + transfer;
+  turn.awaited_until = awaited_until;
   if (turns_.size() == 1) turn.began = now;
 
   std::optional<OpenTickets::Hold> ticket;
@@ -103,9 +104,10 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     }
     if (WantsEvidence(*commit, prepared)) {
       ReadBudget::Reservation reservation(budget_);
-      Result<Evidence> evidence = co_await Within(
-          std::min(submission.deadline, Now() + node.tuning.pipeline.lookup_patience),
-          reservation.Run([&] { return LookUp(*commit, reservation); }));
+      Result<Evidence> evidence =
+          co_await Within(std::min({submission.deadline, awaited_until,
+                                    Now() + node.tuning.pipeline.lookup_patience}),
+                          reservation.Run([&] { return LookUp(*commit, reservation); }));
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
@@ -113,7 +115,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
   }
 
-  const auto answer = submission.answer.future();
+  const auto answer = turn.Awaited(submission.answer.future());
   turn.prepared = true;
   if (!prepared.ok()) {
     Release();
@@ -139,15 +141,17 @@ Task<Status> WritePipeline::Upload(Submission& submission, size_t threshold, con
   NodeShared& node = gateway_.shared();
   const Instant began = Now();
   const Duration upload_time = node.tuning.pipeline.upload_and_commit_time;
-  co_await AwaitLeader(gateway_, began + kRequestTimeout - upload_time);
+  co_await AwaitLeader(gateway_,
+                       std::min(began + kRequestTimeout - upload_time, turn.awaited_until));
   // That wait is no sign that the store is behind.
   const Duration waited = Elapsed(began, Now());
   const Instant start_by = submission.deadline - upload_time + waited;
   ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
-  const Status uploaded = co_await Within([&turn] { return turn.Deadline(); },
-                                          Separate(submission.proposal, threshold, start_by));
+  const Status uploaded =
+      co_await Within([&turn] { return std::min(turn.Deadline(), turn.awaited_until); },
+                      Separate(submission.proposal, threshold, start_by));
   const bool ran_out = !uploaded.ok() && Now() >= turn.Deadline();
-  co_return ran_out && waited > kLeaderSilence / 2 ? NoLeaderInTime() : uploaded;
+  co_return ran_out&& waited > kLeaderSilence / 2 ? NoLeaderInTime() : uploaded;
 }
 
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {

@@ -6,12 +6,16 @@
 
 #include "base/async.h"
 #include "base/read_budget.h"
-#include "cluster/forwarding/submission.h"
 #include "cluster/context/open_tickets.h"
+#include "cluster/forwarding/submission.h"
 #include "session/gateway.h"
 #include "session/pipeline_depth.h"
 
 namespace varve {
+
+inline Error NoVerdictInTime() {
+  return {ErrorCode::kUnknown, "no verdict came in time; the write may or may not commit"};
+}
 
 // Prepares one connection's commands for the leader: it uploads their large values and gathers
 // their evidence side by side, but lets them go only in the order given (W5).
@@ -42,8 +46,14 @@ class WritePipeline {
   struct Turn {
     // Its time counts from when its turn began, so it gains nothing if earlier writes were quick.
     Instant Deadline() const { return std::min(latest, std::min(began, Now()) + allowed); }
+    // The verdict, or UNKNOWN once the client has been told that.
+    Future<Result<Receipt>> Awaited(Future<Result<Receipt>> verdict) const {
+      if (awaited_until >= latest) return verdict;
+      return std::move(verdict).OrAt(awaited_until, NoVerdictInTime());
+    }
 
     Instant latest;
+    Instant awaited_until;  // Then its client is told UNKNOWN, and the next read must not wait.
     Duration allowed{};
     Instant began = Instant::max();  // When the writes before it had been let go.
     bool prepared = false;

@@ -53,13 +53,36 @@ TEST_F(PipelinedReads, HaveTheirFullTimeFromTheirTurn) {
   EXPECT_EQ(second.get(), Large('c'));
 }
 
-TEST_F(PipelinedReads, DoNotHoldUpOrSeeALaterWrite) {
+TEST_F(PipelinedReads, HoldUpALaterWriteOnlyUntilTheyAreFetched) {
   SimStore::Trap fetch(cluster_.store(), Fetches(1), Fate::kHold);
+  auto read = client_.GetAsync("cold");
+  auto write = client_.SubmitAsync(Write(OpKind::kPut, "cold", "later"));
+  cluster_.RunFor(1s);
+  EXPECT_FALSE(write.ready());
+  fetch.Release();
+  EXPECT_EQ(Outcome(write.get()), "OK");
+  EXPECT_EQ(read.get(), Large('c'));
+}
+
+TEST_F(PipelinedReads, BetweenWritesDoNotHoldUpOrSeeTheSecond) {
+  SimStore::Trap fetch(cluster_.store(), Fetches(1), Fate::kHold);
+  std::ignore = client_.SubmitAsync(Write(OpKind::kPut, "hot", "1"));
   auto read = client_.GetAsync("cold");
   EXPECT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "cold", "later"))), "OK");
   EXPECT_FALSE(read.ready());
   fetch.Release();
   EXPECT_EQ(read.get(), Large('c'));
+}
+
+TEST_F(PipelinedReads, DoNotWaitForAWriteWhoseClientWasToldUnknown) {
+  const SimStore::Trap records(cluster_.store(), Creates("log/", cluster_.leader()), Fate::kHold);
+  const WorldTime began = cluster_.world().now();
+  std::ignore = client_.Call([](Session& session) -> Task<Result<Receipt>> {
+    co_return co_await session.Submit(Write(OpKind::kPut, "k", "v"), Now() + 100ms)
+        .OrAt(Now() + 100ms, Error{ErrorCode::kUnknown, "the client's time is up"});
+  });
+  EXPECT_EQ(client_.Get("hot"), "0");
+  EXPECT_LT(cluster_.world().now() - began, 200ms);
 }
 
 TEST_F(PipelinedReads, CountTheWaitForAPlaceBetweenWritesTowardTheirTime) {

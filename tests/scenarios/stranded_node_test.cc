@@ -89,10 +89,17 @@ TEST_F(PipelineOnAStrandedNode, BlamesTheSlowStoreThoughItFirstHadToCatchUp) {
 }
 
 TEST_F(PipelineOnAStrandedNode, KeepsItsTimestampOnceAWriteHasOvertakenIt) {
+  SimStore::Trap tables(cluster_.store(), {StoreOp::kGet, "tables/", node_.name()}, Fate::kHold);
+  std::ignore = client_.SubmitAsync(Write(OpKind::kPut, "a", "first"));
   auto old = client_.GetAsync("old");
   ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "old", "mine"))), "OK");
+  // This one is made at once, and again when the one before it is.
+  auto hot = client_.GetAsync("a");
+  ASSERT_EQ(Outcome(client_.Submit(Write(OpKind::kPut, "a", "mine"))), "OK");
+  tables.Release();
   ChangeBothAndPickUp();
   EXPECT_EQ(old.get(), "v");
+  EXPECT_EQ(hot.get(), "first");
 }
 
 // It knows of no newer checkpoint, and cannot read the log that would tell it.

@@ -18,8 +18,7 @@ inline Future<Result<Receipt>> SubmitBy(Instant deadline, Session& session, Comm
                                         Duration grace = {}) {
   if (Now() >= deadline) return Future<Result<Receipt>>::Ready(OutOfTime());
   return session.Submit(std::move(command), deadline + grace)
-      .OrAt(deadline + grace,
-            Error{ErrorCode::kUnknown, "no verdict came in time; the write may or may not commit"});
+      .OrAt(deadline + grace, NoVerdictInTime());
 }
 
 }  // namespace varve::resp
