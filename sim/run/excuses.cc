@@ -185,7 +185,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       if (!IsData(subject)) add(kLogFaulty);
       return add(IsData(subject) ? kDataGarbled : kLogGarbled);
     case Harm::kDataGone:
-      return add(kSeekingCheckpoint);
+      // The gets of roots and a manifest follow, even if the store is sound.
+      return add(kSeekingCheckpoint, usual_time_);
     case Harm::kSplitting:
       return AddToAll(kLeaderSplitting, Between(trouble.from, trouble.to));
     case Harm::kFetching:
