@@ -8,8 +8,6 @@
 
 #include "base/envelope.h"
 
-#include "base/hooks.h"
-
 namespace varve {
 namespace {
 
@@ -62,8 +60,6 @@ Result<std::shared_ptr<const File>> OpenFiles::Open(const File& directory,
   // Noting the time of a read can wait for the journal. Only the file's owner may turn that off.
   fcntl(opened.fd(), F_SETFL, O_NOATIME);
   auto file = std::make_shared<const File>(std::move(opened));
-  // A file that stayed open would outlive its collection, and hide this planted bug.
-  if (PLANTED_BUG("read_trips_over_collection")) return file;
 
   Files::node_type evicted;
   const std::lock_guard lock(shard.mutex);

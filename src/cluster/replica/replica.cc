@@ -41,8 +41,6 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());
-  // Warming can bring a small table into memory whole, which would hide this planted bug.
-  warm = warm && !PLANTED_BUG("read_trips_over_collection");
   if (previous && warm) co_await checkpoint->Warm(*previous);
   if (previous && !warm) checkpoint->InheritHashIndexes(*previous);
   Executor::Current().tasks().Spawn(LoadHashIndexes(checkpoint));
