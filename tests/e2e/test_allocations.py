@@ -1,14 +1,15 @@
 """What a read from memory asks of the allocator, by jemalloc's own count."""
 
 import json
+import time
 
 import pytest
 
 READS = 20_000
 
 
-def allocations(start_cluster, connect, monkeypatch, command, reads):
-    """All that one node makes from its start to its end."""
+def allocations(start_cluster, connect, monkeypatch, command, reads, seconds=0):
+    """All that one node makes in its life, and how long it was read from: at least `seconds`."""
     monkeypatch.setenv("MALLOC_CONF", "stats_print:true,stats_print_opts:Jgablx")
     cluster = start_cluster(nodes=1, trust_clock=True)  # A round trip does allocate.
     monkeypatch.delenv("MALLOC_CONF")
@@ -17,20 +18,24 @@ def allocations(start_cluster, connect, monkeypatch, command, reads):
     db("SET", "in/table", bytes(600))
     cluster.checkpoint()
     db("SET", "in/ingest", bytes(600))
+    began = time.monotonic()
     for _ in range(reads):
         db(*command)
+    took = time.monotonic() - began
+    time.sleep(max(0, seconds - took))
     node.stop()
     _, found, report = node.log().partition('{"jemalloc"')
     if not found:
         pytest.skip("builds with a sanitizer have no jemalloc")
     merged = json.JSONDecoder().raw_decode(found + report)[0]["jemalloc"]["stats.arenas"]["merged"]
-    return merged["small"]["nrequests"] + merged["large"]["nrequests"]
+    return merged["small"]["nrequests"] + merged["large"]["nrequests"], took
 
 
 @pytest.mark.parametrize(
     "command", [["GET", "in/table"], ["GETAT", "RECENT", "in/ingest", "in/table", "absent"]]
 )
 def test_a_read_from_memory_allocates_nothing(start_cluster, connect, monkeypatch, command):
-    few, many = (allocations(start_cluster, connect, monkeypatch, command, n) for n in (9, READS))
-    # The rest is the node's heartbeats and timers.
+    many, took = allocations(start_cluster, connect, monkeypatch, command, READS)
+    # It lives as long, since each heartbeat to S3 makes thousands.
+    few, _ = allocations(start_cluster, connect, monkeypatch, command, 9, took)
     assert many - few < READS / 2
