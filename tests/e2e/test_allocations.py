@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-READS = 20_000
+# Enough that half of them outweigh the 10,000 by which two starts on S3 can differ.
+READS = 50_000
 
 
 def allocations(start_cluster, connect, monkeypatch, command, reads, seconds=0):
