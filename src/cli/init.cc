@@ -6,7 +6,6 @@
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"
 #include "log/identity.h"
-#include "log/roots.h"
 #include "net/event_loop.h"
 #include "net/proof.h"
 #include "store/open_store.h"
@@ -21,20 +20,10 @@ struct InitOptions {
   bool wait = false;
 };
 
-// A cluster has no root until the command that makes it has finished.
 Task<Status> KeepCluster(Store& store, std::string url) {
-  constexpr Duration kPatienceWithAnotherInit = 5s;
-  for (const Instant deadline = Now() + kPatienceWithAnotherInit; Now() < deadline;
-       co_await Sleep(100ms)) {
-    CO_ASSIGN_OR_RETURN(const auto roots, co_await store.List(std::string(kRootPrefix), "", {}));
-    if (roots.empty()) continue;
-    fmt::print("{} already holds a cluster, which keeps its settings.\n", url);
-    co_return kOk;
-  }
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} holds a cluster with no root: `varve restore` or `varve init` is still "
-                      "running or did not finish, or the store has lost its roots",
-                      url);
+  CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(store));
+  fmt::print("{} already holds a cluster, which keeps its settings.\n", url);
+  co_return kOk;
 }
 
 Task<Status> Init(Store& store, InitOptions options) {

@@ -84,7 +84,11 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
                         "the store {} holds no cluster: make one with `varve init`",
                         Quoted(options_.store.url));
   }
+  if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
+    co_return Error{ErrorCode::kUnavailable, identity.error().message};
+  }
   CO_RETURN_IF_ERROR(identity);
+  CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
   const Status tried = co_await TryOutStore(*store_);
   tried_out_ = tried.ok();
   // Only a running node can make room. The store passed a trial when its cluster was made.

@@ -1,11 +1,39 @@
 #pragma once
 
+#include <algorithm>
+
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "log/roots.h"
 #include "store/store.h"
 
 namespace varve {
+
+// A cluster has no root until the command that makes it has finished, which for `init` is soon.
+inline Task<Status> AwaitFirstRoot(Store& store) {
+  for (const Instant deadline = Now() + 3s;; co_await Sleep(100ms)) {
+    CO_ASSIGN_OR_RETURN(const auto roots, co_await store.List(std::string(kRootPrefix), "", {}));
+    if (!roots.empty()) co_return kOk;
+    if (Now() < deadline) continue;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the store has no root: `varve restore` or `varve init` is still running "
+                        "or did not finish, or the store has lost {} and all after it",
+                        RootName(1));
+  }
+}
+
+// For a store that is neither empty nor a cluster's: whether all that it holds could be a
+// cluster's. A service should then try again, and not take it for the wrong store.
+inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
+  const auto objects = co_await store.List("", "", Lane::kLog);
+  const auto is_a_clusters = [](const ObjectInfo& object) {
+    const std::string top = object.name.substr(0, object.name.find('/'));
+    return absl::StrContains(" blobs cluster complaints log manifests origin probes reserve roots tables ", " " + top + " ");
+  };
+  co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);
+}
 
 // Makes it the user's mistake if a command has failed because the store refuses its settings.
 template <typename T>

@@ -41,7 +41,7 @@ class OwnedStore : public Store {
   bool outage() const override { return store_.outage(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
-  Status CheckSyncs() const override { return store_.CheckSyncs(); }
+  Task<Status> CheckServer() override { return store_.CheckServer(); }
   void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }
 
  private:

@@ -52,7 +52,7 @@ class Backend {
   virtual bool outage() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
-  virtual Status CheckSyncs() const { return kOk; }
+  virtual void CheckServer(Reply<Done> reply) { reply(kOk); }
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

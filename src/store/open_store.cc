@@ -59,7 +59,7 @@ class BackedStore : public Store {
   bool outage() const override { return backend_->outage(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
-  Status CheckSyncs() const override { return backend_->CheckSyncs(); }
+  Task<Status> CheckServer() override { co_return co_await Send<Done>(&Backend::CheckServer); }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/future.h"
 #include "base/result.h"
+#include "base/task.h"
 #include "base/types.h"
 
 namespace varve {
@@ -87,9 +88,9 @@ class Store {
   // The gravest refusal that a request has met since the last call.
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
 
-  // Fails with kInvalid if the server is of a kind that answers before it syncs, which no trial can
-  // show, and the operator has not said that this one syncs. It is known once it has answered.
-  virtual Status CheckSyncs() const { return kOk; }
+  // Fails with kInvalid if the server says that it is of a kind, or has a layout, that can lose an
+  // object which it has shown. No trial can find that out. Call it once the store has answered.
+  virtual Task<Status> CheckServer() { co_return kOk; }
 
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}

@@ -125,7 +125,7 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   const bool lists = trial.lists && verdict.ok();
   if (lists) verdict = co_await CheckAllAreListed(store, names);
   const Status deleted = co_await store.Delete(names);
-  if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(store.CheckSyncs());
+  if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(co_await store.CheckServer());
   CO_RETURN_IF_ERROR(verdict);
   CO_RETURN_IF_ERROR(deleted);
   co_return lists ? co_await CheckDeleted(store, names) : kOk;

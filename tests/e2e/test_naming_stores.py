@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from backups import back_up, timestamps
 from harness import PATIENCE, varve, wait_until
+from images import on_image
 from rig.nodes import BINARY
 
 
@@ -76,15 +77,10 @@ def test_no_store_is_made_where_a_volume_is_missing(
 def test_a_backup_is_restored_from_a_read_only_image(backups, tmp_path):
     if os.getuid() != 0:
         pytest.skip("mounting an image takes root")
-    image, point = tmp_path / "image", tmp_path / "point"
-    point.mkdir()
+    image, point, new = tmp_path / "image", tmp_path / "point", tmp_path / "new"
     subprocess.run(["mksquashfs", backups, image, "-quiet"], check=True)
-    script = f'mount -o loop {image} {point} && echo mounted && exec "$@"'
-    for command in (("verify", "--store", point), ("restore", "--from", point, "--store", "new")):
-        wrapped = ["unshare", "--mount", "sh", "-c", script, "sh", BINARY, *command]
-        result = subprocess.run(wrapped, cwd=tmp_path, capture_output=True, check=False, text=True)
-        if not result.stdout.startswith("mounted"):
-            pytest.skip(f"cannot mount squashfs here: {result.stderr}")
+    for command in (("verify", "--store", point), ("restore", "--from", point, "--store", new)):
+        result = on_image(image, point, *command)
         assert result.returncode == 0, result.stderr
 
 
@@ -101,6 +97,18 @@ def test_init_if_needed_refuses_an_unfinished_restore(backups, tmp_path):
     shutil.rmtree(tmp_path / "store" / "roots")
     result = varve("init", "--if-needed", "--store", tmp_path / "store", check=False)
     assert (result.returncode, "did not finish" in result.stderr) == (1, True), result
+
+
+@pytest.mark.parametrize(("gone", "cause"), [("roots", "did not finish"), ("cluster", "not empty")])
+def test_a_service_tries_again_on_a_half_made_store(tmp_path, free_port, gone, cause):
+    store = tmp_path / "store"
+    varve("init", "--store", store)
+    shutil.rmtree(store / "roots")
+    if gone == "cluster":
+        (store / "cluster").unlink()
+    node = ("--name=a", f"--listen=127.0.0.1:{free_port}", "--cache-disk=0")
+    result = varve("serve", *node, "--store", store, check=False, timeout=PATIENCE)
+    assert (result.returncode, cause in result.stderr) == (1, True), result
 
 
 def test_several_may_init_one_store_if_needed(new_store):

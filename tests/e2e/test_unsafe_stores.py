@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import struct
 import subprocess
 import time
@@ -10,7 +11,9 @@ import uuid
 from pathlib import Path
 
 import pytest
+import redis
 from harness import PATIENCE, varve, wait_until
+from images import on_image
 from minio_server import BUCKET, running_minio
 from rig.clocks import Clock
 from rig.nodes import BINARY
@@ -22,11 +25,12 @@ POOLS = ["a{1...2}", "b{1...2}"]
 
 
 @pytest.fixture
-def grown_minio(tmp_path, start_cluster):
+def grown_minio(tmp_path, start_cluster, monkeypatch):
     """A MinIO that got a second pool after a cluster and a backup were made in it.
 
     Gives a node of another cluster, which is the one that was backed up.
     """
+    monkeypatch.setenv("MINIO_STORAGE_CLASS_STANDARD", "EC:0")
     for drive in ("a1", "a2"):
         (tmp_path / drive / BUCKET).mkdir(parents=True)
     varve("init", "--store", tmp_path / "source")
@@ -68,6 +72,21 @@ def test_minio_is_refused_until_it_is_said_to_sync(minio, start_cluster, free_po
         assert result.returncode == 2, command
         assert "MINIO_FS_OSYNC=on, and then set VARVE_S3_SYNCS=yes" in result.stderr
     varve("verify", "--store", f"{store}/cluster", env=unsaid)
+
+
+def test_minio_that_reads_from_fewer_drives_than_it_writes_is_refused(tmp_path, monkeypatch):
+    for drive in range(1, 5):
+        (tmp_path / f"d{drive}" / BUCKET).mkdir(parents=True)
+
+    def complaint():
+        return varve("init", "--store", f"{STORE}/{uuid.uuid4().hex}", check=False).stderr
+
+    with running_minio(tmp_path, "d{1...4}"):
+        # It gives its quorums only once it has read its settings.
+        assert "STANDARD=EC:1" in wait_until(complaint, "a refusal", timeout=20)
+    monkeypatch.setenv("MINIO_STORAGE_CLASS_STANDARD", "EC:1")
+    with running_minio(tmp_path, "d{1...4}"):
+        assert complaint() == ""
 
 
 def test_a_prefix_that_minio_cannot_list_is_refused(minio):
@@ -198,6 +217,40 @@ def test_a_fuse_mount_is_refused(tmp_path):
             serve_empty_fuse_directory(device.fileno())
             assert init.wait(PATIENCE) != 0
             assert "is on a FUSE mount" in init.stderr.read()
+
+
+@pytest.mark.parametrize("successor", ["nothing", "a new cluster", "a copy"])
+def test_a_node_acknowledges_nothing_in_a_directory_that_was_moved(start_cluster, tmp_path, successor):
+    store = tmp_path / "store"
+    varve("init", "--store", store)
+    node = start_cluster(1, store=store).leader()
+    node.pause()
+    store.rename(tmp_path / "aside")
+    if successor == "a new cluster":
+        varve("init", "--store", store)
+    elif successor == "a copy":
+        shutil.copytree(tmp_path / "aside", store)
+    node.resume()
+    with pytest.raises(redis.RedisError):
+        node.call("PUT", "key", "value")
+    assert exit_code(node) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only warns")
+def test_ext4_with_no_journal_is_refused(tmp_path):
+    result = init_with_no_journal(tmp_path)
+    assert result.returncode == 2
+
+
+def test_ext4_with_no_journal_is_named(tmp_path):
+    assert "has no journal" in init_with_no_journal(tmp_path).stderr
+
+
+def init_with_no_journal(tmp_path):
+    if os.getuid() != 0:
+        pytest.skip("mounting an image takes root")
+    subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", tmp_path / "image", "16M"], check=True)
+    return on_image(tmp_path / "image", tmp_path / "disk", "init", "--store", tmp_path / "disk")
 
 
 def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp_path):

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
@@ -86,7 +87,7 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
 
 }  // namespace
 
-Directory::Directory(File root) : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)) {}
+Directory::Directory(File root) : root_(std::move(root)), path_(std::filesystem::absolute(root_.path())), read_only_(IsReadOnlyImage(root_)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
   const std::string folder = ParentOf(name);
@@ -195,12 +196,25 @@ std::optional<Bytes> Directory::GetIfResident(const std::string& name, const Get
       options.size, [&](std::span<char> out) { return GetIfResident(name, options.offset, out); });
 }
 
+// Requests go on reaching a directory that has been moved aside or mounted over, though no process
+// that starts will. Its id then counts as gone, which stops whoever writes there (O4).
+Status Directory::CheckIsAtPath() const {
+  ASSIGN_OR_RETURN(const struct stat open, root_.Stat());
+  struct stat named{};
+  if (stat(path_.c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
+    return SystemError("examine", path_);
+  }
+  if (named.st_dev == open.st_dev && named.st_ino == open.st_ino) return kOk;
+  return MakeError(ErrorCode::kNotFound, "the store is no longer at {}", path_);
+}
+
 Result<std::shared_ptr<const File>> Directory::OpenObject(const std::string& name) {
   // An open file outlives its deletion for a moment, which the log's rules would not allow.
   if (name.starts_with(ObjectPrefix(ObjectKind::kTable)) ||
       name.starts_with(ObjectPrefix(ObjectKind::kBlob))) {
     return open_files_.Open(root_, name);
   }
+  if (ParentOf(name).empty()) RETURN_IF_ERROR(CheckIsAtPath());
   ASSIGN_OR_RETURN(File file, root_.Open(name, O_RDONLY));
   return std::make_shared<const File>(std::move(file));
 }

@@ -44,11 +44,13 @@ class Directory {
   // Makes the name of an object that was found by looking survive a power cut.
   Status MakeDurable(const std::string& name, const File& object);
   Status Publish(const std::string& temporary, const std::string& name) const;
+  Status CheckIsAtPath() const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
   Status ListInto(const std::string& prefix, const std::string& after,
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;
+  const std::string path_;
   const bool read_only_;
   Staging staging_{root_};
   OpenFiles open_files_;

@@ -1,6 +1,9 @@
 #include "store/directory/directory_backend.h"
 
 #include <array>
+#include <atomic>
+
+#include <spdlog/spdlog.h>
 
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
@@ -13,7 +16,7 @@ namespace {
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  explicit DirectoryBackend(File root) : directory_(std::move(root)) { TidyAfter(0s); }
+  explicit DirectoryBackend(File root) : lacks_journal_(LacksJournal(root)), directory_(std::move(root)) { TidyAfter(0s); }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
@@ -46,6 +49,13 @@ class DirectoryBackend : public Backend {
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }
 
+  void CheckServer(Reply<Done> reply) override {
+    if (lacks_journal_.exchange(false)) {
+      spdlog::warn("the store's file system has no journal, so a power cut can lose acknowledged writes. `tune2fs -j` adds one");
+    }
+    reply(kOk);
+  }
+
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
 
  private:
@@ -69,6 +79,7 @@ class DirectoryBackend : public Backend {
     });
   }
 
+  std::atomic<bool> lacks_journal_;  // Until that has been said.
   Directory directory_;
   // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
   std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};

@@ -4,6 +4,7 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -32,6 +33,17 @@ Status CheckMount(const File& directory) {
                    "{} is on an NFS mount that may report a new file as missing: mount it with "
                    "lookupcache=positive or lookupcache=none",
                    directory.path());
+}
+
+bool LacksJournal(const File& directory) {
+  const Result<struct stat> status = directory.Stat();
+  if (!status.ok()) return false;
+  std::error_code unknown;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status->st_dev), minor(status->st_dev)), unknown);
+  std::string task;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task;
+  return task == "<none>";
 }
 
 bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device) {

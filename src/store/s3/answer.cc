@@ -27,7 +27,7 @@ bool AsksToSlowDown(const S3Answer& answer) {
 // way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
   return answer.http.status == 507 ||
-         (answer.http.server.starts_with("MinIO") &&
+         (answer.server_kind() == ServerKind::kMinio &&
           absl::StrContains(answer.message, "no space left on device")) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
 }
@@ -76,6 +76,7 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
 S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response) {
   if (!response.ok()) return {.message = response.error().message};
   S3Answer answer{.http = *std::move(response)};
+  if (!request.server_path.empty()) return answer;
   const Bytes& body = answer.http.body;
   const bool is_get = request.method == "GET";
   if (answer.ok() && (is_get ? !request.key.empty() : body.empty())) return answer;
@@ -115,6 +116,11 @@ Refusal S3Answer::refusal() const {
     return Refusal::kKey;
   }
   return BucketIsMissing(code) || RegionIsWrong(code) ? Refusal::kPlace : Refusal::kNone;
+}
+
+ServerKind S3Answer::server_kind() const {
+  if (http.server.starts_with("MinIO")) return ServerKind::kMinio;
+  return http.server.starts_with("SeaweedFS") ? ServerKind::kSeaweedFs : ServerKind::kOther;
 }
 
 Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {

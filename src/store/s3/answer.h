@@ -7,6 +7,9 @@
 
 namespace varve {
 
+// The servers whose ways matter.
+enum class ServerKind : uint8_t { kOther, kSeaweedFs, kMinio };
+
 // What came of one attempt at an S3 request.
 struct S3Answer {
   static S3Answer Read(const S3Request& request, Result<HttpResponse> response);
@@ -19,6 +22,7 @@ struct S3Answer {
   // Whether the connection that it came on is of no more use.
   bool spoils_connection() const;
   Refusal refusal() const;
+  ServerKind server_kind() const;
   // A failure as kUnavailable or kFull, with what the user should check.
   Error Explain(const S3Settings& settings, const S3Request& request) const;
 

@@ -13,11 +13,6 @@ Counter retries("store_retries", "S3 requests that were sent again after a failu
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
-const char* SyncAdvice(std::string_view server) {
-  if (server.starts_with("MinIO")) return "Run MinIO with MINIO_FS_OSYNC=on";
-  return server.starts_with("SeaweedFS") ? "Make SeaweedFS sync every write" : nullptr;
-}
-
 }  // namespace
 
 S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning,
@@ -72,7 +67,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
-    if (const char* advice = SyncAdvice(answer.http.server)) sync_advice_ = advice;
+    if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
     if (answer.refusal() > refusal_) refusal_ = answer.refusal();
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.

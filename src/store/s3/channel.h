@@ -38,9 +38,8 @@ class S3Channel {
   const StoreClock& clock() const { return clock_; }
   // As Store's. Any thread may call.
   Refusal TakeRefusal() { return refusal_.exchange(Refusal::kNone); }
-  // If an answer has come from a server that by default does not sync, what makes that one sync.
-  // Any thread may call.
-  const char* sync_advice() const { return sync_advice_; }
+  // Of the last answer that came from a known kind. Any thread may call.
+  ServerKind server_kind() const { return server_kind_; }
 
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
@@ -81,7 +80,7 @@ class S3Channel {
   StoreClock clock_;
   std::atomic<bool> failing_ = false;
   std::atomic<Refusal> refusal_ = Refusal::kNone;
-  std::atomic<const char*> sync_advice_ = nullptr;
+  std::atomic<ServerKind> server_kind_ = ServerKind::kOther;
   HttpLoop loop_;
 };
 

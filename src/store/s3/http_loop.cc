@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/strings/numbers.h>
+
 #include "base/async.h"
 #include "base/future.h"
 #include "base/quick_resends.h"
@@ -94,6 +96,11 @@ class Transfer {
     response.date = Timestamp{} + std::chrono::seconds(
                                       std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
     response.server = Header("Server");
+    // Until MinIO has read its settings, it gives the quorums of its defaults.
+    if (std::string_view(Header("X-Minio-Storage-Class-Defaults")) == "false") {
+      std::ignore = absl::SimpleAtoi(Header("X-Minio-Write-Quorum"), &response.quorum) ||
+                    absl::SimpleAtoi(Header("X-Minio-Read-Quorum"), &response.quorum);
+    }
     response_.Set(std::move(response));
   }
 

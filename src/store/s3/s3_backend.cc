@@ -8,6 +8,7 @@
 #include <pugixml.hpp>
 
 #include "store/s3/channel.h"
+#include "store/s3/server_check.h"
 #include "store/s3/upload_turns.h"
 
 namespace varve {
@@ -102,7 +103,7 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
   while (true) {
     const S3Answer answer = co_await channel.Call(request);
     if (!answer.ok()) co_return answer.Explain(settings, request);
-    if (settings.prefix.starts_with('/') && answer.http.server.starts_with("MinIO")) {
+    if (settings.prefix.starts_with('/') && answer.server_kind() == ServerKind::kMinio) {
       co_return MakeError(ErrorCode::kInvalid,
                           "MinIO lists nothing under a prefix that starts with a slash: give "
                           "s3://{}{}, which holds the same objects",
@@ -210,15 +211,10 @@ class S3Backend : public Backend {
     for (S3Channel* channel : channels_) gravest = std::max(gravest, channel->TakeRefusal());
     return gravest;
   }
-  Status CheckSyncs() const override {
-    for (const S3Channel* channel : channels_) {
-      if (channel->sync_advice() == nullptr || channel->settings().server_syncs) continue;
-      return MakeError(ErrorCode::kInvalid,
-                       "this kind of store by default answers before it syncs, so a power cut "
-                       "loses acknowledged writes. {}, and then set VARVE_S3_SYNCS=yes for Varve",
-                       channel->sync_advice());
-    }
-    return kOk;
+  void CheckServer(Reply<Done> reply) override {
+    ServerKind kind = ServerKind::kOther;
+    for (const S3Channel* channel : channels_) kind = std::max(kind, channel->server_kind());
+    Run(client_, std::move(reply), CheckServerOf, kind);
   }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 

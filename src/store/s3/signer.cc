@@ -76,6 +76,7 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
 
   std::string path = settings.bucket_path;
   if (path.empty() || !request.key.empty()) path += '/' + Escape(request.key, "-._~/");
+  if (!request.server_path.empty()) path = request.server_path;
   const std::string query = absl::StrJoin(request.query, "&", [](std::string* out, auto& field) {
     *out += field.first + '=' + Escape(field.second);
   });

@@ -16,6 +16,7 @@ struct S3Request {
   std::map<std::string, std::string> headers;  // Names in lower case.
   Bytes body;
   BodyPace pace;  // Optional.
+  std::string server_path;  // If set, it stands for the bucket and the key.
 };
 
 HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "store/s3/channel.h"
+
+namespace varve {
+
+// Store::CheckServer, for a server of this kind. Call it on the channel's executor.
+Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind);
+
+}  // namespace varve
