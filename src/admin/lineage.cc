@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
+#include "base/async.h"
+#include "base/limits.h"
 #include "client/pin.h"
 #include "client/scan.h"
 
@@ -186,7 +189,42 @@ Error NotTheHeir(Lineage lineage, const Checkpoint& backups, ClusterId source) {
       lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
 }
 
+Epoch WitnessIn(const client::Info& info, Timestamp ts) {
+  Epoch witness;
+  const std::vector<std::string> words =
+      absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
+  for (size_t i = 0; i + 1 < words.size(); i += 2) {
+    if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
+                     absl::SimpleAtoi(words[i + 1], &reign.after_ts.value) && reign.after_ts < ts) {
+      witness = {ts.value, reign.nonce};
+    }
+  }
+  return witness;
+}
+
+// A copy of the cluster's store has its id, but from the moment of copying has had other leaders.
+Task<Status> CheckSamePast(client::Client& client, const Checkpoint& backups) {
+  const Epoch& recorded = backups.manifest().cut.leadership.epoch;
+  const Timestamp ts = backups.cut_ts();
+  if (recorded.number != ts.value) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const Epoch own, co_await WitnessOf(client, ts));
+  if (own == recorded || own == Epoch{}) co_return kOk;
+  co_return Refuse(
+      "this one has the same id, but had another leader at {}, the last backup. One of the two "
+      "runs on a copy of the other's store, or the store was put back to an earlier state",
+      ts);
+}
+
 }  // namespace
+
+Task<Result<Epoch>> WitnessOf(client::Client& client, Timestamp ts) {
+  // The node in use may have changed since `ts` was read, to one that is behind.
+  for (const Instant deadline = Now() + kMaxLag; Now() < deadline; co_await Sleep(20ms)) {
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+    if (info.Integer("varve_applied_ts") >= ts.value) co_return WitnessIn(info, ts);
+  }
+  co_return Epoch{};
+}
 
 Result<Lineage> ParseLineage(const client::Info& info) {
   Lineage lineage;
@@ -203,9 +241,8 @@ Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpo
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
-  if (source == lineage.id || lineage.origin == Origin{backups.storage().cluster, newest.ts}) {
-    co_return kOk;
-  }
+  if (source == lineage.id) co_return co_await CheckSamePast(client, backups);
+  if (lineage.origin == Origin{backups.storage().cluster, newest.ts}) co_return kOk;
   // Rows are no proof here, since a cluster shares them with the one that has replaced it.
   if (source) co_return NotTheHeir(lineage, backups, *source);
 

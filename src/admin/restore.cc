@@ -15,7 +15,6 @@
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
 #include "log/owned_store.h"
-#include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
 
@@ -176,7 +175,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& sto
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
   CO_RETURN_IF_ERROR(
       co_await WriteFirstRoot(owned, identity.id, source.checkpoint->manifest().cut.state.settings,
-                              std::max(at, EarlierDate(store)), at, restored->manifest().tree));
+                              at, at, restored->manifest().tree, {at + 1us, Timestamp::Max()}));
   co_return RestoreReport{at, rows};
 }
 

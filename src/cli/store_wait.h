@@ -19,8 +19,7 @@ inline Task<Status> AwaitFirstRoot(Store& store) {
     if (Now() < deadline) continue;
     co_return MakeError(ErrorCode::kUnavailable,
                         "the store has no root: `varve restore` or `varve init` is still running "
-                        "or did not finish, or the store has lost {} and all after it",
-                        RootName(1));
+                        "or did not finish, or the store has lost its roots");
   }
 }
 
@@ -30,7 +29,9 @@ inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   const auto objects = co_await store.List("", "", Lane::kLog);
   const auto is_a_clusters = [](const ObjectInfo& object) {
     const std::string top = object.name.substr(0, object.name.find('/'));
-    return absl::StrContains(" blobs cluster complaints log manifests origin probes reserve roots tables ", " " + top + " ");
+    return absl::StrContains(
+        " blobs cluster complaints log manifests origin probes reserve roots tables ",
+        " " + top + " ");
   };
   co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);
 }

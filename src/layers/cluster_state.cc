@@ -45,7 +45,8 @@ bool IsSound(const ClusterState& state) {
          IsSound(state.added->ages_from) &&
          state.added->earlier_doubts.size() <= kMostEarlierDoubts &&
          std::ranges::all_of(state.added->earlier_doubts, sound_span) &&
-         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
+         state.added->reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
+         std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

@@ -57,6 +57,16 @@ struct TimeSpan {
 
 inline constexpr size_t kMostEarlierDoubts = 16;
 
+// A leader's time in office, which lasts until the next one's.
+struct Reign {
+  friend bool operator==(const Reign&, const Reign&) = default;
+
+  uint64_t nonce = 0;  // Its epoch's.
+  Timestamp after_ts;
+};
+
+inline constexpr size_t kReignsRemembered = 32;
+
 struct AddedState {
   // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
   TimeSpan doubtful_dates;
@@ -69,6 +79,10 @@ struct AddedState {
   std::vector<TimeSpan> earlier_doubts;
   // The clock may have gained or lost any time up to here, so no age can be counted past it (F9).
   Timestamp ages_from;
+  // From a restored cluster's backup to its own start. What was committed then is not known (G3).
+  TimeSpan lost_history;
+  // The latest, oldest first. They tell a copy of the store from the original, which has its id.
+  std::vector<Reign> reigns;
 };
 
 struct ClusterState {

@@ -26,7 +26,7 @@ Status Snapshot::Charge(size_t overhead) const {
 }
 
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
-  if (ts < view->horizon()) return TooOld(ts, view->horizon());
+  RETURN_IF_ERROR(CheckRetained(ts, *view->state));
   if (ts > view->applied_ts()) {
     return MakeError(ErrorCode::kNotYet, "timestamp {} is after the newest applied here, {}", ts,
                      view->applied_ts());

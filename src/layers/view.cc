@@ -27,11 +27,19 @@ std::optional<RowView> View::FindInIngest(Space space, std::string_view key,
   return std::nullopt;
 }
 
-Error TooOld(Timestamp asked, Timestamp horizon) {
+Status CheckRetained(Timestamp asked, const ClusterState& state) {
+  if (asked < state.horizon) {
+    return MakeError(ErrorCode::kTooOld,
+                     "timestamp {} is below the horizon; the oldest readable is {}. Use a later "
+                     "one, or PIN a timestamp to keep it",
+                     asked, state.horizon);
+  }
+  const TimeSpan& lost = state.added->lost_history;
+  if (!lost.Contains(asked)) return kOk;
   return MakeError(ErrorCode::kTooOld,
-                   "timestamp {} is below the horizon; the oldest readable is {}. Use a later one, "
-                   "or PIN a timestamp to keep it",
-                   asked, horizon);
+                   "timestamp {} lies between the backup that this cluster was restored from, at "
+                   "{}, and its own start. Use that one, or a later one",
+                   asked, lost.from - 1us);
 }
 
 Error TooNew(Timestamp asked, Timestamp now) {

@@ -93,7 +93,8 @@ struct View {
 
 using ViewPtr = std::shared_ptr<const View>;
 
-Error TooOld(Timestamp asked, Timestamp horizon);
+// Fails with kTooOld if the cluster no longer has, or never had, its rows as of `asked`.
+Status CheckRetained(Timestamp asked, const ClusterState& state);
 Error TooNew(Timestamp asked, Timestamp now);
 
 }  // namespace varve

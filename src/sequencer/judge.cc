@@ -16,7 +16,7 @@ Error Conflict(const Op& op, const KeyState& key, std::string_view reason) {
 
 Status CheckReadAt(std::optional<Timestamp> read_at, Timestamp now, const ClusterState& state) {
   // Below the horizon, a delete that would conflict may already have been dropped.
-  if (read_at && *read_at < state.horizon) return TooOld(*read_at, state.horizon);
+  if (read_at) RETURN_IF_ERROR(CheckRetained(*read_at, state));
   if (read_at && *read_at > now + kMaxFuture) return TooNew(*read_at, now);
   return kOk;
 }

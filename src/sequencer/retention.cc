@@ -16,9 +16,9 @@ void DropExpired(ClusterTime now, ClusterState& state) {
 }  // namespace
 
 Status Apply(const AddPin& command, ClusterTime now, ClusterState& state) {
-  if (command.ts < state.horizon) {
+  if (const Status retained = CheckRetained(command.ts, state); !retained.ok()) {
     REACHED("pins.too_old");
-    return TooOld(command.ts, state.horizon);
+    return retained.error();
   }
   if (command.ts > now.ts + kMaxFuture) return TooNew(command.ts, now.ts);
   DropExpired(now, state);
@@ -48,6 +48,14 @@ Status Apply(const RemovePin& command, ClusterTime /*now*/, ClusterState& state)
   return kOk;
 }
 
+void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
+  std::vector<Reign>& reigns = state.added->reigns;
+  if (reigns.size() == kReignsRemembered) reigns.erase(reigns.begin());
+  reigns.push_back(reign);
+  TimeSpan& lost = state.added->lost_history;
+  if (lost.until == Timestamp::Max()) lost.until = now;
+}
+
 void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   DropExpired(now, state);
   Timestamp horizon = now.ts - state.settings.retention;
@@ -55,6 +63,8 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
     for (const Pin& pin : state.pins) {
       if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
     }
+    const TimeSpan& lost = state.added->lost_history;
+    if (lost.Contains(horizon)) horizon = std::min(lost.until, now.ts);
     state.horizon = std::max(state.horizon, horizon);
   }
   if (const Timestamp oldest = now.ts - kTokenLifetime; oldest >= state.last_step_ts) {

@@ -12,6 +12,9 @@ Status Apply(const AddPin& command, ClusterTime now, ClusterState& state);
 Status Apply(const RenewPin& command, ClusterTime now, ClusterState& state);
 Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
 
+// Notes a new leader. A restored cluster's first one ends the history that it lacks.
+void BeginReign(Reign reign, Timestamp now, ClusterState& state);
+
 // Drops expired pins, and moves the horizons as far as retention, pins and the last step allow.
 void AdvanceHorizons(ClusterTime now, ClusterState& state);
 

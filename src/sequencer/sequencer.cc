@@ -65,7 +65,10 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                      error.code == ErrorCode::kExists ? "another node took over" : error.message;
                  Wake();
                }}) {
-  clock_.Resume(store_, *views.Load(), state_);
+  const ViewPtr view = views.Load();
+  clock_.Resume(store_, *view, state_);
+  BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
+  state_changed_ = true;
 }
 
 Task<std::string> Sequencer::Run() {

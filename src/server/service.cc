@@ -109,6 +109,12 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
+  std::string reigns;
+  for (const Reign& reign : view->state->added->reigns) {
+    reigns += fmt::format("{}{:016x}@{}", reigns.empty() ? "" : " ", reign.nonce, reign.after_ts);
+  }
+  varve.Add("varve_reigns", reigns,
+            "The latest epochs' nonces, and the timestamps that they follow");
   varve.Add("varve_applied_ts", view->applied_ts().value, "The newest timestamp applied here");
   varve.Add("varve_lag_ms", lag_ms(view->Lag(Now())),
             "Milliseconds since this node last knew that it was current");

@@ -5,6 +5,7 @@ import itertools
 import random
 import re
 import threading
+import time
 
 import pytest
 import redis
@@ -106,6 +107,32 @@ def test_restore_keeps_versions_and_settings_but_no_history(start_cluster, new_s
     with pytest.raises(redis.ResponseError, match="TOOOLD"):
         node.call("GETAT", ts - 1, "key")
     assert node.call("UPDATE", "key", "newer", "IFVERSION", version) > ts
+
+
+def test_restored_cluster_refuses_the_past_that_it_never_had(start_cluster, new_store):
+    cluster, backups, store = start_cluster(nodes=1), new_store(), new_store()
+    cluster.nodes[0].call("PUT", "stock", 10)
+    ts = back_up(cluster, backups)[0]
+    lost = [ts + 1, cluster.nodes[0].call("PUT", "stock", 50)]
+    varve("restore", "--from", backups, "--store", store)
+    lost.append(cluster.nodes[0].call("PUT", "stock", 60))
+    wait_until(lambda: time.time() > lost[-1] / 1e6)
+
+    restored = start_cluster(nodes=2, store=store)
+    started = restored.leader().call("NOW")
+    restored.checkpoint()
+    restored.leader().restart()
+    for node, when in itertools.product(restored.nodes, lost):
+        for command in (
+            ("GETAT", when, "stock"),
+            ("RANGE", when),
+            ("PIN", when, 60),
+            ("UPDATE", "stock", 49, "READAT", when),
+        ):
+            with pytest.raises(redis.ResponseError, match=r"TOOOLD.*restored from"):
+                node.call(*command)
+        for readable in (ts, started):
+            assert node.call("GETAT", readable, "stock")[1][0][0] == b"10"
 
 
 def test_only_the_newest_backups_are_kept(cluster, new_store):

@@ -1,6 +1,7 @@
 """Which clusters a backup store takes."""
 
 import itertools
+import shutil
 import time
 
 import pytest
@@ -101,6 +102,24 @@ def test_replaced_cluster_is_refused_once_its_backups_are_gone(source, backups, 
     forget_history(source)
     expect_refused(source, backups, "another cluster")
     back_up(heir, backups)
+
+
+def test_copy_of_the_clusters_store_is_refused(serve, backups, tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    original = serve(tmp_path / "store")
+    original.call("PUT", "first", "value")
+    original.stop()
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    original.start()
+    original.call("PUT", "second", "value")
+    back_up(original, backups)
+    original.stop()
+
+    copy = serve(tmp_path / "copy")
+    expect_refused(copy, backups, "a copy of")
+    copy.stop()
+    original.start()
+    back_up(original, backups)
 
 
 def test_only_one_of_two_restored_clusters_takes_over(source, backups, restore):

@@ -220,7 +220,9 @@ def test_a_fuse_mount_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("successor", ["nothing", "a new cluster", "a copy"])
-def test_a_node_acknowledges_nothing_in_a_directory_that_was_moved(start_cluster, tmp_path, successor):
+def test_a_node_acknowledges_nothing_in_a_directory_that_was_moved(
+    start_cluster, tmp_path, successor
+):
     store = tmp_path / "store"
     varve("init", "--store", store)
     node = start_cluster(1, store=store).leader()

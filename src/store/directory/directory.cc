@@ -87,7 +87,10 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
 
 }  // namespace
 
-Directory::Directory(File root) : root_(std::move(root)), path_(std::filesystem::absolute(root_.path())), read_only_(IsReadOnlyImage(root_)) {}
+Directory::Directory(File root)
+    : root_(std::move(root)),
+      path_(std::filesystem::absolute(root_.path())),
+      read_only_(IsReadOnlyImage(root_)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
   const std::string folder = ParentOf(name);

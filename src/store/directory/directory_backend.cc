@@ -16,7 +16,10 @@ namespace {
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  explicit DirectoryBackend(File root) : lacks_journal_(LacksJournal(root)), directory_(std::move(root)) { TidyAfter(0s); }
+  explicit DirectoryBackend(File root)
+      : lacks_journal_(LacksJournal(root)), directory_(std::move(root)) {
+    TidyAfter(0s);
+  }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
@@ -51,7 +54,9 @@ class DirectoryBackend : public Backend {
 
   void CheckServer(Reply<Done> reply) override {
     if (lacks_journal_.exchange(false)) {
-      spdlog::warn("the store's file system has no journal, so a power cut can lose acknowledged writes. `tune2fs -j` adds one");
+      spdlog::warn(
+          "the store's file system has no journal, so a power cut can lose acknowledged writes. "
+          "`tune2fs -j` adds one");
     }
     reply(kOk);
   }

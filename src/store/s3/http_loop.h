@@ -35,7 +35,7 @@ struct HttpResponse {
   Bytes body;
   Timestamp date;            // The server's, or zero.
   std::string server;        // Its name for itself, if it gives one.
-  int quorum = 0;  // What a health check of MinIO's gives, or zero.
+  int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
 };
 

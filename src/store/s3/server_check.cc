@@ -29,10 +29,11 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   if (kind == ServerKind::kOther) co_return kOk;
   const bool minio = kind == ServerKind::kMinio;
   if (!channel.settings().server_syncs) {
-    co_return MakeError(ErrorCode::kInvalid,
-                        "this kind of store by default answers before it syncs, so a power cut "
-                        "loses acknowledged writes. {}, and then set VARVE_S3_SYNCS=yes for Varve",
-                        minio ? "Run MinIO with MINIO_FS_OSYNC=on" : "Make SeaweedFS sync every write");
+    co_return MakeError(
+        ErrorCode::kInvalid,
+        "this kind of store by default answers before it syncs, so a power cut "
+        "loses acknowledged writes. {}, and then set VARVE_S3_SYNCS=yes for Varve",
+        minio ? "Run MinIO with MINIO_FS_OSYNC=on" : "Make SeaweedFS sync every write");
   }
   co_return minio ? co_await CheckQuorums(channel) : kOk;
 }

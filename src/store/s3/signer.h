@@ -15,7 +15,7 @@ struct S3Request {
   std::map<std::string, std::string> query;
   std::map<std::string, std::string> headers;  // Names in lower case.
   Bytes body;
-  BodyPace pace;  // Optional.
+  BodyPace pace;            // Optional.
   std::string server_path;  // If set, it stands for the bucket and the key.
 };
 
