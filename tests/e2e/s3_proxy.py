@@ -34,7 +34,7 @@ class _Forward(http.server.BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    do_GET = do_PUT = do_POST = forward
+    do_GET = do_PUT = do_POST = do_DELETE = forward
 
 
 class Proxy(http.server.ThreadingHTTPServer):

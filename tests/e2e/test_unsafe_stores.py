@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -180,6 +181,48 @@ def test_a_node_outlasts_a_passing_refusal_of_its_key(store, proxy, start_cluste
     wait_until(lambda: "s3:GetObject" in node.log(), "the refusal")
     proxy.intercept = lambda *_: None
     wait_until(lambda: node.call("PUT", "key", "value"), "a write")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a fence needs the locked name")
+def test_a_locked_slot_does_not_hold_up_a_failover(store, proxy, start_cluster):
+    cluster, locked, unlocked = start_cluster(2, store=store), [], threading.Event()
+    leader, follower = cluster.leader(), cluster.follower()
+
+    def lock_the_next_record(method, path):
+        if method == "PUT" and "/log/" in path and not locked:
+            locked.append(path)
+        if path in locked:
+            unlocked.wait()
+
+    proxy.intercept = lock_the_next_record
+    try:
+        wait_until(lambda: locked, "a record")
+        leader.kill()
+        deadline = time.monotonic() + 8
+        while follower.info()["varve_role"] != "leader":
+            if time.monotonic() > deadline:
+                raise TimeoutError("no node leads")
+            time.sleep(0.1)
+    finally:
+        unlocked.set()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it lists from the start")
+def test_collection_does_not_list_the_records_that_it_has_deleted(store, proxy, start_cluster):
+    """On a versioned bucket each has left a marker, which such a listing must step over."""
+    node, whole_listings = start_cluster(1, store=store).leader(), []
+    node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
+
+    def note(_, path):
+        if path.endswith("log%2F") and "start-after" not in path:
+            whole_listings.append(path)
+
+    proxy.intercept = note
+    enough = node.info()["varve_checkpoint_id"] + 20
+    wait_until(lambda: node.call("PUT", "key", "value") and node.call("CHECKPOINT") > enough)
+    wait_until(lambda: len(whole_listings) > 2 or node.call("CHECKPOINT") > enough + 200)
+    if len(whole_listings) > 2:
+        pytest.fail("each collection lists the whole log")
 
 
 def serve_empty_fuse_directory(device):

@@ -200,6 +200,20 @@ TEST(S3, CreateWhoseReplyWasLostSucceedsOnlyIfTheBytesAreItsOwn) {
   }
 }
 
+TEST(S3, OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced) {
+  for (const bool syncs : {true, false}) {
+    const MockS3 server([syncs, first = true](const MockS3::Request& request) mutable {
+      if (std::exchange(first, false)) return Response{Response::kHangUp};
+      if (request.method == "GET") return Response{200, "ours"};
+      if (!request.target.ends_with("/a")) return Response{syncs ? 200 : 501};
+      Response taken = Response::Failure(412, "PreconditionFailed");
+      taken.server = "MinIO";
+      return taken;
+    });
+    EXPECT_EQ(Connect().Create("a", "ours", Lane::kBulk).ok(), syncs);
+  }
+}
+
 TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
   const MockS3 server(Script{{Response::kStall}, {200, "bytes"}});
   const uint64_t retries = CounterTotal("store_retries");

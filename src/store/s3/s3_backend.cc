@@ -7,6 +7,7 @@
 
 #include <pugixml.hpp>
 
+#include "store/open_store.h"
 #include "store/s3/channel.h"
 #include "store/s3/server_check.h"
 #include "store/s3/upload_turns.h"
@@ -42,6 +43,26 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   co_return Bytes::Copy(body.view().substr(std::min(options.offset, body.size()), options.size));
 }
 
+Task<> DeleteKey(S3Channel& channel, std::string key) {
+  const S3Request request{.method = "DELETE", .key = std::move(key)};
+  co_await channel.Call(request);
+}
+
+// MinIO shows an object before it has synced, if the connection of its create is lost. But each of
+// its syncs covers the whole disk, so the answer to any later create shows that it is durable.
+Task<Status> AwaitSync(S3Channel& channel) {
+  Executor& executor = Executor::Current();
+  const S3Request request{.method = "PUT",
+                          .key = fmt::format("{}{}{:016x}", channel.settings().prefix, kProbePrefix,
+                                             executor.Random())};
+  const S3Answer answer = co_await channel.Call(request);
+  executor.tasks().Spawn(DeleteKey(channel, request.key));
+  if (answer.ok()) co_return kOk;
+  const Error error = answer.Explain(channel.settings(), request);
+  // A full store must still tell a node that it has lost a race.
+  co_return error.code == ErrorCode::kFull ? Status(kOk) : error;
+}
+
 Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPace pace) {
   const S3Request request{
       .method = "PUT",
@@ -54,6 +75,10 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPa
   // Older MinIO says 304 when the bytes are the same.
   if (answer.http.status != 412 && answer.http.status != 304) {
     co_return answer.Explain(channel.settings(), request);
+  }
+  // The caller may find its own bytes there, and rely on them. A trial's are of no value.
+  if (answer.server_kind() == ServerKind::kMinio && !name.starts_with(kProbePrefix)) {
+    CO_RETURN_IF_ERROR(co_await AwaitSync(channel));
   }
   // Another copy of this same request may have created it.
   if (answer.resent) {
