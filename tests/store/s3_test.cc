@@ -140,9 +140,15 @@ TEST(S3, MinioIsFullOnlyIfItSaysSo) {
 }
 
 TEST(S3, StalledListingIsOvertakenByASecondCopy) {
-  const MockS3 server(Script{{Response::kStall}, {200, "<ListBucketResult/>"}});
+  const MockS3 server([stalled = false](const MockS3::Request& request) mutable {
+    const bool stalls = !request.target.ends_with("/a") && !std::exchange(stalled, true);
+    return Response{stalls ? Response::kStall : 200, "<ListBucketResult/>"};
+  });
+  BlockingStore store = Connect();
   const uint64_t retries = CounterTotal("store_retries");
-  EXPECT_EQ(Message(Connect().List("log/")), "OK");
+  const auto listed = store.async().List("log/", "", Lane::kLog);
+  // Other requests are answered meanwhile, so the address does not count as silent.
+  ASSERT_TRUE(Eventually([&] { return store.Get("a").ok() && listed.ready(); }));
   EXPECT_EQ(CounterTotal("store_retries"), retries);
 }
 
