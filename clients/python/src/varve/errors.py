@@ -65,7 +65,7 @@ class UnavailableError(VarveError):
 
 
 class FullError(VarveError):
-    """The store has no room for the write. Reads and deletes go on."""
+    """The store has no room for the write. Reads go on, and deletes while its reserve lasts."""
 
     word = "FULL"
 
