@@ -33,6 +33,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
+| [A leader collected a checkpoint under a node that was still joining](collection-passes-joining-node.md) | fixed | collection waits up to 2 s after a node has asked to join |
 | [redis-py could not parse COMMAND in RESP3](command-fails-in-resp3.md) | fixed | none |
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
@@ -99,6 +100,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
+| [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
 | [The Python client went on with another cluster's node](python-client-joins-other-cluster.md) | fixed | one more round trip for each new connection; a client must connect anew to a restored cluster |
 | [The Python client reported a setting as refused after it had changed](python-config-set-error-but-applied.md) | fixed | none |
@@ -144,4 +146,5 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
+| [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | none |
 | [A missing bucket or a wrong key gave exit code 1](wrong-bucket-exit-code.md) | fixed | none |

@@ -41,6 +41,8 @@ struct Freshness {
   std::optional<ClusterTime> clock;
   Instant clock_at = kLongAgo;
   Duration clock_slack{};  // Nor earlier than this long before it.
+  // The news had waited at least this long by `clock_at`, as it does through a pause.
+  Duration clock_delay{};
   // It may have been long before: the news was slow, or the machine may have been frozen (F10).
   bool clock_unsure = false;
 };

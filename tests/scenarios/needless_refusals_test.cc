@@ -20,6 +20,30 @@ TEST(Refusals, SpareALargeValueJustAfterAPause) {
   EXPECT_EQ(Outcome(write.get()), "OK");
 }
 
+TEST(Refusals, SpareAWriteJustAfterAReplyHasWaitedOutAPause) {
+  NodeOptions patient;
+  patient.tuning.upstream.silence_limit = 1min;
+  TestCluster cluster({.nodes = 2, .node = patient});
+  TestNode& leader = cluster.leader();
+  TestNode& node = cluster.follower();
+  cluster.Block(leader, node);
+  cluster.RunFor(150ms);
+  node.Freeze();
+  cluster.Heal();
+  cluster.RunFor(5ms);
+  cluster.Block(leader, node);
+  cluster.RunFor(4s);
+  // No newer reply comes before the write leaves, and no record shows the time.
+  const SimStore::Trap unread(cluster.store(), {.process = node.name()}, Fate::kHold);
+  cluster.Block(node, leader);
+  node.Thaw();
+  cluster.RunFor(5ms);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  cluster.RunFor(5ms);
+  cluster.Heal();
+  EXPECT_EQ(Outcome(write.get()), "OK");
+}
+
 TEST(Refusals, OpenBugTakesALogThatStoodStillForAFreeze) {
   TestCluster cluster({.nodes = 2});
   TestNode& leader = cluster.leader();

@@ -48,6 +48,7 @@ Probe Prober::Next() {
   forwarded_ = node_.forwarder.gate().link_window().sent();
   unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
+  if (for_read) last_read_id_ = last_id_;
   const Duration round_trip = std::max(round_trip_, Elapsed(unanswered_.front().at, probed_at_));
   return {last_id_,
           node_.holds(),
@@ -59,8 +60,10 @@ Probe Prober::Next() {
 }
 
 void Prober::OnLinkBroken() {
+  // The leader proves its lead early only for a read that it has been told of on the same link.
+  if (last_read_id_ > proved_id_) node_.shared.probe_demand.Request(Now());
+  last_read_id_ = 0;
   unanswered_.clear();
-  unproved_.clear();
   marks_.clear();
   round_trips_.Forget();
   probed_at_ = kLongAgo;
@@ -96,12 +99,26 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   freshness.clock = reply.clock;
   freshness.clock_at = now;
   freshness.clock_slack = round_trip_ = Elapsed(sent_at, now);
+  freshness.clock_delay = LeastDelay(reply.clock, now);
   // A leader that has proved nothing for so long may have been frozen and deposed.
   freshness.clock_unsure =
       round_trip_ > kMaxLag || (!reply.proved && Elapsed(freshness.proved_at, now) > kMaxLag);
   round_trips_.Record(now, round_trip_);
   CreditReplies();
   return round_trip_;
+}
+
+// The leader's clock has run on since its last reply, at nearly the rate of this node's.
+Duration Prober::LeastDelay(ClusterTime said, Instant now) {
+  Duration delay{};
+  if (said_by_ != kLongAgo) {
+    const Duration passed = Elapsed(said_by_, now);
+    const Duration unaccounted = passed - passed / kDriftDivisor - (said.steady() - said_);
+    delay = std::clamp(unaccounted, Duration{}, round_trip_);
+  }
+  said_ = said.steady();
+  said_by_ = now - delay;
+  return delay;
 }
 
 void Prober::OnProof(const Proof& proof) {

@@ -58,6 +58,7 @@ class Prober {
 
   // The leader's clock is known to have passed this time. If by our clock it cannot have yet, this
   // machine was frozen: report that, and forget what was known of the leader's clock (F10).
+  Duration LeastDelay(ClusterTime said, Instant now);
   void CheckForFreeze(LeaderTime passed);
 
   // How overdue the oldest probe is that waits for its reply, or for the pushes before that.
@@ -76,7 +77,11 @@ class Prober {
   std::deque<Answer> unproved_;  // The same, until the leader's proof has come too.
   uint64_t proved_id_ = 0;
   std::deque<Mark> marks_;
+  uint64_t last_read_id_ = 0;  // Of the last probe that a read waited for.
   LeaderClock leader_clock_;
+  // The steady time in the last reply, and when the leader had said it at the latest.
+  Timestamp said_;
+  Instant said_by_ = kLongAgo;
   Instant lull_heard_at_ = kLongAgo;
 };
 

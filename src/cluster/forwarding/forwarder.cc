@@ -71,7 +71,8 @@ void Forwarder::SendFrom(uint64_t sequence) {
       if (left <= 0s && !sent) continue;
       if (std::exchange(sent, true)) REACHED("forwarder.resent_in_epoch");
       gate_.OnSent(entry, now, time.ts);
-      entry.submission.proposal.steady_deadline = time.steady() + left;
+      entry.submission.proposal.steady_deadline =
+          time.steady() + view->freshness.clock_delay + left;
       forward.proposals.push_back(entry.submission.proposal);
       bytes += entry.bytes;
     }

@@ -48,6 +48,7 @@ void Downstream::Push(const Confirmation& confirmation) {
     if (peer.awaits_reply) Reply(peer);
     if (peer.wants_record && *peer.wants_record <= position.slot) {
       peer.wants_record.reset();
+      joining_until_ = Now() + kSettleTime;
       Send(peer, Encode(ToFollower(NewRecord{position})));
     }
   }
@@ -105,7 +106,8 @@ void Downstream::OnMessage(Peer& peer, const Bytes& message) {
   std::visit([&](auto& body) { this->On(peer, std::move(body)); }, *decoded);
 }
 
-void Downstream::On(Peer& peer, WantRecord /*want*/) const {
+void Downstream::On(Peer& peer, WantRecord /*want*/) {
+  joining_until_ = Now() + kSettleTime;
   peer.wants_record = handlers_.write_soon();
 }
 
@@ -335,7 +337,7 @@ bool Downstream::Queues() const {
 bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }
 
 Holds Downstream::holds() const {
-  if (!settled()) return {};
+  if (!settled() || Now() < joining_until_) return {};
   Holds oldest = node_.holds();
   for (const Peer& peer : peers_) {
     if (!peer.report) continue;

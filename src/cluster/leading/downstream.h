@@ -79,7 +79,7 @@ class Downstream : public Census {
   void Accept(std::unique_ptr<Link> link);
   void OnMessage(Peer& peer, const Bytes& message);
   void On(Peer& peer, Hello hello);
-  void On(Peer& peer, WantRecord want) const;
+  void On(Peer& peer, WantRecord want);
   void On(Peer& peer, const Probe& probe);
   void On(Peer& peer, Forward forward) const;
   void On(Peer& peer, Subscribe subscribe);
@@ -106,6 +106,8 @@ class Downstream : public Census {
   const Tuning& tuning_;
   Handlers handlers_;
   const Instant began_at_;
+  // Until then, a node that is checking its store may have yet to say what it holds.
+  Instant joining_until_ = kLongAgo;
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;

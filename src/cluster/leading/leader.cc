@@ -69,6 +69,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freshness.Prove(confirmation.began);
   freshness.clock = closed;
   freshness.clock_at = closed_at;
+  freshness.clock_delay = {};
   freshness.clock_unsure = false;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
