@@ -1,6 +1,6 @@
 # A backup store took a copy of the cluster's store for the cluster
 
-State: fixed
+State: partly fixed
 
 Cost: The cluster's state grows by up to 600 bytes, and `INFO` by one field.
 
@@ -12,3 +12,5 @@ fences in the cluster's store would reach any depth, but `backup` does not use t
 Two cases remain. A copy made after the newest backup descends from it as truly as the original does, and the first of them to back up is taken. After over 32 changes of leader since the newest backup, rows decide, as before.
 
 Test: `test_copy_of_the_clusters_store_is_refused` in `tests/e2e/test_backup_lineage.py`.
+
+Expected to fail: `test_a_copy_of_the_store_is_refused_after_many_leaders` in `tests/e2e/test_open_gaps.py`.

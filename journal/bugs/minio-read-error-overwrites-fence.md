@@ -1,6 +1,6 @@
 # One read error in MinIO let a deposed leader overwrite its fence
 
-State: fixed
+State: partly fixed
 
 Cost: a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more
 
@@ -23,3 +23,5 @@ successor's reading it and its first record, or one candidate's fence replaces a
 A wrong guess: the first scenario expected `CORRUPT` and got the right value, since a new leader checkpoints at once.
 
 Tests: `tests/scenarios/overwritten_fence_test.cc` and `RecordInThePlaceOfAFenceIsNeverDelivered`.
+
+Expected to fail: `OpenBugBeforeItsWinnersFirstRecordLetsTwoNodesAcknowledge` in `tests/scenarios/open_gaps_test.cc`.

@@ -12,3 +12,5 @@ A new leader's fence does the same for the records that it found by looking. A f
 would cost it a create for every record. A full store, and a pool whose erasure sets are on different servers, are not covered either.
 
 Test: `OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced` in `tests/store/s3_test.cc`.
+
+Expected to fail: `test_a_resent_create_waits_for_a_sync_of_a_full_minio` in `tests/e2e/test_open_gaps.py`. It shows the missing wait, and cuts no power.

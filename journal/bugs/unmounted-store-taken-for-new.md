@@ -1,6 +1,6 @@
 # An unmounted mount point was taken for a new store
 
-State: fixed
+State: partly fixed
 
 Cost: A small file in the user's state directory for each store on a volume.
 
@@ -14,3 +14,5 @@ still works. A flag such as `--new` was rejected: it would break every script, a
 A volume that is not in `/etc/fstab` is not known to a user who has no lasting home, or on the first run of this release. Nothing on such a machine tells it from a new store.
 
 Test: `test_no_store_is_made_where_a_volume_is_missing` in `tests/e2e/test_naming_stores.py`.
+
+Expected to fail: `test_no_store_is_made_where_an_unknown_volume_is_missing` in `tests/e2e/test_open_gaps.py`.
