@@ -27,7 +27,7 @@ def few_rows(rig: Rig) -> Cases:
     for name in ("up", "up again"):
         with rig.stopwatch(name) as starting:
             command = [str(BINARY), "up", f"--dir={rig.directory / 'up'}", "--port=0"]
-            process = subprocess.Popen(command, stdout=subprocess.PIPE)
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
             assert process.stdout
             greeting = process.stdout.readline()
         with rig.stopwatch(f"Ctrl-C of {name}") as stopping:

@@ -114,11 +114,15 @@ def new_cluster(plan: Plan, nodes: int, init: Options, serve: Options) -> Iterat
     store = directory / "store"
     with contextlib.ExitStack() as cleanup:
         command = [str(BINARY), "init", *flags({"store": store, **init})]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        # Its warnings are about keeping data, and this store is thrown away.
+        made = subprocess.run(command, check=False, capture_output=True, text=True)
+        if made.returncode:
+            raise RuntimeError(made.stderr)
         cleanup.callback(shutil.rmtree, directory)
         started = []
         for number in range(nodes):
-            node = Node(directory, f"node{number}", {"cache-disk": 0, "threads": 4, **serve})
+            options: Options = {"cache-disk": 0, "threads": 4, "trust-clock": True, **serve}
+            node = Node(directory, f"node{number}", options)
             cleanup.callback(node.kill)
             node.start()
             started.append(node)
