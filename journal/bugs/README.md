@@ -114,6 +114,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
+| [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |

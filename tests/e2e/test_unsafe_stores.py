@@ -281,6 +281,15 @@ def test_a_node_acknowledges_nothing_in_a_directory_that_was_moved(
     assert exit_code(node) == 1
 
 
+def test_a_relative_store_outlives_the_folder_that_its_node_began_in(start_cluster, tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    began_in = tmp_path / "release"
+    began_in.mkdir()
+    node = start_cluster(0, store="../store").add_node(prefix=["env", "-C", began_in])
+    began_in.rmdir()
+    assert node.call("PUT", "key", "value")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only warns")
 def test_ext4_with_no_journal_is_refused(tmp_path):
     result = init_with_no_journal(tmp_path)

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <filesystem>
 
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
@@ -87,10 +86,7 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
 
 }  // namespace
 
-Directory::Directory(File root)
-    : root_(std::move(root)),
-      path_(std::filesystem::absolute(root_.path())),
-      read_only_(IsReadOnlyImage(root_)) {}
+Directory::Directory(File root) : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
   const std::string folder = ParentOf(name);
@@ -204,11 +200,11 @@ std::optional<Bytes> Directory::GetIfResident(const std::string& name, const Get
 Status Directory::CheckIsAtPath() const {
   ASSIGN_OR_RETURN(const struct stat open, root_.Stat());
   struct stat named{};
-  if (stat(path_.c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
-    return SystemError("examine", path_);
+  if (stat(root_.path().c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
+    return SystemError("examine", root_.path());
   }
   if (named.st_dev == open.st_dev && named.st_ino == open.st_ino) return kOk;
-  return MakeError(ErrorCode::kNotFound, "the store is no longer at {}", path_);
+  return MakeError(ErrorCode::kNotFound, "the store is no longer at {}", root_.path());
 }
 
 Result<std::shared_ptr<const File>> Directory::OpenObject(const std::string& name) {

@@ -50,7 +50,6 @@ class Directory {
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;
-  const std::string path_;
   const bool read_only_;
   Staging staging_{root_};
   OpenFiles open_files_;
