@@ -9,18 +9,23 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age leaves out a freeze that no running clock saw](age-after-whole-cluster-freeze.md) | open | none |
 | [Dates are wrong while most clocks are wrong together](all-clocks-wrong-together.md) | open | none |
 | [A slow peer can fail a read on a node that is still warming](cold-node-waits-for-slow-peer.md) | open | none yet |
+| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | partly fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. |
 | [On ext4 with no journal, a power cut and `e2fsck` lose acknowledged writes](ext4-with-no-journal.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys |
 | [Some of a node's memory is in no budget](lookups-not-counted.md) | open | none yet |
+| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
 | [A create whose connection was reset was acknowledged before MinIO had synced](minio-unsynced-own-bytes.md) | partly fixed | On MinIO, a create that finds its name taken costs one more create and a delete. |
 | [A follower stays behind a new leader on a narrow link](narrow-new-leader.md) | open | none yet |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | open | none yet |
+| [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | open | none yet |
+| [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open | none yet |
 | [STEPDOWN gives ERR after the lead has moved](stepdown-err-after-move.md) | open | none yet |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | open | none yet |
+| [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [Collection of the log slows down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | open | none |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
@@ -38,7 +43,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
-| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
@@ -80,7 +84,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
-| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
 | [A number with a leading zero was read as octal](octal-number-options.md) | fixed | hexadecimal and negative numbers are refused in options |
@@ -120,7 +123,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |
-| [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
@@ -143,7 +145,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
-| [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | fixed | A small file in the user's state directory for each store on a volume. |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |

@@ -1,4 +1,6 @@
 // Reads on nodes whose clocks are not known to count a freeze (F11).
+#include <gtest/gtest-spi.h>
+
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -97,6 +99,20 @@ TEST(UntrustedClock, RecentGoesOnWithNoLeaderForFiveSeconds) {
   EXPECT_EQ(follower.Get("k", When::Recent()), "v");
   cluster.RunFor(4s);
   EXPECT_EQ(follower.Get("k", When::Recent()), "LAGGING");
+}
+
+TEST(UntrustedClock, OpenBugRefusesRecentBehindADeadLeadersLastRecord) {
+  TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.AddNode({.may_lead = false, .trust_clock = false});
+  cluster.Put("k", "v");
+  cluster.CatchUp();
+  const SimStore::Trap lost(cluster.store(), Creates("log/", leader), Fate::kHoldReply);
+  WaitUntilCaught(cluster, lost);
+  cluster.RunFor(10ms);
+  leader.Kill();
+  const std::string answer = follower.Get("k", When::Recent());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "v"), "LAGGING");
 }
 
 TEST(HostClockThatFails, IsNoLongerReliedOn) {
