@@ -13,4 +13,4 @@ would cost it a create for every record. A full store, and a pool whose erasure 
 
 Test: `OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced` in `tests/store/s3_test.cc`.
 
-Expected to fail: `test_a_resent_create_waits_for_a_sync_of_a_full_minio` in `tests/e2e/test_open_gaps.py`. It shows the missing wait, and cuts no power.
+Expected to fail: `test_a_follower_waits_for_a_sync_of_minio` and `test_a_resent_create_waits_for_a_sync_of_a_full_minio` in `tests/e2e/test_open_gaps.py`. They show the missing wait, and cut no power.
