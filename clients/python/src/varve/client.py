@@ -36,7 +36,7 @@ _ALL_KEYS = KeyRange()
 # The extra time for DIGEST, CHECKPOINT and STEPDOWN, which a node need not answer within 4 s.
 _SLOW_SECONDS = 3600
 # These would change a connection that later requests share.
-_STATEFUL = {"AUTH", "HELLO", "MULTI", "QUIT", "READONLY", "RESET", "WATCH"}
+_STATEFUL = {"AUTH", "HELLO", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
 
 
 def connect(
