@@ -12,6 +12,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | partly fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. |
 | [On ext4 with no journal, a power cut and `e2fsck` lose acknowledged writes](ext4-with-no-journal.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
+| [The horizon can move a moment early after a change of leader](horizon-early-after-handover.md) | open | none yet |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys |
 | [Some of a node's memory is in no budget](lookups-not-counted.md) | open | none yet |
 | [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
@@ -24,6 +25,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open | none yet |
 | [STEPDOWN gives ERR after the lead has moved](stepdown-err-after-move.md) | open | none yet |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | open | none yet |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [Collection of the log slows down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | open | none |
@@ -110,6 +112,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The Python client could not tell a busy node from a dead one](python-gives-up-on-busy-node.md) | fixed | a PING on a second connection, for a request that has waited 4 s |
 | [The Python client's RECENT missed its own write](python-recent-misses-own-write.md) | fixed | a second read, only when the first was too old |
 | [A repeated call of the Python client resent past its token's life](python-repeat-outlives-token.md) | fixed | a call with the caller's token ends within 45 s |
+| [A refused SELECT spoiled a pooled connection of the Python client](python-select-poisons-connection.md) | fixed | none |
 | [A resent commit of the Python client trickled in after its token had gone](python-slow-resend-applies-twice.md) | fixed | a resent copy that cannot arrive within 105 s ends as an unknown outcome |
 | [Three small faults of the Python client](python-small-faults.md) | fixed | none |
 | [The Python client's tls_ca also trusted the system's authorities](python-tls-ca-trusts-system.md) | fixed | a program that relied on both must put them in one file |

@@ -139,3 +139,27 @@ def test_an_http_header_that_comes_in_pieces_is_limited(start_cluster, connect):
             time.sleep(0.02)  # So that it is likely to be read by itself.
         wire.send(b": 1\r\n\r\n")
     assert wire.rest().startswith(b"HTTP/1.1 400")
+
+
+class StartedLateError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StartedLateError, reason="the goodbye counts as traffic")
+def test_no_write_starts_after_its_client_has_given_up_with_a_goodbye(secured):
+    cluster, context = secured
+    [node] = cluster.nodes
+    node.options["store_delay"] = "600ms"
+    node.restart()
+    for key in "abcde":  # A node that is slow to see the close does take it for giving up.
+        with contextlib.closing(Wire(node.port, context)) as wire:
+            wire("PING")
+            wire.send(frame("SET", "first", key, "GET") + frame("SET", key, "abandoned"))
+            time.sleep(0.3)
+            wire.socket.setblocking(False)
+            with contextlib.suppress(ssl.SSLError):
+                wire.socket.unwrap()
+        for _ in range(3):  # As long as both writes would take.
+            node.call("SET", "other", "write")
+        if node.call("GET", key):
+            raise StartedLateError
