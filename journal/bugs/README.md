@@ -14,6 +14,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [The horizon can move a moment early after a change of leader](horizon-early-after-handover.md) | open | none yet |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys |
+| [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | partly fixed | none, but a lease must now outlast about twice the store's round trip, where it needed a third more than one |
 | [Some of a node's memory is in no budget](lookups-not-counted.md) | open | none yet |
 | [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
 | [A create whose connection was reset was acknowledged before MinIO had synced](minio-unsynced-own-bytes.md) | partly fixed | On MinIO, a create that finds its name taken costs one more create and a delete. |
@@ -21,6 +22,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | open | none yet |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | open | none yet |
+| [A cluster restored under a slow clock answers for a past that it never had](restored-under-slow-clock.md) | open | none yet |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open | none yet |
 | [STEPDOWN gives ERR after the lead has moved](stepdown-err-after-move.md) | open | none yet |

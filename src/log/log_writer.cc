@@ -61,6 +61,7 @@ void LogWriter::SendWaiting() {
     waiting_.pop_front();
     const Instant now = Now();
     const Instant lease_until = now + record.lease;
+    const Instant unfenced_until = longest_lease_;
     // The setting may have been shortened while an earlier, longer lease still runs.
     longest_lease_ = PLANTED_BUG("shortened_lease_understated")
                          ? lease_until
@@ -70,7 +71,8 @@ void LogWriter::SendWaiting() {
     record.confirmed = confirmed_;
     next_ = record.next();
 
-    in_flight_.push_back({{.record = std::move(record), .began = now, .lease_until = lease_until}});
+    in_flight_.push_back(
+        {{.record = std::move(record), .began = now, .lease_until = lease_until}, unfenced_until});
     tasks_.Spawn(Create(in_flight_.back()));
   }
 }
@@ -89,12 +91,14 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
 
 // Once the lease has lapsed there may be a fence, and a store with a failing drive can let a create
 // replace it. Looking first spares the fence, and looking afterwards spares the clients (L8).
-Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease) {
+Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
+                              Instant unfenced_until) {
+  const auto may_be_fenced = [&] { return Now() >= std::max(leased_until_, unfenced_until); };
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
     Status created = kOk;
-    if (Now() >= leased_until_) created = co_await LookForSuccessor();
+    if (may_be_fenced()) created = co_await LookForSuccessor();
     if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
-    if (Now() >= leased_until_) wary_until_ = Now() + lease;
+    if (may_be_fenced()) wary_until_ = Now() + lease;
     if (created.ok() && Now() <= wary_until_) created = co_await LookForSuccessor();
     if (created.Is(ErrorCode::kFull) && options_.make_room) {
       co_await options_.make_room(object.size());
@@ -120,8 +124,8 @@ Task<Status> LogWriter::LookForSuccessor() {
 Task<> LogWriter::Create(Attempt& attempt) {
   attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
   const Record& record = attempt.confirmation.record;
-  auto creation =
-      Start(tasks_, Write(RecordName(record.position), attempt.confirmation.object, record.lease));
+  auto creation = Start(tasks_, Write(RecordName(record.position), attempt.confirmation.object,
+                                      record.lease, attempt.unfenced_until));
   // A confirmation must not run inside Append.
   co_await Yield();
   const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;

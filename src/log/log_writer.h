@@ -64,6 +64,8 @@ class LogWriter {
  private:
   struct Attempt {
     Confirmation confirmation;
+    // To fence this slot, a candidate must read the record before it and wait out its lease (F2).
+    Instant unfenced_until;
     bool durable = false;
   };
 
@@ -71,7 +73,7 @@ class LogWriter {
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
-  Task<Status> Write(std::string name, Bytes object, Duration lease);
+  Task<Status> Write(std::string name, Bytes object, Duration lease, Instant unfenced_until);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
   Task<> Create(Attempt& attempt);

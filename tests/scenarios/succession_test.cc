@@ -168,6 +168,24 @@ TEST(Succession, OpenBugWaitsLongerForALeaderWhoseRecordsLandUnconfirmed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(held, 1300ms), "held");
 }
 
+TEST(Succession, ALeaseIsRegainedOnASlowStore) {
+  for (const Duration latency : {350ms, 400ms, 450ms, 500ms}) {
+    SCOPED_TRACE(latency / 1ms);
+    Partition partition(3);
+    TestCluster& cluster = partition.cluster();
+    cluster.store().conditions() = {.least_latency = latency, .most_latency = latency};
+    cluster.leader().Kill();
+    cluster.RunFor(30s);
+    cluster.nodes()[0].Restart();
+    cluster.RunFor(10s);
+    const int64_t epoch = partition.Epoch();
+    for (int second = 0; second < 20; ++second, cluster.RunFor(1s)) {
+      ASSERT_EQ(cluster.nodes()[1].Get("k"), kAbsent);
+    }
+    EXPECT_EQ(partition.Epoch(), epoch);
+  }
+}
+
 TEST(Succession, DeletesNothingButComplaints) {
   TestCluster cluster;
   cluster.store().Write("complaints/nested/cluster", Bytes(std::string("another store's")));

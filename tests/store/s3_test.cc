@@ -146,9 +146,10 @@ TEST(S3, StalledListingIsOvertakenByASecondCopy) {
   });
   BlockingStore store = Connect();
   const uint64_t retries = CounterTotal("store_retries");
-  const auto listed = store.async().List("log/", "", Lane::kLog);
+  auto listed = store.async().List("log/", "", Lane::kLog);
   // Other requests are answered meanwhile, so the address does not count as silent.
   ASSERT_TRUE(Eventually([&] { return store.Get("a").ok() && listed.ready(); }));
+  EXPECT_TRUE(listed.Take().ok());
   EXPECT_EQ(CounterTotal("store_retries"), retries);
 }
 
