@@ -19,10 +19,14 @@ bool IsVerdict(const Operation& operation) {
          operation.Is(ErrorCode::kNoPin) || operation.Unplaced(ErrorCode::kTooOld);
 }
 
+bool Is(Asker asker, const Operation& operation) {
+  if (asker == Asker::kCommitter) return operation.As<CommitCall>() != nullptr;
+  return asker != (operation.writes() ? Asker::kReader : Asker::kWriter);
+}
+
 bool Matches(const ErrorRule& rule, const Operation& operation) {
   if (rule.fails_places && operation.Unplaced(rule.code)) return true;
-  return operation.Is(rule.code) &&
-         rule.asker != (operation.writes() ? Asker::kReader : Asker::kWriter) &&
+  return operation.Is(rule.code) && Is(rule.asker, operation) &&
          operation.error->message.find(rule.text) != std::string::npos;
 }
 

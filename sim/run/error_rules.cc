@@ -84,8 +84,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace({Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}}),
       OrPlace({Code::kLagging, "long pause", kWriter, {kUnsureOfTime}}),
       {Code::kOverloaded, "no room now", kReader, {kFrozen, kReadHeld}, kTransferTimeout},
-      OrPlace({Code::kOverloaded, "node's queue", kWriter, {kQueueFull}}),
-      OrPlace({Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}}),
+      OrPlace({Code::kOverloaded, "node's queue", kCommitter, {kQueueFull}}),
+      OrPlace({Code::kOverloaded, "leader's queue", kCommitter, {kLeaderQueueFull}}),
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       OrPlace(unsent(Code::kOverloaded, "too busy")),
       OrPlace(PastDeadline("could not take", write)),
@@ -131,7 +131,7 @@ void ErrorTally::Print() const {
     const auto& [errors, moments, excused_moments] = rules.at(i++);
     const uint64_t total = std::reduce(errors.begin(), errors.end());
     fmt::print("{:>8} {} \"{}\"{}: no excuse {:.1f}% of the time\n        ", total,
-               ErrorWord(rule.code), rule.text, rule.asker == kWriter ? ", to a write" : "",
+               ErrorWord(rule.code), rule.text, rule.asker >= kWriter ? ", to a write" : "",
                percent(moments - excused_moments, moments));
     for (size_t excuse = 0; excuse < kExcuses; ++excuse) {
       if (const double share = percent(errors.at(excuse), total); share >= 0.5) {

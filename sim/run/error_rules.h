@@ -90,7 +90,8 @@ static_assert(kExcuses == static_cast<size_t>(Excuse::kLast) + 1);
 // An idle leader's last record can be this old, so lag can begin this long before its cause.
 inline constexpr Duration kLongestHeartbeat = 500ms;
 
-enum class Asker : uint8_t { kAny, kReader, kWriter };
+// A writer is anyone who changes the cluster. A committer is a writer of keys.
+enum class Asker : uint8_t { kAny, kReader, kWriter, kCommitter };
 
 struct ErrorRule {
   ErrorCode code = {};
