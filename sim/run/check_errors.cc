@@ -129,8 +129,7 @@ class ErrorChecker {
                                    WorldTime to, Duration ahead = 0s) const {
     from -= rule.before;
     const Spans held = excuses_.During(node, rule.excuses, from, to);
-    const WorldTime length = Length(held) + Length(excuses_.During(node, rule.doubled, from, to));
-    if (held.empty() || length < rule.wait - rule.foresight - ahead - excuses_.usual_time()) {
+    if (held.empty() || Length(held) < rule.wait - rule.foresight - ahead - excuses_.usual_time()) {
       return std::nullopt;
     }
     // The fastest clock gains 1%.

@@ -36,13 +36,11 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
   return kRequestTimeout - tuning.pipeline.upload_and_commit_time;
 }
 
-// A write's deadline rests on its node's last news of the leader's clock, which may have been slow.
-// So a pause can count twice: it uses up the write's time, and it delays that news.
-ErrorRule PastDeadline(std::string_view text, List excuses) {
-  ErrorRule rule{Code::kOverloaded,  text,          kWriter,
-                 std::move(excuses), kJudgeTimeout, kJudgeTimeout};
-  rule.doubled = {kFrozen};
-  return rule;
+// A write's deadline rests on its node's last news of the leader's clock, and is early by as much
+// as the way delayed that news. A pause of the node itself makes it no earlier.
+ErrorRule PastEarlyDeadline(std::string_view text, List excuses) {
+  std::erase(excuses, kFrozen);
+  return {Code::kOverloaded, text, kWriter, std::move(excuses), kJudgeTimeout, kJudgeTimeout};
 }
 
 ErrorRule OrPlace(ErrorRule rule) {
@@ -88,8 +86,10 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace({Code::kOverloaded, "leader's queue", kCommitter, {kLeaderQueueFull}}),
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       OrPlace(unsent(Code::kOverloaded, "too busy")),
-      OrPlace(PastDeadline("could not take", write)),
-      OrPlace(PastDeadline("too late", write)),
+      OrPlace({Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout}),
+      OrPlace({Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout}),
+      OrPlace(PastEarlyDeadline("could not take", write)),
+      OrPlace(PastEarlyDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,

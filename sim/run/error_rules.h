@@ -108,8 +108,6 @@ struct ErrorRule {
   std::vector<Excuse> at_end;
   // The node may have given up this long before the wait ended.
   Duration foresight{};
-  // The time for which these held counts twice.
-  std::vector<Excuse> doubled;
   // The empty commit that places a read between two writes can fail in this way too.
   bool fails_places = false;
 };

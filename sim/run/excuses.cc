@@ -326,9 +326,12 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
       setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
   At(node, kCatchingUp) = Prolonged(behind, reading, redial_time_) - setbacks;
-  // Until it is current with a leader again, a log that has stalled can look like a freeze.
+  // To a starting node with no host clock, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.
-  Spans stalls = During(node, {kDown, kLeaderUnfit});
+  Spans stalls;
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    if (NodeName(i) == node && !plan.nodes[i].host_clock) stalls = At(node, kDown);
+  }
   for (const StoppedClock& freeze : history.stopped_clocks) {
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }

@@ -44,6 +44,8 @@ class Upstream {
   void Hold(Forward forward);
   void Send(const ToLeader& message);
   void Break();
+  // Breaks a link that has been silent for too long, or whose first reply a pause has held up.
+  bool BreakIfStale();
   void OnMessage(const Bytes& message);
   Status Handle(const ToFollower& decoded, const Bytes& message);
   void OnPush();
@@ -59,6 +61,7 @@ class Upstream {
   bool elsewhere_ = false;
   bool withheld_ = false;
   Instant heard_at_;
+  Instant awake_at_;  // When SendUntilBroken last ran, as it does for each probe.
   Instant replied_at_;
   Instant pushed_at_ = kLongAgo;
   Instant pushed_since_ = kLongAgo;
