@@ -64,6 +64,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
+| [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
