@@ -1,5 +1,7 @@
 """`varve export` never spoils an earlier file, and never lets part of the rows pass for all."""
 
+import array
+import fcntl
 import os
 import pty
 import socket
@@ -9,7 +11,7 @@ import termios
 import time
 
 import pytest
-from harness import PATIENCE, varve
+from harness import PATIENCE, varve, wait_until
 from rig.nodes import BINARY
 from rig.processes import pause
 
@@ -101,6 +103,26 @@ def test_import_refuses_the_output_of_an_export_that_failed_part_way(start_clust
         output = first + export.stdout.read()
     done = varve("import", f"--node={node.address}", input=output, check=False)
     assert (export.returncode != 0, done.returncode) == (True, 2)
+    assert "did not finish" in done.stderr
+
+
+def test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write(start_cluster):
+    node = start_cluster(1).nodes[0]
+    node.client().mset({f"{key:06}": "v" * 73 for key in range(10_000)})
+    option = f"--node={node.address}"
+    # A full pipe takes whole pages, so one that is filled with such lines ends with a whole line.
+    assert len(varve("scan", option, "--json", "--limit=1").stdout) == 128
+    with subprocess.Popen([BINARY, "export", option], stdout=subprocess.PIPE, text=True) as export:
+        unread = array.array("i", [0])
+        wait_until(
+            lambda: fcntl.ioctl(export.stdout, termios.FIONREAD, unread) or unread[0] > 62_000,
+            "the pipe to fill",
+        )
+        export.kill()
+        export.wait()
+        output = export.stdout.read()
+    done = varve("import", option, input=output, check=False)
+    assert done.returncode == 2
     assert "did not finish" in done.stderr
 
 

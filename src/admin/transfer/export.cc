@@ -1,6 +1,7 @@
 #include "admin/transfer/export.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "admin/transfer/json_lines.h"
 #include "admin/transfer/text.h"
@@ -57,9 +58,23 @@ class RowWriter {
 
   Status Flush() {
     const size_t size = text_.size() - std::min(held_bytes_, text_.size());
-    const Status written = output_.Write(std::string_view(text_).substr(0, size));
+    Status written = kOk;
+    for (size_t done = 0; done < size && written.ok();) {
+      const std::string_view piece = FirstPiece(std::string_view(text_).substr(done, size - done));
+      written = output_.Write(piece);
+      done += piece.size();
+    }
     text_.erase(0, size);
     return written;
+  }
+
+  // A kill can cut a long write at any page, which may be at the end of a row. A pipe takes a short
+  // one whole or not at all, so the text goes in short pieces that each end inside a row.
+  std::string_view FirstPiece(std::string_view text) const {
+    if (held_bytes_ == 0 || !output_.in_place() || text.size() <= PIPE_BUF) return text;
+    size_t size = PIPE_BUF;
+    while (text[size - 1] == '\n' || text[size] == '\n') --size;
+    return text.substr(0, size);
   }
 
   const bool json_;
