@@ -15,4 +15,4 @@ with its next record, up to 0.5 s later. If no wall clock ran on, as with a dire
 
 **Not tried.** The first window could be closed by having each age wait for a record that is sealed after it arrived.
 
-**Test.** `test_an_age_counts_a_freeze_of_the_only_node` in `tests/e2e/test_unknowable_time.py` is expected to fail.
+**Test.** `UnknowableTime.OpenBugLeavesAFreezeOfTheOnlyNodeOutOfAnAge` is expected to fail.

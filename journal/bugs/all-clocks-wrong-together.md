@@ -17,5 +17,4 @@ a refusal in both would refuse every date on every healthy cluster. So the promi
 The same argument covers a lone node whose clock differs from the store's. It cannot tell which of the two is right, so
 it refuses new dates until a third clock joins.
 
-**Test.** `test_a_true_date_is_right_or_refused_when_every_clock_is_fast` in `tests/e2e/test_unknowable_time.py` is expected
-to fail.
+**Test.** `UnknowableTime.OpenBugMisreadsATrueDateWhenEveryNodeIsFast` is expected to fail.
