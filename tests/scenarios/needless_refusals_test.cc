@@ -143,6 +143,33 @@ TEST(Refusals, SpareTheWritesOfANodeThatIsSlowToFindItsLeader) {
   EXPECT_EQ(Outcome(write.get()), "OK");
 }
 
+// Failures have made the node pause between its tries, but a collected manifest is no failure.
+TEST(Refusals, EndAtOnceThoughTheCheckpointToJumpToIsCollected) {
+  TestCluster cluster({.node = {.tuning = {.backlog_bytes = 1, .retire_patience = 10ms}}});
+  TestNode& node = cluster.follower();
+  node.Isolate();
+  node.CutOffFromStore();
+  for (int i = 0; i < 5; ++i) {
+    cluster.Put("k", "v");
+    cluster.Cycle();
+    cluster.RunFor(2s);
+  }
+  const StoreFilter manifests{StoreOp::kGet, "manifests/", node.name()};
+  SimStore::Trap failing(cluster.store(), manifests, Fate::kFail);
+  cluster.store().SetCutOff(node.name(), false);
+  cluster.RunFor(3s);
+  failing.Release();
+  SimStore::Trap slow(cluster.store(), manifests, Fate::kHold);
+  cluster.RunFor(1s);
+  const size_t jumps = cluster.times_reached("pickup.jumped");
+  cluster.Put("k", "newer");
+  cluster.Cycle(2);
+  for (const std::string& name : std::vector(slow.caught())) WaitUntilCollected(cluster, name);
+  slow.Release();
+  cluster.RunFor(100ms);
+  EXPECT_GT(cluster.times_reached("pickup.jumped"), jumps);
+}
+
 TEST(Refusals, OpenBugGivesErrForAStepDownThatHasMovedTheLead) {
   TestCluster cluster;
   TestNode& leader = cluster.leader();
