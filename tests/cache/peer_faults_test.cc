@@ -156,8 +156,8 @@ TEST_F(SlowPeerOfAWarmingNodeTest, SendsFewReadersToABusyStore) {
   const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
   const SimStore::Trap busy(box_.objects(), {.process = "n0"}, Fate::kHold);
   for (uint64_t i = 0; i < 1000; ++i) {
- std::ignore = StartRead(0, Part(large_, unit.offset + i, 8 * kKiB));
-}
+    std::ignore = StartRead(0, Part(large_, unit.offset + i, 8 * kKiB));
+  }
   box_.RunFor(900ms);
   EXPECT_GE(busy.caught().size(), tuning_.fills_at_once);
   EXPECT_LT(busy.caught().size(), 30);

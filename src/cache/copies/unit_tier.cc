@@ -125,7 +125,8 @@ Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
 
 // While all nodes fill their disks, a healthy home may take seconds. More gets would slow it.
 Task<> UnitTier::GiveColdHeadStart(Placement home, Piece piece) {
-  const Instant end = Now() + kLongestHeadStart / (head_starts_.WasLate(home) ? tuning_.late_shortening : 1);
+  const Instant end =
+      Now() + kLongestHeadStart / (head_starts_.WasLate(home) ? tuning_.late_shortening : 1);
   const Duration half = std::max<Duration>(head_starts_.For(home, piece.size) / 2, 1ms);
   for (Duration pause = half; Now() < end; pause *= 2) {
     co_await SleepUntil(std::min(Now() + pause, end));
@@ -139,7 +140,9 @@ Task<> UnitTier::GiveColdHeadStart(Placement home, Piece piece) {
 Task<Result<Bytes>> UnitTier::GetInTurn(Piece piece, Lane lane) {
   while (!cold_races_.TryBegin()) co_await Sleep(Jitter(kTurnLookInterval));
   bool answered = false;
-  const absl::Cleanup end = [&, began = Now()] { cold_races_.End(answered, Elapsed(began, Now())); };
+  const absl::Cleanup end = [&, began = Now()] {
+    cold_races_.End(answered, Elapsed(began, Now()));
+  };
   const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane);
   answered = bytes.ok();
   co_return bytes;

@@ -35,7 +35,9 @@ struct Question {
     return queues ? kLongestPatience : 1s;
   }
   // Whether the answer has the piece's size, and not just any up to most_bytes().
-  bool exact() const { return want != Want::kRecord && want != Want::kMeet && want != Want::kLacked; }
+  bool exact() const {
+    return want != Want::kRecord && want != Want::kMeet && want != Want::kLacked;
+  }
   uint64_t most_bytes() const {
     if (exact()) return piece.size;
     if (want == Want::kLacked) return 0;
