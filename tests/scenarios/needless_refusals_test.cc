@@ -159,7 +159,8 @@ TEST(Refusals, EndAtOnceThoughTheCheckpointToJumpToIsCollected) {
   cluster.store().SetCutOff(node.name(), false);
   cluster.RunFor(3s);
   failing.Release();
-  SimStore::Trap slow(cluster.store(), manifests, Fate::kHold);
+  // The search for the newest root ends by seeing that its manifest is there.
+  SimStore::Trap slow(cluster.store(), manifests, Fate::kHoldReply);
   cluster.RunFor(1s);
   const size_t jumps = cluster.times_reached("pickup.jumped");
   cluster.Put("k", "newer");
