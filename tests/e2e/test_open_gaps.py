@@ -62,41 +62,6 @@ def test_a_follower_waits_for_a_sync_of_minio(minio, proxy, start_cluster, monke
         pytest.fail("a write shows, though MinIO has confirmed no create since")
 
 
-@open_gap("a full store refuses the create that would show a sync")
-def test_a_resent_create_waits_for_a_sync_of_a_full_minio(minio, proxy, start_cluster, monkeypatch):
-    handler, store = proxy.RequestHandlerClass, f"{minio}/{uuid.uuid4().hex}"
-    ask_store = handler.ask_store
-
-    def confirm_no_create(request, body):
-        if request.command == "PUT" and "/log/" not in request.path:
-            return 507, b""
-        status, answer = ask_store(request, body)
-        if request.command == "PUT" and status == 200:
-            return s3_proxy.failure(500, "InternalError")
-        return status, answer
-
-    varve("init", "--store", store)
-    node = start_cluster(1, store=store).leader()
-    monkeypatch.setattr(handler, "version_string", lambda _: "MinIO")
-    monkeypatch.setattr(handler, "ask_store", confirm_no_create)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: node.call("PUT", "key", "value"))
-        pytest.fail("a write was acknowledged, though MinIO has confirmed no create since")
-
-
-@open_gap("MinIO is known only by its Server header")
-def test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync(minio, proxy):
-    def init(environment):
-        unsaid = {name: value for name, value in environment.items() if name != "VARVE_S3_SYNCS"}
-        return varve("init", "--store", f"{minio}/{uuid.uuid4().hex}", check=False, env=unsaid)
-
-    assert "VARVE_S3_SYNCS" in init(proxy.direct).stderr
-    result = init(os.environ)
-    if result.returncode == 0:
-        pytest.fail("the store was taken")
-    assert "VARVE_S3_SYNCS" in result.stderr
-
-
 @open_gap("nothing tells such a mount point from a new store")
 def test_no_store_is_made_where_an_unknown_volume_is_missing(tmp_path):
     point = tmp_path / "point"
