@@ -7,6 +7,7 @@
 
 #include "base/task.h"
 #include "log/record.h"
+#include "log/store_pace.h"
 #include "store/store.h"
 
 namespace varve {
@@ -30,6 +31,8 @@ class LogWriter {
     bool compress = false;
     // No other node can fence the first slot before this.
     Instant leased_until = Instant::max();
+    // As the election found it.
+    StorePace pace;
     // If set, large records are sealed there, and compressed whatever `compress` says.
     Executor* background = nullptr;
     // Has returned before any record says that this one is confirmed.
@@ -42,16 +45,14 @@ class LogWriter {
 
   LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options);
 
-  // Whether an appended batch would be sent at once.
-  bool has_room() const {
-    return waiting_.empty() && in_flight_.size() < options_.records_in_flight;
-  }
+  // Whether to append now. If not, wait for the next confirmation.
+  bool has_room() const;
   Slot next_slot() const { return next_.slot; }
   size_t in_flight() const { return in_flight_.size(); }
   // When the oldest unconfirmed record was first sent.
   std::optional<Instant> oldest_attempt() const;
 
-  // Sends an encoded batch, whose records each earn a lease of this length.
+  // Sends an encoded batch, whose records each earn a lease of at least this length.
   void Append(const Bytes& batch, Duration lease);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
   void HandOver(const Bytes& batch, std::string successor);
@@ -69,6 +70,7 @@ class LogWriter {
     bool durable = false;
   };
 
+  void WarnIfTooSlow();
   void Split(const Bytes& batch, Duration lease);
   void SendWaiting();
   void ConfirmDurable();
@@ -83,6 +85,9 @@ class LogWriter {
   Options options_;
   LogPosition next_;
   Slot confirmed_;
+  StorePace pace_;
+  Duration lease_setting_ = kLongestLease;
+  Instant warned_at_ = kLongAgo;
   Instant longest_lease_ = kLongAgo;
   Instant leased_until_;  // By the records that are confirmed.
   // Until then, a successor that was elected while the lease had lapsed may not yet have written.

@@ -31,10 +31,10 @@ class Sequencer {
   };
 
   // The newest View must have applied the fence just before `first`, whose lease lasts until
-  // `leased_until`.
+  // `leased_until`. `pace` is what the election found.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
             const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
-            Instant leased_until, Handlers handlers);
+            Instant leased_until, StorePace pace, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();

@@ -114,7 +114,7 @@ Instant Follower::PollTime() const {
   // A push is due every quarter of a lease. But a busy leader that stops dead leaves records that
   // it never pushed, and the wait for its lease starts only when those have been read (F2).
   const Tailer::Pushes& pushes = tailer_.pushes();
-  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease / 2);
+  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease * 3 / 8);
   const Instant pushed_until =
       upstream_ && upstream_->established() && !upstream_->withheld() && !tail.handover
           ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
@@ -191,8 +191,8 @@ Task<> Follower::SendComplaint() {
   });
   Complaint complaint{.reach = co_await node_.scout.Survey(std::move(peers))};
   const View& later = node_.replica.view();
-  complaint.may_lead =
-      self.may_lead && !node_.retiring && complaint_time_ < later.state->settings.lease;
+  complaint.may_lead = self.may_lead && !node_.retiring &&
+                       !StorePace::IsTooSlow(complaint_time_, later.state->settings.lease);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
@@ -226,7 +226,9 @@ Instant Follower::ElectionTime() const {
 
 Task<Status> Follower::Campaign() {
   const LogPosition position = tailer_.next();
+  const Instant looked_at = Now();
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
+  node_.election_pace.Note(looked_at);
   if (tailer_.next() != position || tailer_.has_gap()) co_return kOk;
 
   if (!HasTimeLeft(node_.replica.view().applied)) {
@@ -244,8 +246,10 @@ Task<Status> Follower::Campaign() {
   PAUSE_POINT("election.before_fence");
   campaigns.Add();
   const Storage& storage = node_.shared.environment.storage;
+  const Instant sent_at = Now();
   const Status created = co_await storage.store->Create(
       RecordName(position), SealRecord(storage.cluster, *fence_), Lane::kLog);
+  if (created.ok()) node_.election_pace.Note(sent_at);
   PAUSE_POINT("election.fenced");
   if (created.Is(ErrorCode::kFull)) {
     REACHED("election.made_room");

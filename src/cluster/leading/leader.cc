@@ -19,6 +19,7 @@ Leader::Leader(NodeContext& node)
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1}, node.fence_lease_until,
+                 node.election_pace,
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
