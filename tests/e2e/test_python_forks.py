@@ -61,13 +61,18 @@ def test_a_child_that_closes_a_snapshot_leaves_its_parents_pin(db, key):
 
 
 def test_a_child_keeps_a_snapshot_that_its_parent_has_closed(db, key):
-    snapshot = db.snapshot(pin_seconds=30)
+    snapshot = db.snapshot(pin_seconds=3600)
     closed = FORK.Event()
+
+    def seconds_left():
+        [seconds] = [pin.seconds_left for pin in db.pins() if pin.ts == snapshot.ts]
+        return seconds
 
     def go_on():
         closed.wait()
+        assert seconds_left() <= 60, "with no child to renew it, the pin must soon expire"
         snapshot.get(key)
-        wait_until(lambda: snapshot.ts in pinned(db), "the child's pin", PATIENCE / 2)
+        wait_until(lambda: seconds_left() > 60, "the child's renewal", PATIENCE / 2)
 
     with child(go_on):
         snapshot.close()

@@ -49,12 +49,17 @@ READS = {
 
 
 @pytest.mark.parametrize("read", READS)
-def test_recent_sees_the_clients_own_write_at_a_node_that_is_behind(start_cluster, read):
+@pytest.mark.parametrize("seen_by", ["put", "history"])
+def test_recent_sees_what_the_client_has_at_a_node_that_is_behind(start_cluster, seen_by, read):
     """The node answers the first RECENT read as if it had not yet applied the write."""
     [node] = start_cluster(1).nodes
     with varve.connect(node.address) as db:
         behind = db.put("k", "old")
-        db.put("k", "new")
+        if seen_by == "put":
+            db.put("k", "new")
+        else:
+            node.call("PUT", "k", "new")
+            assert db.history("k")[0].value == b"new"
         call = db._router.call
 
         def lag(words, *rest, **options):

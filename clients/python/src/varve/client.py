@@ -124,7 +124,10 @@ class Client:
 
     def history(self, key: Data, limit: int | None = None) -> list[Change]:
         """Newest first, back to the horizon."""
-        return [Change(*item) for item in self._call("HISTORY", key, *option_words(LIMIT=limit))]
+        changes = [Change(*item) for item in self._call("HISTORY", key, *option_words(LIMIT=limit))]
+        # With no versions, the reply does not say since when the key has been absent.
+        self._seen.reach(changes[0].version if changes else self.now())
+        return changes
 
     def digest(self, keys: KeyRange = _ALL_KEYS, at: When = "LATEST") -> Digest:
         ts, rows, digits = self._read("DIGEST", when_word(at), *keys.words(), slow=True)
