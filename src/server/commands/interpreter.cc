@@ -94,7 +94,7 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
   } else if (spec->changes() && is_stale(*spec)) {
     return StaleWrite();
-  } else if (spec->changes() && client_.gave_up) {
+  } else if (spec->changes() && client_.session.abandoned()) {
     stale_writes.Add();
     return GivenUp();
   }
