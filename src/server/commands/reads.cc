@@ -110,7 +110,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"getat", -3, Reader{PlanGetAt, TellVersions}, 0, {2, -1, 1}},
     {"range", -2, Reader{PlanRange, TellPage}},
     {"history", -2, Reader{PlanHistory, TellHistory}, 0, kOneKey},
-    {"digest", -2, RunDigest},
+    {"digest", -2, RunDigest, kReadsRows},
 });
 
 }  // namespace
