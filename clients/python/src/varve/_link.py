@@ -4,7 +4,7 @@ import contextlib
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -16,6 +16,7 @@ from .values import Word, parse_info
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
+_SLICE_BYTES = 128 << 10
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
 
@@ -89,7 +90,7 @@ class Link:
         """Follow it with `receive`, or else disconnect."""
         sent = False
         try:
-            for piece in connection.pack_command(*words):
+            for piece in _in_slices(connection.pack_command(*words)):
                 if limit:
                     connection.limit(limit())
                 connection.send_packed_command([piece])
@@ -163,6 +164,13 @@ class Link:
         if isinstance(error, redis.ResponseError):
             return errors.from_reply(str(error))
         return broken(f"no answer from {self.address}: {error}")
+
+
+def _in_slices(pieces: Iterable[bytes]) -> Iterator[memoryview]:
+    """A socket's timeout is for a whole `sendall`, and must end only a silence."""
+    for piece in map(memoryview, pieces):
+        for start in range(0, len(piece), _SLICE_BYTES):
+            yield piece[start : start + _SLICE_BYTES]
 
 
 def is_own(connection: Any) -> bool:

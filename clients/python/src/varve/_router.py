@@ -114,10 +114,13 @@ class Router:
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
     @contextlib.contextmanager
-    def send_ahead(self, words: Sequence[Word], seconds: float) -> Iterator[Callable[[], Any]]:
+    def send_ahead(
+        self, words: Sequence[Word], can_shrink: bool, seconds: float
+    ) -> Iterator[Callable[[], Any]]:
         """Sends a request that is safe to repeat, and gives a function that waits for its reply.
 
         That function tries again as `call` does, for `seconds`. No node's failure shows before it.
+        If the caller `can_shrink` the request, OverloadedError is left to the caller.
         """
         link = self._current
         unread = []
@@ -130,9 +133,12 @@ class Router:
             # After a fork, the reply that is on its way is the parent's.
             if all(map(is_own, unread)):
                 if unread and not self._closed:
-                    with contextlib.suppress(*_CURABLE):
+                    try:
                         link.await_reply(unread[0], LONGEST_READ_SECONDS, _nothing)
                         return link.receive(unread.pop())
+                    except _CURABLE as error:
+                        if can_shrink and isinstance(error, errors.OverloadedError):
+                            raise
                 self._leave(link)
             return self.call(words, Attempts(seconds), busy_seconds=LONGEST_READ_SECONDS)
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from ._paging import PageQuery, parse_rows
 from ._renewal import Renewal
+from .errors import OverloadedError
 from .values import Data, KeyRange, Pin, Row, Word
 
 if TYPE_CHECKING:
@@ -15,7 +16,7 @@ if TYPE_CHECKING:
 _FIRST_PAGE_ROWS = 1000
 _MOST_PAGE_ROWS = 100_000  # A node refuses a larger LIMIT.
 
-SendAhead = Callable[[Sequence[Word]], contextlib.AbstractContextManager[Callable[[], Any]]]
+SendAhead = Callable[[Sequence[Word], bool], contextlib.AbstractContextManager[Callable[[], Any]]]
 
 
 class Snapshot:
@@ -66,19 +67,29 @@ class Snapshot:
         """Every row within the bounds, once, in key order. Under `keys_only` values are empty.
 
         Each page is asked for while the caller takes the rows of the one before. Pages double in
-        size up to `page_rows`, so that a long scan makes few round trips.
+        size up to `page_rows`, so that a long scan makes few round trips. A page that a node has no
+        room for is halved, and grows back slowly.
         """
         keys: KeyRange | None = KeyRange(prefix, from_, after, to, before)
         limit = min(_FIRST_PAGE_ROWS, page_rows)
+        fitting = _MOST_PAGE_ROWS
         rows: list[Any] = []
         while keys is not None:
             query = PageQuery(keys, self.ts, limit, reverse, keys_only)
             self._open_client()
-            with self._send_ahead(query.words()) as reply:
+            with self._send_ahead(query.words(), limit > 1) as reply:
                 yield from parse_rows(rows)
                 self._open_client()
-                _, last, rows = reply()
-            keys, limit = query.rest(last), min(2 * limit, page_rows, _MOST_PAGE_ROWS)
+                try:
+                    _, last, rows = reply()
+                except OverloadedError:
+                    if limit == 1:
+                        raise
+                    rows = []
+                    fitting = limit = limit // 2
+                    continue
+            fitting = min(fitting + fitting // 64 + 1, _MOST_PAGE_ROWS)
+            keys, limit = query.rest(last), min(2 * limit, page_rows, fitting)
         yield from parse_rows(rows)
 
     def _open_client(self) -> "Client":
