@@ -19,6 +19,10 @@ is the shorter of two requests that did not overlap, so that one stall lengthens
 what its election measured. Any store under 1 s away is now served, whatever the setting. Past both, the leader takes
 no more, since its own way may be at fault and it should yield. It logs the command that raises the lease.
 
+On real processes, 700 ms was then served through a kill. But at 1.1 s the lead still went round, so that the command
+found no leader. A node forgot how slow its complaints were whenever it led, and one that had yet to complain counted as
+served. It now remembers, and a leader with no lease chooses only among those that have complained.
+
 Considered and not built: looking beside the create, or in the background, which weakens L8. And a longer lease only
 during a lapse, with which each late create at 0.7 s would still cost over a second of service, enough for complaints.
 

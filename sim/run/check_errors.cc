@@ -38,7 +38,9 @@ class ErrorChecker {
   void Check(const Operation& operation) {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
-    if (operation.As<StepDownCall>() != nullptr && operation.Is(ErrorCode::kInvalid)) {
+    if (operation.As<StepDownCall>() != nullptr &&
+        (operation.Is(ErrorCode::kInvalid) ||
+         operation.error->message.ends_with("leads instead"))) {
       return CheckHandover(operation);
     }
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);

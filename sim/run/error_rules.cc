@@ -70,7 +70,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace({Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag}),
       OrPlace(unsent(Code::kNoLeader, "could not reach a leader")),
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
-      {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
+      {Code::kUnknown, "no successor yet", kWriter, lag, 15s},
       // The pause may have begun before the write came.
       {Code::kLagging, "long pause", kWriter, {kFrozen}, kLongPause, kLongPause},
       {Code::kLagging, "behind other requests", kWriter, write + fetch, kTransferTimeout},

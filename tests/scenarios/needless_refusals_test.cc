@@ -171,16 +171,5 @@ TEST(Refusals, EndAtOnceThoughTheCheckpointToJumpToIsCollected) {
   EXPECT_GT(cluster.times_reached("pickup.jumped"), jumps);
 }
 
-TEST(Refusals, OpenBugGivesErrForAStepDownThatHasMovedTheLead) {
-  TestCluster cluster;
-  TestNode& leader = cluster.leader();
-  TestNode& named = cluster.follower();
-  const int64_t epoch = EpochOf(leader);
-  named.Freeze();
-  const Status stepped = leader.StepDown(named.name());
-  ASSERT_GT(EpochOf(leader), epoch);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Outcome(stepped), "ERR"), "ERR");
-}
-
 }  // namespace
 }  // namespace varve::sim

@@ -97,6 +97,15 @@ TEST(TooSlowStore, IsServedOnceTheLeaseIsRaised) {
   ExpectSteadyService(cluster);
 }
 
+TEST(TooSlowStore, DoesNotKeepTheLeadGoingRound) {
+  TestCluster cluster;
+  SetLatency(cluster, 1100ms);
+  cluster.RunFor(90s);
+  const int64_t epoch = EpochOf(cluster.nodes()[0]);
+  cluster.RunFor(120s);
+  EXPECT_EQ(EpochOf(cluster.nodes()[0]), epoch);
+}
+
 TEST(StalledStore, DoesNotLengthenTheNextFailover) {
   TestCluster cluster;
   TestNode& leader = cluster.leader();

@@ -74,6 +74,8 @@ struct NodeContext {
   Instant fence_lease_until = kLongAgo;
   // How quick the store was when this node last stood for election.
   StorePace election_pace;
+  // How long the store took over its last complaint. If too long, this node could hold no lease.
+  Duration complaint_time{};
   // It has seen that its store is the one that its cluster's leader writes to (O5).
   bool shares_store = false;
   // The node is shutting down, and must not lead.

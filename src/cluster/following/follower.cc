@@ -192,12 +192,12 @@ Task<> Follower::SendComplaint() {
   Complaint complaint{.reach = co_await node_.scout.Survey(std::move(peers))};
   const View& later = node_.replica.view();
   complaint.may_lead = self.may_lead && !node_.retiring &&
-                       !StorePace::IsTooSlow(complaint_time_, later.state->settings.lease);
+                       !StorePace::IsTooSlow(node_.complaint_time, later.state->settings.lease);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
                                         std::move(complaint), epoch, later.applied_ts());
-  if (made.ok()) complaint_time_ = Elapsed(began, Now());
+  if (made.ok()) node_.complaint_time = Elapsed(began, Now());
 }
 
 void Follower::WithdrawIfHeard() {

@@ -46,8 +46,6 @@ class Follower : public Role {
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
   Instant complained_at_ = kLongAgo;
-  // How long the store took over the last complaint. If too long, this node could hold no lease.
-  Duration complaint_time_{};
   // True at first, since this node may have complained before it restarted.
   bool may_have_complaints_ = true;
   Instant reported_at_ = kLongAgo;

@@ -56,7 +56,8 @@ Probe Prober::Next() {
           for_read,
           node_.replica.applied_slot(),
           round_trips_.Queued(round_trip),
-          node_.replica.view().EstimateTime(probed_at_).ts};
+          node_.replica.view().EstimateTime(probed_at_).ts,
+          !node_.shared.environment.store_answers()};
 }
 
 void Prober::OnLinkBroken() {
