@@ -57,7 +57,11 @@ std::vector<std::string> WithPlainValues(const CLI::App& program,
     }
     plain.push_back(*word);
     const size_t sign = word->find('=');
-    if (!TakesValue(OptionOf(*command, *word))) {
+    const CLI::Option* option = OptionOf(*command, *word);
+    if (!TakesValue(option)) {
+      if (option != nullptr && sign == word->size() - 1) {
+        throw CLI::ValidationError(word->substr(0, sign), "it is empty. Write true or false");
+      }
       for (const CLI::App* named : program.get_subcommands({})) {
         if (command == &program && named->get_name() == *word) command = named;
       }

@@ -55,6 +55,10 @@ class SubcommandConfig : public CLI::ConfigTOML {
         if (variable != nullptr && *variable != '\0') continue;
         AppendWords(value, item.inputs);
         if (item.inputs.empty()) item.inputs.emplace_back();
+        // CLI11 would take it for true.
+        if (option->get_expected_min() == 0 && item.inputs.front().empty()) {
+          throw CLI::ValidationError(item.name, "it is empty. Write true or false");
+        }
         items.push_back(std::move(item));
       }
     }

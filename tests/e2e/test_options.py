@@ -33,6 +33,7 @@ def test_an_empty_prefix_is_no_prefix(shared_cluster):
         (["init", "--store", "--if-needed"], "--store: it has no value"),
         (["init", "--store=store", "--config", ""], "--config: it is empty"),
         (["restore", "--from=a", "--store=b", "--at", ""], "--at: it is empty"),
+        (["init", "--store=store", "--if-needed="], "--if-needed: it is empty"),
     ],
 )
 def test_any_other_missing_value_is_refused(tmp_path, arguments, complaint):
@@ -99,6 +100,8 @@ def test_the_file_may_hold_arrays_numbers_and_dates(shared_cluster, tmp_path):
         ('store = "store\n', "line 1"),
         ("store = “store”\n", "line 1"),
         ('store = "store"\n[init]\nlease = "1s"\n', "no section 'init'"),
+        ('store = "store"\nif-needed = ""\n', "if-needed: it is empty"),
+        ('store = "store"\nif-needed = []\n', "if-needed: it is empty"),
     ],
 )
 def test_a_file_that_is_not_plain_toml_is_refused(tmp_path, text, complaint):

@@ -80,6 +80,17 @@ def test_bad_identity_is_named(store, damage):
     expect_named(store, [store / "cluster"])
 
 
+def test_a_value_that_only_the_last_record_names_is_checked(store):
+    """No later record confirms the last, yet its writes were acknowledged."""
+    records = objects(store, "log")
+    while b"logged" not in records[-1].read_bytes():
+        records.pop().unlink()
+    assert "2 large values" in varve("verify", "--store", store).stdout
+    blob = objects(store, "blobs")[-1]
+    blob.unlink()
+    expect_named(store, [blob])
+
+
 def test_every_bad_object_is_named(store):
     log = objects(store, "log")
     flipped, removed = [objects(store, "blobs")[0], log[-6]], [log[-12], log[-11]]
