@@ -111,11 +111,10 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       PAUSE_POINT("write.uploaded");
     }
     if (WantsEvidence(*commit, prepared)) {
-      ReadBudget::Reservation reservation(budget_);
       Result<Evidence> evidence =
           co_await Within(std::min({submission.deadline, awaited_until,
                                     Now() + node.tuning.pipeline.lookup_patience}),
-                          reservation.Run([&] { return LookUp(*commit, reservation); }));
+                          lookups_.LookUp(*commit));
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
@@ -176,15 +175,6 @@ Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Insta
     proposal.ticket = std::min(proposal.ticket.value_or(Timestamp::Max()), pointer.blob.ticket);
   }
   co_return kOk;
-}
-
-Task<Result<Evidence>> WritePipeline::LookUp(const Commit& commit,
-                                             ReadBudget::Reservation& reservation) {
-  const size_t lookups =
-      std::ranges::count_if(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
-  CO_RETURN_IF_ERROR(
-      reservation.Charge(std::min(lookups, kLookupsInFlight) * ReadBudget::kLookupBytes));
-  co_return co_await Gather(gateway_.TakeView(), commit);
 }
 
 void WritePipeline::Release() {

@@ -11,6 +11,7 @@
 #include "cluster/context/open_tickets.h"
 #include "cluster/forwarding/submission.h"
 #include "session/gateway.h"
+#include "session/lookup_line.h"
 #include "session/pipeline_depth.h"
 
 namespace varve {
@@ -31,7 +32,7 @@ class WritePipeline {
  public:
   WritePipeline(Gateway& gateway, ReadBudget& budget)
       : gateway_(gateway),
-        budget_(budget),
+        lookups_(gateway, budget),
         session_(gateway.NextSessionId()),
         unanswered_(gateway.node().tuning().pipeline) {}
   ~WritePipeline() { Abandon(); }
@@ -77,13 +78,12 @@ class WritePipeline {
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
-  Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);
   // Hands on the prepared commands that have no unprepared one before them.
   void Release();
 
   Gateway& gateway_;
-  ReadBudget& budget_;
+  LookupLine lookups_;
   uint64_t session_;
   std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>();
   uint64_t taken_ = 0;
