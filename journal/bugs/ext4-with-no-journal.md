@@ -12,4 +12,8 @@ The damage is done by the repair, so no order of syncs in Varve is a sure cure, 
 Every command that writes to such a store now refuses it, unless the operator accepts the risk. Commands that only read do not ask, so an existing store can still be verified and restored from. `demo` and `bench` accept it for their own nodes, whose data is made up, and
 so do the test rigs. `up` does not, since it keeps its store.
 
+The first form of the refusal also stopped the README's first example, in `/tmp`, on such a virtual machine. It protected nothing there, since the
+machine empties `/tmp` when it starts. So a store in `/tmp` is let through, though not one on a volume that is mounted under it.
+A `syncfs` after each create was considered in place of the refusal, and not tried: a later split of a directory's block, cut short, could still lose entries that were synced.
+
 Tests: `tests/e2e/test_no_journal.py`.

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness import varve
 from images import on_image
+from rig.nodes import BINARY
 
 ACCEPT = "VARVE_ACCEPT_NO_JOURNAL"
 
@@ -52,6 +53,14 @@ def test_ext4_with_no_journal_is_refused(
         assert run("verify", "--store", disk / name).returncode == 0
     subprocess.run(["tune2fs", "-j", tmp_path / "image"], check=True)
     assert run("init", "--store", disk / "new").returncode == 0
+
+
+def test_a_trial_in_tmp_is_not_refused(run, disk, tmp_path, monkeypatch):
+    monkeypatch.delenv(ACCEPT)
+    assert run("init", "--store", disk / "store").returncode == 2
+    with BINARY.open("rb") as program:  # The mount may hide its path.
+        script = f"mount {tmp_path}/image /tmp && /dev/stdin init --store /tmp/store"
+        subprocess.run(["unshare", "--mount", "sh", "-c", script], stdin=program, check=True)
 
 
 def test_a_benchmark_runs_there_unasked(run, disk, monkeypatch):

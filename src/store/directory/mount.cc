@@ -34,6 +34,15 @@ bool LacksJournal(const File& directory) {
   return task.empty() || task == "<none>";
 }
 
+// A start of the machine empties /tmp, though not what is mounted under it.
+bool IsTemporary(const File& directory) {
+  std::error_code unknown;
+  const Result<struct stat> status = directory.Stat();
+  struct stat temporary{};
+  return std::filesystem::canonical(directory.path(), unknown).native().starts_with("/tmp/") &&
+         status.ok() && stat("/tmp", &temporary) == 0 && temporary.st_dev == status->st_dev;
+}
+
 }  // namespace
 
 Status CheckMount(const File& directory) {
@@ -64,7 +73,7 @@ Status CheckJournal(const File& directory) {
     return MakeError(ErrorCode::kInvalid, "VARVE_ACCEPT_NO_JOURNAL is {}, not yes or no",
                      Quoted(word));
   }
-  if (accepted || !LacksJournal(directory)) return kOk;
+  if (accepted || IsTemporary(directory) || !LacksJournal(directory)) return kOk;
   return MakeError(ErrorCode::kInvalid,
                    "{} is on a file system that has no journal, where a power cut can lose "
                    "acknowledged writes. Use another disk, or add a journal with `tune2fs -j` and "
