@@ -210,6 +210,11 @@ def test_csv_as_people_save_it(tool, prefix, name):
     assert {key: json.loads(text) for key, text in stored(tool, prefix).items()} == CLEAN_ROWS
 
 
+def test_a_byte_order_mark_inside_a_cell_is_text(tool, prefix):
+    tool("import", "--key=id", "--prefix", prefix, data='id,note\n1,"a\n\ufeffb"\n')
+    assert json.loads(stored(tool, prefix)["1"]) == {"note": "a\n\ufeffb"}
+
+
 @pytest.mark.parametrize(("choice", "extra"), [("skip", []), ("keep", ["Total"])])
 def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra):
     tool("import", "--key=id", "--totals", choice, "--prefix", prefix, data=CLEAN + "Total,,3\n")

@@ -25,6 +25,8 @@ class CsvSplitter {
   // Fails if a quoted cell is open.
   Status Finish() const;
 
+  // Whether a quoted cell goes on in the next line.
+  bool open() const { return open_; }
   // The last record. A blank line has no cells.
   std::span<const std::string> cells() const { return {cells_.data(), count_}; }
   uint64_t first_line() const { return first_line_; }

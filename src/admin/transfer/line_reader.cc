@@ -39,7 +39,7 @@ Result<LineReader> LineReader::Open(const std::string& path) {
   return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0);
 }
 
-Result<std::optional<std::string_view>> LineReader::Next() {
+Result<std::optional<std::string_view>> LineReader::Next(bool within_row) {
   if (start_ == buffer_.size() && !ended_) RETURN_IF_ERROR(Fill());
   if (std::exchange(after_cr_, false) && buffer_[start_] == '\n') ++start_;
   ASSIGN_OR_RETURN(const size_t size, MeasureLine());
@@ -54,7 +54,7 @@ Result<std::optional<std::string_view>> LineReader::Next() {
     after_cr_ = false;
   }
   if (const size_t valid = Utf8Prefix(text); valid < size) return NotUtf8(line_, text, valid);
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  if (!within_row && text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   return text;
 }
 

@@ -13,8 +13,7 @@
 
 namespace varve::transfer {
 
-// The lines of a UTF-8 file. A line ends at LF, CRLF or CR, and loses a byte-order mark at its
-// start. Its calls block.
+// The lines of a UTF-8 file. A line ends at LF, CRLF or CR. Its calls block.
 class LineReader {
  public:
   // Enough for the largest row, with every byte written as a six-byte JSON escape.
@@ -23,8 +22,9 @@ class LineReader {
   // "-" is standard input.
   static Result<LineReader> Open(const std::string& path);
 
-  // Nothing at the end of the file. A NUL follows the line, which lasts until the next call.
-  Result<std::optional<std::string_view>> Next();
+  // Nothing at the end of the file. A NUL follows the line, which lasts until the next call. It
+  // loses a byte-order mark at its start, where files may have been joined, unless `within_row`.
+  Result<std::optional<std::string_view>> Next(bool within_row);
 
   // Whether the input is a pipe or a terminal that has had no further line to give for a moment.
   bool Stalled() const;

@@ -24,6 +24,8 @@ class RowParser {
 
   // Appends the rows that this line completes. A NUL must follow `text`.
   virtual Status Parse(std::string_view text, uint64_t line, FileRows& rows) = 0;
+  // Whether the next line goes on with a row that has begun.
+  virtual bool within_row() const { return false; }
   // Appends any that it has held back. Fails if the file may not end here.
   virtual Status Finish(FileRows& rows) = 0;
 };
