@@ -1,6 +1,4 @@
 // The leader's link carries less than its clients offer.
-#include <gtest/gtest-spi.h>
-
 #include "base/limits.h"
 #include "tests/scenarios/crowd.h"
 
@@ -60,7 +58,7 @@ TEST_F(NarrowLink, OutOfTheLeaderSlowsWritersBehindRelays) {
   EXPECT_GT(tally.outcomes["OK"], 10 * 1000);
 }
 
-TEST_F(NarrowLink, OpenBugLeavesAFollowerBehindANewLeader) {
+TEST_F(NarrowLink, LeavesNoFollowerBehindANewLeader) {
   TestNode& heir = cluster_.follower(3);
   cluster_.network().NarrowInto(heir.name(), 60'000);
   cluster_.network().NarrowOutOf(heir.name(), 60'000);
@@ -72,7 +70,45 @@ TEST_F(NarrowLink, OpenBugLeavesAFollowerBehindANewLeader) {
       worst = std::max(worst, node.view()->Unvouched(node.process().Now()));
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMaxLag), "worst");
+  EXPECT_LE(worst, kMaxLag);
+}
+
+// The leader's own writers are held back by no link, so its pushes queue for many seconds.
+TEST(NarrowLeader, LeavesLatestReadsExactOnEveryFollower) {
+  for (const bool trust_clock : {false, true}) {
+    TestCluster cluster({.nodes = 4, .node = {.trust_clock = trust_clock}});
+    TestNode& leader = cluster.leader();
+    cluster.network().NarrowOutOf(leader.name(), 60'000);
+    TestClient bulk = leader.Connect();
+    for (int i = 0; i < 1000; ++i) std::ignore = bulk.SubmitAsync(Row(i));
+    for (int round = 0; round < 20; ++round) {
+      const std::string value = std::to_string(round);
+      cluster.Put("last", value);
+      std::vector<Pending<std::string>> reads;
+      for (TestNode& node : cluster.nodes()) reads.push_back(node.GetAsync("last"));
+      for (auto& read : reads) ASSERT_EQ(read.get(), value);
+      cluster.RunFor(300ms);
+    }
+    EXPECT_GT(cluster.times_reached("side_link.vouched"), 0);
+  }
+}
+
+// It wakes with a lease that its clock has not used up, and a question from after its successor.
+TEST(NarrowLeader, ThatWasFrozenAndDeposedVouchesForNobody) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  TestNode& old_leader = cluster.leader();
+  TestNode& behind = cluster.follower(0);
+  TestNode& heir = cluster.follower(1);
+  cluster.Put("k", "old");
+  cluster.CatchUp();
+  behind.CutOffFromStore();
+  old_leader.FreezeWithClock();
+  cluster.WaitUntil([&] { return heir.view()->leading; }, "a successor");
+  heir.Put("k", "new");
+  auto read = behind.GetAsync("k");
+  const SimStore::Trap unaware(cluster.store(), {.process = old_leader.name()}, Fate::kHold);
+  old_leader.Thaw();
+  EXPECT_EQ(read.get(), "LAGGING");
 }
 
 // The seed decides, among other things, whether the crowd's followers are behind relays.

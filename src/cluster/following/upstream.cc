@@ -37,6 +37,7 @@ Task<> Upstream::DialLoop(std::string address) {
     node_.shares_store = true;
     replied_at_ = Now();
   }
+  side_link_.emplace(node_, prober_, address, on_trouble_);
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
@@ -143,6 +144,11 @@ Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;
+}
+
+void Upstream::CreditReplies() {
+  prober_.CreditReplies();
+  if (side_link_) side_link_->OnApplied();
 }
 
 bool Upstream::pushed_steadily() const {
