@@ -1,5 +1,6 @@
 #include "sim/run/error_rules.h"
 
+#include <algorithm>
 #include <atomic>
 #include <numeric>
 
@@ -37,9 +38,9 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
 }
 
 // A write's deadline rests on its node's last news of the leader's clock, and is early by as much
-// as the way delayed that news. A pause of the node itself makes it no earlier.
+// as the way delayed that news. A pause of the node counts only if it stopped the node's clock.
 ErrorRule PastEarlyDeadline(std::string_view text, List excuses) {
-  std::erase(excuses, kFrozen);
+  std::ranges::replace(excuses, kFrozen, kClockStopped);
   return {Code::kOverloaded, text, kWriter, std::move(excuses), kJudgeTimeout, kJudgeTimeout};
 }
 

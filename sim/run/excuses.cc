@@ -108,6 +108,9 @@ Excuses::Excuses(const History& history, const Plan& plan)
       for (const auto& [node, spans] : spans_) AddOwn(node, trouble);
     }
   }
+  for (const StoppedClock& freeze : history.stopped_clocks) {
+    At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
+  }
   AddFills();
   for (const auto& [node, spans] : spans_) {
     // A node cannot start until it has read the store.
