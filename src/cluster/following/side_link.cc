@@ -42,8 +42,13 @@ Task<> SideLink::Run() {
 Task<bool> SideLink::Ask() {
   if (!link_) {
     link_ = node_.shared.environment.transport->Dial(address_, PeerService::kSide);
-    link_->Start({.on_message = [this](const Bytes& message) { answer_.Set(Decode<Slot>(message)); },
-                  .on_close = [this] { link_.reset(); answer_.Set(TimedOut()); }});
+    link_->Start(
+        {.on_message = [this](const Bytes& message) { answer_.Set(Decode<Slot>(message)); },
+         .on_close =
+             [this] {
+               link_.reset();
+               answer_.Set(TimedOut());
+             }});
   }
   answer_ = {};
   const Instant asked_at = Now();
