@@ -77,6 +77,21 @@ TEST(Refusals, SpareAWriteThatWaitedOutAPauseWithALeadersFirstReply) {
   EXPECT_EQ(Outcome(write.get()), "OK");
 }
 
+TEST(Refusals, SpareAWriteBehindOneThatWasGivenUpInAFailover) {
+  TestCluster cluster({.node = {.tuning = {.queue_bytes = 1}}});
+  TestNode& node = cluster.follower();
+  cluster.leader().Freeze();
+  {
+    Connection impatient(node);
+    std::ignore = impatient.Submit(Write(OpKind::kPut, "given up", "v"));
+    cluster.RunFor(10ms);
+  }
+  cluster.CatchUp();
+  cluster.RunFor(200ms);
+  EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kPut, "k", "v"))), "OK");
+  EXPECT_EQ(node.Get("given up"), kAbsent);
+}
+
 // A node starts while its leader is paused, and is sent a write.
 class StalledLog : public testing::Test {
  protected:
