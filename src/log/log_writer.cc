@@ -88,7 +88,8 @@ void LogWriter::Split(const Bytes& batch, Duration lease) {
 }
 
 void LogWriter::SendWaiting() {
-  while (!waiting_.empty() && in_flight_.size() < options_.records_in_flight && !deposed_) {
+  const size_t most = options_.check_fences ? 1 : options_.records_in_flight;
+  while (!waiting_.empty() && in_flight_.size() < most && !deposed_) {
     Record record = std::move(waiting_.front());
     waiting_.pop_front();
     const Instant now = Now();
@@ -133,7 +134,11 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
     if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
     if (created.ok()) pace_.Note(began);
     if (may_be_fenced()) wary_until_ = Now() + lease;
-    if (created.ok() && Now() <= wary_until_) created = co_await LookForSuccessor();
+    if (created.ok() && options_.check_fences) {
+      created = co_await CheckFirstRecord(name);
+    } else if (created.ok() && Now() <= wary_until_) {
+      created = co_await LookForSuccessor();
+    }
     if (created.Is(ErrorCode::kFull) && options_.make_room) {
       co_await options_.make_room(object.size());
     } else if (!created.Is(ErrorCode::kUnavailable)) {
@@ -153,6 +158,18 @@ Task<Status> LogWriter::LookForSuccessor() {
   if (later.empty()) co_return kOk;
   REACHED("log.successor_found");
   co_return Error{ErrorCode::kExists, "a later epoch has begun"};
+}
+
+// A rival looks for this record after its own create, so at least one of the two sees the other.
+Task<Status> LogWriter::CheckFirstRecord(std::string name) {
+  TaskScope scope;
+  const Future<Status> check = Start(scope, options_.check_fences());
+  if (Now() <= wary_until_) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
+  const Status checked = co_await check;
+  if (checked.ok()) options_.check_fences = nullptr;
+  // If it stayed, the other branch of the log would take it for proof of a lost fence (L6).
+  if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({std::move(name)});
+  co_return checked;
 }
 
 Task<> LogWriter::Create(Attempt& attempt) {

@@ -35,6 +35,9 @@ class LogWriter {
     StorePace pace;
     // If set, large records are sealed there, and compressed whatever `compress` says.
     Executor* background = nullptr;
+    // If set, it must succeed after the first record is durable, before that is confirmed or a
+    // second is sent. kUnavailable asks for another try (L10).
+    std::function<Task<Status>()> check_fences;
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // If set, a create of this size that found the store full awaits it, and is sent again.
@@ -78,6 +81,7 @@ class LogWriter {
   Task<Status> Write(std::string name, Bytes object, Duration lease, Instant unfenced_until);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
+  Task<Status> CheckFirstRecord(std::string name);
   Task<> Create(Attempt& attempt);
 
   Store& store_;

@@ -58,6 +58,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .leased_until = leased_until,
            .pace = pace,
            .background = &background,
+           .check_fences = handlers_.check_fences,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed =

@@ -28,6 +28,8 @@ class Sequencer {
     std::function<void(const Confirmation&, ClusterTime closed, Instant closed_at)> on_confirmed;
     // Must stop all use of the lease.
     std::function<void()> on_handover;
+    // As for LogWriter.
+    std::function<Task<Status>()> check_fences;
   };
 
   // The newest View must have applied the fence just before `first`, whose lease lasts until

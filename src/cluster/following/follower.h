@@ -37,6 +37,9 @@ class Follower : public Role {
 
   Instant ElectionTime() const;
   Task<Status> Campaign();
+  Task<Status> SendFence();
+  // Whether it has read its own fence, but the store has yet to answer that create.
+  bool fence_unanswered() const;
   bool elected() const;
 
   NodeContext& node_;

@@ -26,7 +26,8 @@ Leader::Leader(NodeContext& node)
                         if (!PLANTED_BUG("lease_outlives_handover")) {
                           node_.replica.SetLeading(false);
                         }
-                      }}),
+                      },
+                  .check_fences = [this] { return node_.replica.tailer().CheckFences(); }}),
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_(node.roots, downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
