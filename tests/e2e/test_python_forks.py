@@ -79,6 +79,22 @@ def test_a_child_keeps_a_snapshot_that_its_parent_has_closed(db, key):
         closed.set()
 
 
+def test_a_pin_goes_with_its_snapshot_if_the_children_have_ended(db):
+    with db.snapshot() as snapshot, child(lambda: None):
+        pass
+    assert snapshot.ts not in pinned(db)
+
+
+def test_a_pin_goes_when_the_last_child_ends(db):
+    closed = FORK.Event()
+    snapshot = db.snapshot()
+    with child(closed.wait):
+        snapshot.close()
+        assert snapshot.ts in pinned(db)
+        closed.set()
+    wait_until(lambda: snapshot.ts not in pinned(db), "the pin to go", PATIENCE / 2)
+
+
 def test_a_child_needs_no_lock_that_was_held_at_the_fork(db):
     with db._router._lock, child(db.close):
         pass

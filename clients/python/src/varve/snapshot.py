@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from ._paging import PageQuery, parse_rows
 from ._renewal import Renewal
+from ._sharers import Sharers
 from .errors import OverloadedError
 from .values import Data, KeyRange, Pin, Row, Word
 
@@ -30,6 +31,7 @@ class Snapshot:
         self._client = client
         self._send_ahead = send_ahead
         self._closed = False
+        self._sharers = Sharers()
         self._renewals: list[Renewal] = []
         self._renew(pin, borrowed=False)
 
@@ -100,6 +102,6 @@ class Snapshot:
         return self._client
 
     def _renew(self, pin: Pin, *, borrowed: bool) -> None:
-        renewal = Renewal(self._client, pin, borrowed=borrowed)
+        renewal = Renewal(self._client, pin, self._sharers, borrowed=borrowed)
         self._renewals.append(renewal)
         weakref.finalize(self, renewal.stop)  # So that a forgotten snapshot's pin expires.
