@@ -61,7 +61,6 @@ class ReadBudget {
     void Release(size_t kept = 0) {
       Refund(used_);
       wanted_ = 0;
-      waits_end_ = Instant::max();
       if (held_ > 0) Keep(std::min(kept, held_));
     }
 
@@ -72,13 +71,13 @@ class ReadBudget {
     }
 
     // Waits for the room that the last charge lacked. It fails with kOverloaded if none comes by
-    // `deadline`, or within kTransferTimeout of the read's first wait.
+    // `deadline`, or the line has stopped moving.
     Task<Status> Wait(Instant deadline = Instant::max());
 
     // The result of the task that `read` gives, which is started again after each such wait.
     template <std::invocable Function>
     std::invoke_result_t<Function> Run(Function read, Instant deadline = Instant::max()) {
-      for (waits_end_ = Instant::max();;) {
+      for (;;) {
         used_ = wanted_ = 0;
         auto result = co_await read();
         if (!MustWait(result)) co_return result;
@@ -102,7 +101,6 @@ class ReadBudget {
     size_t wanted_ = 0;    // What to wait for, after a charge that failed.
     bool passed_ = false;  // Whether it got its room ahead of a read that came first.
     bool huge_ = false;
-    Instant waits_end_ = Instant::max();
   };
 
   // Reads get the part of `buffers` that is never given to large requests. One that needs more
@@ -134,6 +132,8 @@ class ReadBudget {
     size_t running = 0;
     size_t replies = 0;
     size_t passers_replies = 0;
+    uint64_t turns = 0;   // Admissions in order,
+    uint64_t passes = 0;  // and out of it.
     std::list<Waiter*> waiters;
   };
 

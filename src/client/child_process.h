@@ -17,12 +17,10 @@ namespace varve {
 class ChildProcess {
  public:
   // Appends all of the program's output to `log_file`. Of the VARVE_ variables, it inherits only
-  // those about stores: the others are meant for a node or a cluster that it is not. `settings`,
-  // each as NAME=value, override what it inherits.
+  // those about S3: the others are meant for a node or a cluster that it is not.
   static Result<std::unique_ptr<ChildProcess>> Start(const std::filesystem::path& program,
                                                      std::vector<std::string> arguments,
-                                                     const std::filesystem::path& log_file,
-                                                     std::vector<std::string> settings);
+                                                     const std::filesystem::path& log_file);
 
   explicit ChildProcess(pid_t pid) : pid_(pid) {}
   ChildProcess(const ChildProcess&) = delete;

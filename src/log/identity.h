@@ -37,11 +37,9 @@ Task<Status> CheckUnclaimed(Store& store);
 Task<Status> ClaimStore(Store& store, Identity identity);
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
-// row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
-// then the cluster does not know what came after `ts` (G3).
+// row or ticket later than `ts`. Reads below `horizon` are refused.
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
-                            Timestamp horizon, Tree tree,
-                            std::optional<Timestamp> restored_on = {});
+                            Timestamp horizon, Tree tree, TimeSpan lost_history = {});
 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);

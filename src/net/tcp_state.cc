@@ -18,11 +18,6 @@ tcp_info InfoOf(int socket) {
   return info;
 }
 
-Quiet QuietOf(const tcp_info& info) {
-  return {.since_data = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent),
-          .since_packet = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv)};
-}
-
 }  // namespace
 
 size_t UnacknowledgedBytes(int socket) {
@@ -32,7 +27,7 @@ size_t UnacknowledgedBytes(int socket) {
 }
 
 void ResetWhenSilent(int socket, Duration patience) {
-  constexpr int kIdleSeconds = 1;
+  constexpr int kIdleSeconds = 2;
   constexpr int kIntervalSeconds = 1;
   const int probes = static_cast<int>(patience / 1s) - kIdleSeconds;
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
@@ -40,14 +35,16 @@ void ResetWhenSilent(int socket, Duration patience) {
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof(int));
 }
 
-Duration SilenceOf(int socket) {
+bool LeavesBytesUnanswered(int socket, Duration patience) {
   // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing.
   const tcp_info info = InfoOf(socket);
-  const bool held_back =
-      info.tcpi_snd_wnd == 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0);
-  return held_back ? 0s : QuietOf(info).since_packet;
+  return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 && QuietOf(socket).since_packet >= patience;
 }
 
-Quiet QuietOf(int socket) { return QuietOf(InfoOf(socket)); }
+Quiet QuietOf(int socket) {
+  const tcp_info info = InfoOf(socket);
+  return {.since_data = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent),
+          .since_packet = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv)};
+}
 
 }  // namespace varve

@@ -120,8 +120,7 @@ Outcome RequestParser::OnInline(std::string_view line) {
 
 Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& limits) {
   if (!count) return Fail("invalid multibulk length");
-  oversized_ = std::cmp_greater(*count, limits.arguments);
-  if (oversized_ && !limits.skips_oversized) {
+  if (std::cmp_greater(*count, limits.arguments)) {
     return Fail(fmt::format("invalid multibulk length: {} arguments, and the limit is {}", *count,
                             limits.arguments));
   }
@@ -134,18 +133,15 @@ Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& 
 Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits& limits) {
   if (!length || *length < 0) return Fail("invalid bulk length");
   bytes_left_ = static_cast<size_t>(*length);
-  declared_bytes_ += bytes_left_;
-  const bool too_long =
-      bytes_left_ > limits.argument_bytes || declared_bytes_ > limits.request_bytes;
-  if (too_long && !limits.skips_oversized) {
-    return Fail(fmt::format("invalid bulk length: the limit is {} bytes, and {} for the request",
-                            limits.argument_bytes, limits.request_bytes));
+  if (bytes_left_ > limits.argument_bytes) {
+    return Fail(fmt::format("invalid bulk length: {} bytes, and the limit is {}", bytes_left_,
+                            limits.argument_bytes));
   }
-  oversized_ |= too_long;
-  // A request with too many arguments keeps its name, on which its refusal may have to act.
-  const bool skips = too_long || (oversized_ && request_.size() > 0) ||
-                     request_.bytes() + bytes_left_ > limits.room_bytes;
-  if (skips && !request_.oversized()) request_.Skip(oversized_);
+  declared_bytes_ += bytes_left_;
+  if (declared_bytes_ > limits.request_bytes) {
+    return Fail(fmt::format("the request is over the limit of {} bytes", limits.request_bytes));
+  }
+  if (request_.bytes() + bytes_left_ > limits.room_bytes) request_.Skip();
   if (!request_.skipped()) request_.Begin(bytes_left_);
   state_ = State::kBody;
   return Outcome::kIncomplete;

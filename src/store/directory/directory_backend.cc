@@ -1,6 +1,9 @@
 #include "store/directory/directory_backend.h"
 
 #include <array>
+#include <atomic>
+
+#include <spdlog/spdlog.h>
 
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
@@ -13,7 +16,8 @@ namespace {
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  explicit DirectoryBackend(File root) : journal_(CheckJournal(root)), directory_(std::move(root)) {
+  explicit DirectoryBackend(File root)
+      : lacks_journal_(LacksJournal(root)), directory_(std::move(root)) {
     TidyAfter(0s);
   }
 
@@ -48,7 +52,14 @@ class DirectoryBackend : public Backend {
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }
 
-  void CheckServer(Reply<Done> reply) override { reply(journal_); }
+  void CheckServer(Reply<Done> reply) override {
+    if (lacks_journal_.exchange(false)) {
+      spdlog::warn(
+          "the store's file system has no journal, so a power cut can lose acknowledged writes. "
+          "`tune2fs -j` adds one");
+    }
+    reply(kOk);
+  }
 
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
 
@@ -73,7 +84,7 @@ class DirectoryBackend : public Backend {
     });
   }
 
-  const Status journal_;
+  std::atomic<bool> lacks_journal_;  // Until that has been said.
   Directory directory_;
   // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
   std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};
