@@ -32,6 +32,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | open | none yet |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
+| [`verify` did not check the values of the last records](verify-skips-last-records.md) | open | none yet |
 | [Collection of the log slows down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | open | none |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
@@ -158,7 +159,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
-| [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | none |

@@ -38,11 +38,6 @@ class Tailer {
     Duration usual_gap{};
   };
 
-  struct Unconfirmed {
-    Record record;
-    Instant read_at;
-  };
-
   using Deliverer = std::function<Status(const Record&, Instant read_at)>;
 
   // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
@@ -63,9 +58,6 @@ class Tailer {
   // any, has_gap() becomes true.
   Task<Status> LookBeyond();
 
-  // The records that have been read and not delivered. The next leader's fence will confirm them.
-  const std::deque<Unconfirmed>& unconfirmed() const { return unconfirmed_; }
-
   // The first slot that has not been read.
   LogPosition next() const { return next_; }
   const Tail& tail() const { return tail_; }
@@ -76,6 +68,11 @@ class Tailer {
   Instant fresh_at() const { return fresh_at_; }
 
  private:
+  struct Unconfirmed {
+    Record record;
+    Instant read_at;
+  };
+
   // A slot that was still unwritten at some moment.
   struct Absence {
     Slot slot;
