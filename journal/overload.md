@@ -197,12 +197,14 @@ was broken, and the worst lag in a flood was 2.5 s. One run failed for testing t
 after another's cut had ended, the leader counted two complaints and handed over, and so the scene did not count.
 Seven floods in a row on three nodes also passed, with a worst lag of 3.1 s.
 
+That left a heir whose own link stays narrow both ways. Over 8 s on seven nodes, the worst lag in four floods was 3.6 to
+5.9 s, against 5.8 to 7.5 s before, and reads got `LAGGING` when the heir was then killed. Most links are full, so
+nothing is withheld. Withholding also from any follower whose probes are 750 ms late, and sending pieces to one that
+leaves its relay, gave 2.0 to 6.0 s and starved writers in the `NarrowLink` scenarios, so it was taken out.
+[A side link](bugs/narrow-new-leader.md) cured it.
+
 Still open:
 
-- **A heir whose own link stays narrow both ways.** Over 8 s on seven nodes, the worst lag in four floods was 3.6 to
-  5.9 s, against 5.8 to 7.5 s before, and reads got `LAGGING` when the heir was then killed. Most links are full, so
-  nothing is withheld. Withholding also from any follower whose probes are 750 ms late, and sending pieces to one that
-  leaves its relay, gave 2.0 to 6.0 s and starved writers in the `NarrowLink` scenarios, so it was taken out.
 - **The reply to a `STEPDOWN` under such a flood** took up to 7 s, though the heir led within 10 ms. It waits for the
   heir's first cut. The heir was five checkpoints behind and slow to pick them up, probably because it warmed them from
   the old leader over the narrow link.

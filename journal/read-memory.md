@@ -112,6 +112,6 @@ the old build differed by 49.
 
 ## Not charged
 
-The lookups of writes with up to eight conditions are bounded only by a connection's 4,096 writes in flight.
-100 connections with 4,000 each, on a store 20 ms away, peaked at 154 MiB before and 224 after. The leader's own
-lookups are not charged either.
+The lookups of writes with up to eight conditions were bounded only by a connection's 4,096 writes in flight.
+100 connections with 4,000 each, on a store 20 ms away, peaked at 154 MiB before and 224 after. They and the leader's
+own were [charged later](bugs/lookups-not-counted.md).

@@ -65,12 +65,21 @@ inline restart(m) {
                        object[AT(d, 3)] == RECORD || object[AT(d, SLOTS)] == RECORD)
 #define SUCCEEDED(d) ((d) < 1 && HAS_RECORD(1) || (d) < 2 && HAS_RECORD(2))
 
-/* With no clocks, a leader's lease may always have lapsed. */
-#if defined(OVERWRITES) && !defined(WITHOUT_L8_LEADER_LOOKS)
-#define MAY_CONFIRM (!SUCCEEDED(me.directory))
+/* Whether the lease in the record before this name has run out. A candidate waits for that (F2),
+ * and here it happens no sooner, so that a leader looks as seldom as it can. */
+#define LAPSED(name) (directories > 1 && fence_name[1] == (name) || \
+                      directories > 2 && fence_name[2] == (name))
+/* A leader looks for a later epoch only if that lease ran out before its create ended. The looks
+ * before a create, and for one lease more, narrow a gap that OVERWRITES leaves out. */
+#if !defined(OVERWRITES) || defined(WITHOUT_L8_LEADER_LOOKS)
+#define LOOKS false
+#elif defined(WITHOUT_L8_LAPSE_AT_END)
+bool sent_late[NAMES];
+#define LOOKS sent_late[NEXT]
 #else
-#define MAY_CONFIRM true
+#define LOOKS LAPSED(NEXT)
 #endif
+#define MAY_CONFIRM (!LOOKS || !SUCCEEDED(me.directory))
 /* A record that nobody has confirmed needs a fence, whose writer first looks beyond it (L6). */
 #if defined(OVERWRITES) && !defined(WITHOUT_L8_REPLAY_STOPS)
 #define MAY_APPLY (history[me.applied + 1] == ENTRY(me.directory, RECORD) || !SUCCEEDED(me.directory))
@@ -124,6 +133,13 @@ inline apply(content) {
 /* A leader is as quick as it may be, which is the worst case. */
 inline send_records() {
   for (i : me.applied + 1 .. me.applied + IN_FLIGHT) {
+#ifdef WITHOUT_L8_LAPSE_AT_END
+    if
+    :: i <= SLOTS && !sent[AT(me.directory, i)] ->
+       sent_late[AT(me.directory, i)] = LAPSED(AT(me.directory, i))
+    :: else
+    fi;
+#endif
     if :: i <= SLOTS -> sent[AT(me.directory, i)] = true :: else fi
   }
   i = 0

@@ -30,10 +30,6 @@ if(VARVE_SANITIZE)
 else()
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
   add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
-  # Expected to fail in this way. See journal/bugs/horizon-early-after-handover.md.
-  add_test(NAME Simulation.OpenBugMovesTheHorizonEarly COMMAND varve-sim 121068316)
-  set_tests_properties(Simulation.OpenBugMovesTheHorizonEarly
-                       PROPERTIES PASS_REGULAR_EXPRESSION "within the retention of a commit")
 endif()
 set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")

@@ -1,5 +1,6 @@
 """The runs behind each figure."""
 
+import os
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -64,7 +65,10 @@ def connections(runner: Runner) -> None:
     cluster = flags(dir=runner.directory / "up", store=runner.store, nodes=runner.arguments.nodes)
     node = flags(port=0, threads=1, cache_disk=0, retention="60s")
     with subprocess.Popen(
-        [runner.arguments.binary, "up", *cluster, *node], stdout=subprocess.PIPE, text=True
+        [runner.arguments.binary, "up", *cluster, *node],
+        stdout=subprocess.PIPE,
+        text=True,
+        env=os.environ | {"VARVE_ACCEPT_NO_JOURNAL": "yes"},
     ) as up:
         try:
             address = next(line.split()[1] for line in up.stdout or () if re.match(" +node0", line))

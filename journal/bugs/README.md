@@ -5,34 +5,21 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; an idle connection costs a probe every 2 s, and a busy one a system call a second |
+| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first request after a missed probe waits 0.25 s |
 | [An age leaves out a freeze that no running clock saw](age-after-whole-cluster-freeze.md) | open | none |
 | [Dates are wrong while most clocks are wrong together](all-clocks-wrong-together.md) | open | none |
-| [A slow peer can fail a read on a node that is still warming](cold-node-waits-for-slow-peer.md) | open | none yet |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | partly fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. |
-| [On ext4 with no journal, a power cut and `e2fsck` lose acknowledged writes](ext4-with-no-journal.md) | open | none |
-| [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | partly fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
-| [The horizon can move a moment early after a change of leader](horizon-early-after-handover.md) | open | none yet |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys |
-| [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | partly fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB (not measured) |
-| [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | partly fixed | none, but a lease must now outlast about twice the store's round trip, where it needed a third more than one |
-| [Some of a node's memory is in no budget](lookups-not-counted.md) | open | none yet |
 | [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
 | [A create whose connection was reset was acknowledged before MinIO had synced](minio-unsynced-own-bytes.md) | partly fixed | On MinIO, a create that finds its name taken costs one more create and a delete. |
 | [A follower stays behind a new leader on a narrow link](narrow-new-leader.md) | open | none yet |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
-| [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | open | none yet |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | open | none yet |
-| [A cluster restored under a slow clock answers for a past that it never had](restored-under-slow-clock.md) | open | none yet |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
-| [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open | none yet |
-| [STEPDOWN gives ERR after the lead has moved](stepdown-err-after-move.md) | open | none yet |
+| [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
-| [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | open | none yet |
-| [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
-| [`verify` did not check the values of the last records](verify-skips-last-records.md) | open | none yet |
 | [Collection of the log slows down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | open | none |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
@@ -45,6 +32,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
+| [A slow peer could fail a read on a node that was still warming](cold-node-waits-for-slow-peer.md) | fixed | a warming node asks a late home one more small question, and may have 8 more gets under way at a busy store. The cache's protocol has a new question. |
+| [A follower paused for half a second when the checkpoint that it wanted was collected](collected-manifest-delays-jump.md) | fixed | none |
 | [A leader collected a checkpoint under a node that was still joining](collection-passes-joining-node.md) | fixed | collection waits up to 2 s after a node has asked to join |
 | [redis-py could not parse COMMAND in RESP3](command-fails-in-resp3.md) | fixed | none |
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
@@ -62,15 +51,20 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An export could not pass a value that took over 6 s to fetch](export-slow-store.md) | fixed | a read on a dead connection to a live node waits 134 s, not 6 s |
 | [An export's pages outgrew a node's buffers](export-small-buffers.md) | fixed | pages are smaller for a while after `OVERLOADED` |
 | [An export through a link emptied the earlier file](export-through-link.md) | fixed | none |
+| [On ext4 with no journal, a power cut and `e2fsck` lost acknowledged writes](ext4-with-no-journal.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a disk, until it has a journal or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
+| [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | in a process that has forked, a closed snapshot's pin lasts up to 60 s more; a pin of over 60 s is renewed every 10 s |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
+| [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
+| [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
+| [A store with room stayed full while a job hung](hung-job-keeps-store-full.md) | fixed | a job that shows no progress for 20 s in a full store may lose its room and start again. The wait doubles each time. |
 | [The Python client gave up beside healthy nodes](idle-client-forgets-healthy-nodes.md) | fixed | none |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
@@ -82,6 +76,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
+| [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
+| [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
 | [A large value just after a pause got UNAVAILABLE from a sound store](large-value-after-pause.md) | fixed | on a node that has lost its leader, an upload starts up to 2 s later |
@@ -90,6 +86,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
+| [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
@@ -106,6 +103,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One object that could not be deleted stopped all collection](one-undeletable-object.md) | fixed | none |
 | [A file system that ran out of inodes left no leader](out-of-inodes.md) | fixed | 256 more objects of one byte in the reserve; a candidate in a full store lists it every 5 s |
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
+| [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
@@ -113,6 +111,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
+| [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
 | [The Python client went on with another cluster's node](python-client-joins-other-cluster.md) | fixed | one more round trip for each new connection; a client must connect anew to a restored cluster |
 | [The Python client reported a setting as refused after it had changed](python-config-set-error-but-applied.md) | fixed | none |
@@ -126,8 +125,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The Python client's tls_ca also trusted the system's authorities](python-tls-ca-trusts-system.md) | fixed | a program that relied on both must put them in one file |
 | [The Python client gave up a large write that was moving](python-write-on-narrow-link.md) | fixed | a system call for each 128 KiB of a request |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
+| [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
+| [After a refused DISCARD, a GET answered QUEUED](refused-discard-leaves-multi.md) | fixed | none |
 | [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
@@ -136,6 +137,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |
+| [A cluster restored under a slow clock answered for a past that it never had](restored-under-slow-clock.md) | fixed | The cluster's state gains a field. A fast clock at the restore, or on the first leader, now moves the new cluster's clock. Reads by date are then refused until it is right again, or until the backup is restored again. |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
@@ -145,9 +147,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The status page said Healthy with nodes dead or the store stalled](status-page-says-healthy.md) | fixed | a node that is removed on purpose shows as a problem for 10 minutes |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
+| [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
 | [A client that shut TLS down waited for ever](tls-close-hangs.md) | fixed | none |
+| [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | fixed | over TLS, a clock reading for each read and send, and up to 64 KiB more of a connection's input is read ahead |
 | [An idle TLS connection kept a buffer as large as its largest read](tls-idle-connections-keep-buffers.md) | fixed | a small allocation for each read and large write over TLS; not measured |
 | [A node with a bad certificate joined, and could be handed the lead](tls-peer-with-bad-certificate-joins.md) | fixed | a node whose own certificate is untrusted, expired or for another host no longer starts |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
@@ -157,9 +161,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One transaction stopped a serving thread for 11 s](transaction-stalls-thread.md) | fixed | none |
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
+| [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
+| [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
-| [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | none |
+| [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
 | [A missing bucket or a wrong key gave exit code 1](wrong-bucket-exit-code.md) | fixed | none |

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: a cut of 6 s resets a client's connection, even an idle one; an idle connection costs a probe every 2 s, and a busy one a system call a second
+Cost: a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first request after a missed probe waits 0.25 s
 
 Known from earlier fault runs, and shown with redis-py: a `SET` timed out on a node that was paused for 2 s, or cut off
 for 8 or 53 s. The client closed, and wrote a newer value elsewhere. When the fault ended the old `SET` committed.
@@ -10,21 +10,48 @@ for 8 or 53 s. The client closed, and wrote a newer value elsewhere. When the fa
 The node read a socket's bytes before its close or reset, and kept a silent connection for minutes. Now:
 
 A reset drops the unread input. A close that came after 0.1 s or more with no traffic either way is a timeout, so the
-writes not yet started get `LAGGING`. The kernel's own times of the last data and the last packet tell that even after a
+waiting writes get `LAGGING`. The kernel's own times of the last data and the last packet tell that even after a
 pause. A close straight after the data is a pipeline's half-close, and is served.
 
-An idle connection is probed after 2 s, and reset after 6 s of silence, so the late bytes meet a reset. The kernel does
+An idle connection is probed every second, and reset after 6 s of silence, so the late bytes meet a reset. The kernel does
 not probe while replies are in flight, so the node's inspection makes the same test then. A handshake that was cut short
 is forgotten after 7 s; no test covers that.
 
 `TCP_USER_TIMEOUT` was considered and not tried: by its manual it also ends a connection whose reader keeps its window
 shut, which is any client that rests with a large reply unread.
 
-What cannot be closed. A client's giving up is an event on its own machine, and its kernel sends the close behind the
-data. So bytes that were held up by a cut shorter than the 6 s, by a path that drops data but passes probes, or in a
-proxy that keeps its own connection alive, look exactly like a fresh write: RESP carries no time of sending. A shorter
-silence would narrow that and never end it, and would reset connections on every hiccup. A client that closes within 0.1
-s looks like a half-close. And a write that the node has already sent to the leader cannot be recalled. Those outcomes
-are unknown to the client, as they are with Redis.
+A write that the node had started still went on: through its upload, the wait for a leader, and again to the next leader
+after a fence. A submission now shares a flag with its session. Once the client has given up, or its connection is gone,
+the time to judge the write has passed, so the existing rules for late writes keep it back.
 
-Tests: `tests/e2e/test_late_writes.py`. The one with a proxy shows what is left, and is expected to fail.
+A shorter cut ends with the write and the close arriving together, like a pipeline's half-close. So the node notes a
+missed probe. For 12 s after one, which covers the kernel's doubling waits between resends, the next input waits 0.25 s,
+and a close in that time is giving up. Taking every close that comes with a request for giving up was rejected: it would
+drop the last write of a healthy client that sends and closes, which Redis applies.
+
+## What no server can close
+
+Let a client send `SET`, send nothing until the reply, and close if none comes in time. Take two runs. In the first the
+`SET` is sent at time t and arrives at once. In the second it is sent a minute earlier, the client closes and writes a
+newer value by another connection, and something on the way delivers the `SET` at t and holds the close, which lies
+behind it. The server must commit in the first run without hearing more from the client, since the client is waiting for
+it. Up to that commit it has received the same bytes at the same times in both runs, since RESP carries no time of sending.
+So it commits in both. Only a sign of the delay can tell the runs apart, and a proxy that answers probes leaves none. Nor
+does a cut that falls between two probes.
+
+Once a write has left for the leader the same argument holds between the two nodes: a recall travels behind the write.
+There the write carries a deadline, which bounds the window.
+
+| What remains | The write can be judged until |
+| --- | --- |
+| It had left for the leader when the node saw the close | 2.9 s after its turn, and 0.5 s more for each MiB |
+| A cut of under 2.5 s, or one that a pause of the node hid. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
+| A cut of under 6 s, if the client gives up without closing | The same |
+| The client closed within 0.1 s of traffic, so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
+| A proxy | As long after the proxy lets it go, so with no bound |
+
+In each case the client was never given an outcome, and the history stays linearizable. `IFVERSION` and `READAT` put the
+missing time into the request.
+
+Tests: `tests/e2e/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. The one with a proxy shows what is
+left, and is expected to fail.

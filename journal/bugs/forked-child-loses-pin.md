@@ -1,6 +1,6 @@
 # A forked child lost its snapshot when the parent closed it
 
-State: partly fixed
+State: fixed
 
 Cost: two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s
 
@@ -15,5 +15,3 @@ The first form of this shortened the pin after any fork. The independent review 
 cluster's 1,024 pins in 21 s. The processes now share a socket, which tells the last to leave that it may remove the pin.
 
 `test_a_child_keeps_a_snapshot_that_its_parent_has_closed` shows it. Its earlier form waited for the child's pin, and so allowed the gap.
-
-A child that first uses the snapshot after the pin has expired is not pinned again. That has no test yet.

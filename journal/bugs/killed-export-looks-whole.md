@@ -1,8 +1,8 @@
 # An export that was killed inside a write passed for a whole one
 
-State: partly fixed
+State: fixed
 
-Cost: JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB (not measured)
+Cost: JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB
 
 The second independent review of the clients found it, in [the fix for a failed export](failed-export-looks-whole.md). That
 held back the last `}` of each write. But `export` spends most of its time inside a write to a full pipe, and a kill cuts that
@@ -14,5 +14,3 @@ happens to the bytes after that is out of reach: a full disk behind `>`, or a br
 Both give an exit code. Only a closing line could show those, and it would break other readers of the format.
 
 `test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write` in `tests/e2e/test_export_output.py` shows it.
-
-A file behind `>` takes no write atomically: a piece that straddles a page was cut there in 4 of 172 kills. That has no test yet.

@@ -1,13 +1,17 @@
-# Some of a node's memory is in no budget
+# The lookups of conditional writes were in no budget
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED`
 
-The work on [reads' memory](../read-memory.md#not-charged) left it. The lookups of small conditional writes are bounded
-only by 4,096 writes for each connection, and the leader's own are not charged at all. Nor are the manifest, and up to
-32 MiB of answers for each peer's link.
+The work on [reads' memory](../read-memory.md) left it. Each lookup had a reservation of its own, and a small one is free.
+So they were bounded only by 4,096 writes for each connection, and the leader's own were not charged at all.
 
-No fix has been tried. The lookups could share the allowance that a connection's pipelined reads have.
+A connection's lookups now share the allowance of pipelined reads. One that finds no room waits for an earlier one to end.
+Letting it fail was rejected: the leader would then make the connection's lookups one after another. The leader charges its own
+to a limit of 64 MiB.
 
-`ColdLookups.OpenBugChargesThemToNoBudget` shows the first of these.
+Two more things were listed with this, and neither grows with load. The manifest is 3 MiB for 3 TB. What a node serves to a
+peer is limited to 32 MiB for each link, past which it hangs up. They have no budget, and the limits in `docs/commands.md` now name them.
+
+Tests: `ColdLookups.AreChargedAndWaitForRoom` and `AreLimitedAtTheLeader`.

@@ -1,12 +1,15 @@
 # A large read's wait for memory has no bound of its own
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: a read that would have been served after more than 40 s now gets `OVERLOADED`
 
-The independent review of the promises found it. A read is refused only if its line stands still for 40 s, so behind 20
-reads that each take 30 s it waits for ten minutes.
+The independent review of the promises found it. A read was refused only if its line stood still for 40 s, so behind 20
+reads that each took 30 s it waited for ten minutes.
 
-No fix has been tried. A plain limit of 40 s is the likely one, and would refuse some reads that are served today.
+It now has 40 s from its first wait. That covers its later waits too, since a read that outgrows its room starts again.
+The counts that told whether a line was moving are gone.
 
-`ReadBudgetTest.OpenBugLetsAReadWaitForAsLongAsItsLineMoves` shows it.
+Tests: `ReadBudgetTest.ReadWaitsFortySecondsThoughItsLineMoves` and `WaitsOfAReadThatGrowsShareOneLimit`. The first
+replaces a test that asked for the old rule. Three tests of fairness had crowds that took minutes to serve. Their reads are now
+shorter, and their checks are the same.

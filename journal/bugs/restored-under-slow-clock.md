@@ -1,13 +1,25 @@
-# A cluster restored under a slow clock answers for a past that it never had
+# A cluster restored under a slow clock answered for a past that it never had
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: The cluster's state gains a field. A fast clock at the restore, or on the first leader, now moves the new cluster's
+clock. Reads by date are then refused until it is right again, or until the backup is restored again.
 
-The independent test of the fix for restored clusters found it. The span that a restored cluster refuses ends at its
-first leader's time. If that machine's clock is slow, the span ends too soon, and `GETAT` of a write that was lost gives
-the backup's value.
+**Found by** the tester of the fix for restored clusters.
 
-No fix has been tried. `restore` should record its own date, and the span should reach at least that far.
+**How it showed.** With the first leader's clock an hour slow, `GETAT` of a write that was lost gave the backup's value.
 
-`test_a_cluster_restored_under_a_slow_clock_refuses_what_it_lacks` in `tests/e2e/test_unknowable_time.py` shows it.
+**Cause.** The span that a restored cluster refuses ends where its clock starts. Like any cold start, that took the earlier
+of the node's and the store's dates. The new cluster then gave out timestamps that the old one had used.
+
+**Fix.** `restore` records the latest date among its machine and both stores. The first leader starts from the latest of
+that, its own and the store's, so one right clock among the five is enough. If its own or the store's is over 1 s behind
+that start, dates are refused until most clocks agree with the cluster's.
+
+**Rejected.** A longer span with the clock left behind would hold the new cluster's own timestamps. A vote fails when the
+restore and the first node share one slow machine, which is the usual way to restore.
+
+**What no clock shows.** All five may be [slow together](all-clocks-wrong-together.md), or the old cluster's clock may have
+been ahead of them all.
+
+**Test.** `tests/e2e/test_restore_clocks.py`

@@ -1,13 +1,28 @@
 # A node that starts while the log stands still takes that for a freeze
 
-State: open
+State: open, for a node with neither a host clock nor `--trust-clock`
 
-Cost: none yet
+Cost: none
 
 The simulator found it. The first stamp after the stall lies far past the log's end, as it would after a freeze of the
-node's own machine, so the node refuses the writes that it holds with `LAGGING`. Nothing is applied wrongly.
+node's own machine, so the node refuses the writes that it holds with `LAGGING`. Nothing is applied wrongly. A node that
+took over a second to find its leader or the log's end did the same, with no stall at all.
 
-No fix has been tried. Wall clocks could tell the two apart, but a fast one would hide a real freeze. A node that knows
-its clock to count a freeze need not infer one from stamps at all.
+A node whose clock is known to count a freeze now makes neither guess. It still compares stamps with a leader's word, in
+case that knowledge is wrong. The simulator excuses the alarm only at the start of a node with no host clock, where it
+excused it on any node, after any unfit leader too.
 
-`Refusals.OpenBugTakesALogThatStoodStillForAFreeze` shows it.
+For any other node no cure is safe. Take two runs in which the leader pauses at T and wakes at T + 12 s:
+
+| Run | The node starts at | It holds a write, and then |
+| --- | --- | --- |
+| A stall | T + 10 s | runs for 2 s |
+| A freeze | T | runs for 2 s, and is frozen with its clock for 10 s |
+
+The log, the messages and the node's monotonic clock are the same in both. The write of the second must be refused, since
+with a longer freeze its token would have been forgotten. Only a wall clock differs, and one that was 10 s fast at the start
+makes the second run the first. So does the store's, if the store is on the frozen machine. That would trade a refusal,
+by a node that has yet to pass `/readyz`, for a write that is applied twice.
+
+`StalledLog.IsNoFreezeTo...` and `Refusals.SpareTheWritesOfANodeThatIsSlowToFindItsLeader` show the cure.
+`StalledLog.OpenBugIsTakenForAFreezeByAnyOtherNode` and `StalledLog.HidesNoFreeze` are the two runs.

@@ -1,13 +1,18 @@
-# STEPDOWN gives ERR after the lead has moved
+# STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store.
 
 The review of the simulator's excuses found it. If the named node fails before it takes over, another wins the election,
-and the reply is `ERR`, which elsewhere means that nothing happened. Its text does say who leads.
+and the reply was `ERR`, which elsewhere means that nothing happened. `NOLEADER` after 15 s with no successor in sight was
+the same mistake, and clients retry that.
 
-`NOLEADER` and `UNAVAILABLE` were considered. Clients retry both, so each try would move the lead again. It needs a word
-that is not retried and does not mean "not applied".
+Both are now `UNKNOWN`, the one word that does not say "not applied". The Python client does not resend `STEPDOWN` after it.
+`ERR` stays for a leader that won its own election again, since the lead has not moved. A new word was rejected, as old clients would not know it.
 
-`Refusals.OpenBugGivesErrForAStepDownThatHasMovedTheLead` shows it.
+A follower that is pushed the log needs no store, so it looked as fit as any, and handing over to it cost a lease with no
+leader. Every process already reads the store's id each second. Its probes now say whether the last reading failed or
+has hung for 3 s. `STEPDOWN`, SIGTERM and complaints pass over such a node. One that lost the store a moment ago can still be chosen.
+
+`tests/scenarios/stepdown_test.cc` shows both.

@@ -27,6 +27,8 @@ struct NodeOptions {
   bool host_clock = false;
   // As --trust-clock. Stories can then count on leases and lulls. Drawn plans turn it off.
   bool trust_clock = true;
+  // Whether it reads the store's id each second, as a real process does.
+  bool watches_store = false;
   // What its connections share, of which reads get a quarter.
   size_t buffer_bytes = SIZE_MAX;
 };

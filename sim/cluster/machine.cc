@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/pieces/unit_guard.h"
+#include "log/identity.h"
+#include "log/owned_store.h"
 #include "table/read_ahead_pool.h"
 
 namespace varve::sim {
@@ -15,6 +17,7 @@ struct Machine::Run {
   ReadBudget reads{buffers};
   Executor* serving = nullptr;
   std::unique_ptr<Store> store;
+  std::unique_ptr<OwnedStore> watch;
   std::unique_ptr<Transport> transport;
   std::shared_ptr<SimDisk> disk;
   std::unique_ptr<Cache> cache;
@@ -55,6 +58,9 @@ void Machine::Start() {
   Run& run = *run_;
   run.serving = thread();
   run.store = deployment_.store().Connect(*process_);
+  run.watch = std::make_unique<OwnedStore>(*run.store, kIdentityName, cluster);
+  if (options_.watches_store)
+    std::ignore = varve::Start(run.protocol_tasks, run.watch->AwaitLoss());
   run.transport = deployment_.network().Listen(*process_);
   if (options_.disk_bytes > 0) run.disk = std::make_shared<SimDisk>(options_.disk_bytes);
   run.cache = Cache::Over(*run.store, cluster,
@@ -83,6 +89,7 @@ void Machine::Start() {
           .compressors = {thread(), thread()},
           .host_clock = options_.host_clock ? host_clock : HostClock(),
           .trust_clock = options_.trust_clock,
+          .store_answers = [&run] { return run.watch->answers(); },
           .on_light_work = [this,
                             &run](bool light) { process_->RideOn(light ? run.serving : nullptr); }},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);

@@ -19,10 +19,14 @@ bool IsVerdict(const Operation& operation) {
          operation.Is(ErrorCode::kNoPin) || operation.Unplaced(ErrorCode::kTooOld);
 }
 
+bool Is(Asker asker, const Operation& operation) {
+  if (asker == Asker::kCommitter) return operation.As<CommitCall>() != nullptr;
+  return asker != (operation.writes() ? Asker::kReader : Asker::kWriter);
+}
+
 bool Matches(const ErrorRule& rule, const Operation& operation) {
   if (rule.fails_places && operation.Unplaced(rule.code)) return true;
-  return operation.Is(rule.code) &&
-         rule.asker != (operation.writes() ? Asker::kReader : Asker::kWriter) &&
+  return operation.Is(rule.code) && Is(rule.asker, operation) &&
          operation.error->message.find(rule.text) != std::string::npos;
 }
 
@@ -34,7 +38,9 @@ class ErrorChecker {
   void Check(const Operation& operation) {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
-    if (operation.As<StepDownCall>() != nullptr && operation.Is(ErrorCode::kInvalid)) {
+    if (operation.As<StepDownCall>() != nullptr &&
+        (operation.Is(ErrorCode::kInvalid) ||
+         operation.error->message.ends_with("leads instead"))) {
       return CheckHandover(operation);
     }
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
@@ -125,8 +131,7 @@ class ErrorChecker {
                                    WorldTime to, Duration ahead = 0s) const {
     from -= rule.before;
     const Spans held = excuses_.During(node, rule.excuses, from, to);
-    const WorldTime length = Length(held) + Length(excuses_.During(node, rule.doubled, from, to));
-    if (held.empty() || length < rule.wait - rule.foresight - ahead - excuses_.usual_time()) {
+    if (held.empty() || Length(held) < rule.wait - rule.foresight - ahead - excuses_.usual_time()) {
       return std::nullopt;
     }
     // The fastest clock gains 1%.

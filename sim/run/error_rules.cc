@@ -1,5 +1,6 @@
 #include "sim/run/error_rules.h"
 
+#include <algorithm>
 #include <atomic>
 #include <numeric>
 
@@ -36,13 +37,11 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
   return kRequestTimeout - tuning.pipeline.upload_and_commit_time;
 }
 
-// A write's deadline rests on its node's last news of the leader's clock, which may have been slow.
-// So a pause can count twice: it uses up the write's time, and it delays that news.
-ErrorRule PastDeadline(std::string_view text, List excuses) {
-  ErrorRule rule{Code::kOverloaded,  text,          kWriter,
-                 std::move(excuses), kJudgeTimeout, kJudgeTimeout};
-  rule.doubled = {kFrozen};
-  return rule;
+// A write's deadline rests on its node's last news of the leader's clock, and is early by as much
+// as the way delayed that news. A pause of the node counts only if it stopped the node's clock.
+ErrorRule PastEarlyDeadline(std::string_view text, List excuses) {
+  std::ranges::replace(excuses, kFrozen, kClockStopped);
+  return {Code::kOverloaded, text, kWriter, std::move(excuses), kJudgeTimeout, kJudgeTimeout};
 }
 
 ErrorRule OrPlace(ErrorRule rule) {
@@ -72,7 +71,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace({Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag}),
       OrPlace(unsent(Code::kNoLeader, "could not reach a leader")),
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
-      {Code::kNoLeader, "no successor yet", kWriter, lag, 15s},
+      {Code::kUnknown, "no successor yet", kWriter, lag, 15s},
       // The pause may have begun before the write came.
       {Code::kLagging, "long pause", kWriter, {kFrozen}, kLongPause, kLongPause},
       {Code::kLagging, "behind other requests", kWriter, write + fetch, kTransferTimeout},
@@ -84,12 +83,14 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace({Code::kUnknown, "verdict did not arrive", kWriter, {kUnsureOfTime}}),
       OrPlace({Code::kLagging, "long pause", kWriter, {kUnsureOfTime}}),
       {Code::kOverloaded, "no room now", kReader, {kFrozen, kReadHeld}, kTransferTimeout},
-      OrPlace({Code::kOverloaded, "node's queue", kWriter, {kQueueFull}}),
-      OrPlace({Code::kOverloaded, "leader's queue", kWriter, {kLeaderQueueFull}}),
+      OrPlace({Code::kOverloaded, "node's queue", kCommitter, {kQueueFull}}),
+      OrPlace({Code::kOverloaded, "leader's queue", kCommitter, {kLeaderQueueFull}}),
       {Code::kOverloaded, "offered more writes", kWriter, write, to_shed.min, to_shed.max},
       OrPlace(unsent(Code::kOverloaded, "too busy")),
-      OrPlace(PastDeadline("could not take", write)),
-      OrPlace(PastDeadline("too late", write)),
+      OrPlace({Code::kOverloaded, "could not take", kWriter, write, kJudgeTimeout}),
+      OrPlace({Code::kOverloaded, "too late", kWriter, write, kJudgeTimeout}),
+      OrPlace(PastEarlyDeadline("could not take", write)),
+      OrPlace(PastEarlyDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,
@@ -131,7 +132,7 @@ void ErrorTally::Print() const {
     const auto& [errors, moments, excused_moments] = rules.at(i++);
     const uint64_t total = std::reduce(errors.begin(), errors.end());
     fmt::print("{:>8} {} \"{}\"{}: no excuse {:.1f}% of the time\n        ", total,
-               ErrorWord(rule.code), rule.text, rule.asker == kWriter ? ", to a write" : "",
+               ErrorWord(rule.code), rule.text, rule.asker >= kWriter ? ", to a write" : "",
                percent(moments - excused_moments, moments));
     for (size_t excuse = 0; excuse < kExcuses; ++excuse) {
       if (const double share = percent(errors.at(excuse), total); share >= 0.5) {

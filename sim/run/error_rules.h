@@ -18,6 +18,7 @@ enum class Excuse : uint8_t {
   kUnsureOfTime,
   kTimeInDoubt,
   kFrozen,
+  kClockStopped,
   kHungUp,
   kReadHeld,
   kWriteHeld,
@@ -55,6 +56,7 @@ inline constexpr auto kExcuseNames = std::to_array<std::string_view>({
     "noticed a freeze, or took a stalled log for one",
     "the cluster's clock has been at odds with the wall clocks",
     "frozen",
+    "frozen with its clock",
     "a client hung up",
     "a read held",
     "a write held",
@@ -90,7 +92,8 @@ static_assert(kExcuses == static_cast<size_t>(Excuse::kLast) + 1);
 // An idle leader's last record can be this old, so lag can begin this long before its cause.
 inline constexpr Duration kLongestHeartbeat = 500ms;
 
-enum class Asker : uint8_t { kAny, kReader, kWriter };
+// A writer is anyone who changes the cluster. A committer is a writer of keys.
+enum class Asker : uint8_t { kAny, kReader, kWriter, kCommitter };
 
 struct ErrorRule {
   ErrorCode code = {};
@@ -107,8 +110,6 @@ struct ErrorRule {
   std::vector<Excuse> at_end;
   // The node may have given up this long before the wait ended.
   Duration foresight{};
-  // The time for which these held counts twice.
-  std::vector<Excuse> doubled;
   // The empty commit that places a read between two writes can fail in this way too.
   bool fails_places = false;
 };

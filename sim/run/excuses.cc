@@ -108,6 +108,9 @@ Excuses::Excuses(const History& history, const Plan& plan)
       for (const auto& [node, spans] : spans_) AddOwn(node, trouble);
     }
   }
+  for (const StoppedClock& freeze : history.stopped_clocks) {
+    At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
+  }
   AddFills();
   for (const auto& [node, spans] : spans_) {
     // A node cannot start until it has read the store.
@@ -210,14 +213,9 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     if (candidacy.won && !candidacy.tries.empty()) winners[candidacy.epoch] = &candidacy;
     lease = std::max(lease, candidacy.lease);
   }
-  // A follower may take half a lease to find the last record in the store. Then comes F2's wait, on
-  // a clock that may be slow.
-  const Duration failover = lease / 2 + lease * 107 / 100 + usual_time_;
-  const Duration heartbeat = std::min(lease / 4, kLongestHeartbeat);
-  int64_t places = 0;
-  for (const NodeOptions& node : plan.nodes) {
-    places = std::max(places, static_cast<int64_t>(node.tuning.records_in_flight));
-  }
+  // A follower may take 3/8 of a lease to find the last record in the store. Then comes F2's wait,
+  // on a clock that may be slow.
+  const Duration failover = lease * 3 / 8 + lease * 107 / 100 + usual_time_;
   Spans none_fit = Between(0s, kForever);
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (!plan.nodes[i].may_lead) continue;
@@ -241,14 +239,9 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     Spans awaited;
     for (const WorldTime sent : winner->records) awaited += Between(sent, sent + failover);
     AddToAll(kLeaderUnfit, unfit & awaited);
-    // One that cannot confirm its records holds off the others until it has no place for another.
-    const Spans unconfirmed = During(winner->node, {kLogFaulty}, began, ended);
-    AddToAll(kLeaderUnfit, Beginnings(unconfirmed, failover + places * heartbeat));
     AddToAll(kElection, Between(winner->tries.back(), winner->tries.back() + usual_time_));
     if (next == winners.end()) continue;
     const Candidacy& successor = *next->second;
-    // Nobody may take over while its records still come, even if it cannot confirm them.
-    AddToAll(kLeaderUnfit, unconfirmed & Between(began, std::max(began, successor.last_record)));
     // A leader that stops writing for no reason excuses nothing.
     if (successor.handed_over || intersects(unfit, Between(successor.last_record - lease, ended))) {
       AddToAll(kElection, inevitable(Between(successor.last_record, ended)));
@@ -326,9 +319,12 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
       setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
   At(node, kCatchingUp) = Prolonged(behind, reading, redial_time_) - setbacks;
-  // Until it is current with a leader again, a log that has stalled can look like a freeze.
+  // To a starting node with no host clock, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.
-  Spans stalls = During(node, {kDown, kLeaderUnfit});
+  Spans stalls;
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    if (NodeName(i) == node && !plan.nodes[i].host_clock) stalls = At(node, kDown);
+  }
   for (const StoppedClock& freeze : history.stopped_clocks) {
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }

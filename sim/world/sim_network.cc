@@ -163,11 +163,14 @@ void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> messa
       world_.random().Between(conditions_.least_latency, conditions_.most_latency);
   WorldTime passed = world_.now();
   const size_t bytes = message ? message->size() : 0;
+  // TCP gives each connection its share of a bottleneck. Here a peer's links share one queue, which
+  // is harsher, except for the one whose purpose is to be a connection of its own.
+  const std::string flow = to->service == PeerService::kSide ? "/side" : "";
   if (const auto out = outbound_.find(to->peer_address); out != outbound_.end()) {
-    passed = out->second.Pass(to->address, bytes, world_.now());
+    passed = out->second.Pass(to->address + flow, bytes, world_.now());
   }
   if (const auto in = inbound_.find(to->address); in != inbound_.end()) {
-    passed = std::max(passed, in->second.Pass(to->peer_address, bytes, world_.now()));
+    passed = std::max(passed, in->second.Pass(to->peer_address + flow, bytes, world_.now()));
   }
   if (cache_watcher_ && to->service == PeerService::kCache) {
     cache_watcher_(to->dialler, std::chrono::ceil<Duration>(passed + latency - world_.now()));

@@ -15,6 +15,7 @@
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
 #include "log/owned_store.h"
+#include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
 
@@ -173,9 +174,9 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& sto
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
   CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
-  CO_RETURN_IF_ERROR(
-      co_await WriteFirstRoot(owned, identity.id, source.checkpoint->manifest().cut.state.settings,
-                              at, at, restored->manifest().tree, {at + 1us, Timestamp::Max()}));
+  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
+      owned, identity.id, source.checkpoint->manifest().cut.state.settings, at, at,
+      restored->manifest().tree, std::max(LaterDate(store), LaterDate(backups))));
   co_return RestoreReport{at, rows};
 }
 

@@ -102,6 +102,8 @@ class Verifier {
       });
       tailer.Restart(root, epoch);
       const Status followed = co_await Follow(tailer);
+      // Only their leader knew that these were confirmed, and it may have acknowledged them.
+      for (const auto& last : tailer.unconfirmed()) Inspect(last.record);
       const LogPosition bad = tailer.next();
       CO_RETURN_IF_ERROR(report_.Note(RecordName(bad), followed));
       if (followed.ok()) break;

@@ -65,7 +65,6 @@ void ReadBudget::Line::Admit() {
     const size_t bytes = std::min(waiter.bytes, room);
     if (running + bytes > room) return;
     running += bytes;
-    ++(passing ? passes : turns);
     waiter.bytes = bytes;
     waiter.admitted = true;
     waiter.passed = passing;
@@ -152,17 +151,12 @@ Task<Status> ReadBudget::Reservation::Wait(Instant deadline) {
     }
   };
 
-  // Only clients that take large replies very slowly can stop the line.
-  for (bool moving = true; !waiter.admitted && moving && Now() < deadline;) {
-    const uint64_t turns = line.turns;
-    const uint64_t passes = line.passes;
-    waiter.wake = {};
+  waits_end_ = std::min(waits_end_, Now() + kTransferTimeout);
+  if (!waiter.admitted) {
     Future<Done> woken = waiter.wake.future();
     lock.unlock();
-    co_await std::move(woken).OrAt(std::min(deadline, Now() + kTransferTimeout), {});
+    co_await std::move(woken).OrAt(std::min(deadline, waits_end_), {});
     lock.lock();
-    if (waiter.admitted) break;
-    moving = line.turns != turns || (line.passes != passes && !line.WaitsForClients(waiter));
   }
   if (!waiter.admitted) co_return budget_.buffers_.Refusal();
   co_return kOk;

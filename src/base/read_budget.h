@@ -61,6 +61,7 @@ class ReadBudget {
     void Release(size_t kept = 0) {
       Refund(used_);
       wanted_ = 0;
+      waits_end_ = Instant::max();
       if (held_ > 0) Keep(std::min(kept, held_));
     }
 
@@ -71,13 +72,13 @@ class ReadBudget {
     }
 
     // Waits for the room that the last charge lacked. It fails with kOverloaded if none comes by
-    // `deadline`, or the line has stopped moving.
+    // `deadline`, or within kTransferTimeout of the read's first wait.
     Task<Status> Wait(Instant deadline = Instant::max());
 
     // The result of the task that `read` gives, which is started again after each such wait.
     template <std::invocable Function>
     std::invoke_result_t<Function> Run(Function read, Instant deadline = Instant::max()) {
-      for (;;) {
+      for (waits_end_ = Instant::max();;) {
         used_ = wanted_ = 0;
         auto result = co_await read();
         if (!MustWait(result)) co_return result;
@@ -101,6 +102,7 @@ class ReadBudget {
     size_t wanted_ = 0;    // What to wait for, after a charge that failed.
     bool passed_ = false;  // Whether it got its room ahead of a read that came first.
     bool huge_ = false;
+    Instant waits_end_ = Instant::max();
   };
 
   // Reads get the part of `buffers` that is never given to large requests. One that needs more
@@ -132,8 +134,6 @@ class ReadBudget {
     size_t running = 0;
     size_t replies = 0;
     size_t passers_replies = 0;
-    uint64_t turns = 0;   // Admissions in order,
-    uint64_t passes = 0;  // and out of it.
     std::list<Waiter*> waiters;
   };
 

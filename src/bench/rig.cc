@@ -63,6 +63,8 @@ Task<Result<Target>> Rig::Start() {
       .serve_arguments = {fmt::format("--cache-memory={}", options_.cache_memory_bytes),
                           fmt::format("--cache-disk={}", options_.cache_disk_bytes),
                           "--store-delay=" + FormatDuration(options_.store_delay)},
+      // Its data is made up, so a power cut can lose nothing of value.
+      .environment = {"VARVE_ACCEPT_NO_JOURNAL=yes"},
       .floor = options_.floor};
   if (options_.trust_clock) options.serve_arguments.emplace_back("--trust-clock");
   if (options_.floor) options.serve_arguments.clear();

@@ -139,6 +139,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .compressors = AddressesOf<Executor>(compressors_),
                         .host_clock = OpenHostClock(),
                         .trust_clock = options_.trust_clock,
+                        .store_answers = [this] { return owned_store_->answers(); },
                         .on_light_work = [this](bool light) { ride_.Allow(light); },
                         .on_fatal = [this](const Error& error) { failure_.Set(error); }},
         ports.self, tuning);

@@ -30,7 +30,8 @@ namespace {
 
 Result<std::unique_ptr<ChildProcess>> ChildProcess::Start(const std::filesystem::path& program,
                                                           std::vector<std::string> arguments,
-                                                          const std::filesystem::path& log_file) {
+                                                          const std::filesystem::path& log_file,
+                                                          std::vector<std::string> settings) {
   const auto failure = [&](const std::string& cause) {
     return MakeError(ErrorCode::kInvalid, "cannot run {} with its log in {}: {}",
                      Quoted(program.native()), Quoted(log_file.native()), cause);
@@ -43,9 +44,12 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::Start(const std::filesystem:
   for (std::string& argument : arguments) command.push_back(argument.data());
   command.push_back(nullptr);
   std::vector<char*> variables;
+  variables.reserve(settings.size());
+  for (std::string& setting : settings) variables.push_back(setting.data());
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
-    if (!text.starts_with("VARVE_") || text.starts_with("VARVE_S3_")) {
+    if (!text.starts_with("VARVE_") || text.starts_with("VARVE_S3_") ||
+        text.starts_with("VARVE_ACCEPT_NO_JOURNAL=")) {
       variables.push_back(*variable);
     }
   }

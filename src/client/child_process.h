@@ -17,10 +17,12 @@ namespace varve {
 class ChildProcess {
  public:
   // Appends all of the program's output to `log_file`. Of the VARVE_ variables, it inherits only
-  // those about S3: the others are meant for a node or a cluster that it is not.
+  // those about stores: the others are meant for a node or a cluster that it is not. `settings`,
+  // each as NAME=value, override what it inherits.
   static Result<std::unique_ptr<ChildProcess>> Start(const std::filesystem::path& program,
                                                      std::vector<std::string> arguments,
-                                                     const std::filesystem::path& log_file);
+                                                     const std::filesystem::path& log_file,
+                                                     std::vector<std::string> settings);
 
   explicit ChildProcess(pid_t pid) : pid_(pid) {}
   ChildProcess(const ChildProcess&) = delete;

@@ -121,7 +121,8 @@ Status LocalCluster::Init() const {
   std::vector<std::string> arguments = {"init", "--if-needed", "--store=" + store_url()};
   std::ranges::copy(options_.init_arguments, std::back_inserter(arguments));
   const std::filesystem::path log = options_.directory / "init.log";
-  ASSIGN_OR_RETURN(const auto init, ChildProcess::Start(options_.program, arguments, log));
+  ASSIGN_OR_RETURN(const auto init,
+                   ChildProcess::Start(options_.program, arguments, log, options_.environment));
   if (init->Wait() != 0) return Error{ErrorCode::kInvalid, LastLine(log)};
   return kOk;
 }
@@ -136,8 +137,8 @@ Status LocalCluster::Launch(size_t node) {
     arguments.push_back("--cache-dir=" + (options_.directory / name(node) / "cache").native());
   }
   std::ranges::copy(options_.serve_arguments, std::back_inserter(arguments));
-  ASSIGN_OR_RETURN(processes_[node],
-                   ChildProcess::Start(options_.program, arguments, log_file(node)));
+  ASSIGN_OR_RETURN(processes_[node], ChildProcess::Start(options_.program, arguments,
+                                                         log_file(node), options_.environment));
   return kOk;
 }
 

@@ -26,6 +26,8 @@ struct LocalClusterOptions {
   // More for `varve init` and `varve serve`, such as "--lease=500ms" and "--cache-disk=0".
   std::vector<std::string> init_arguments;
   std::vector<std::string> serve_arguments;
+  // Variables for both, each as NAME=value.
+  std::vector<std::string> environment;
   // How to reach nodes that `serve_arguments` gave a password or a certificate.
   std::string password;
   TlsContextPtr tls;

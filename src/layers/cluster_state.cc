@@ -45,8 +45,10 @@ bool IsSound(const ClusterState& state) {
          IsSound(state.added->ages_from) &&
          state.added->earlier_doubts.size() <= kMostEarlierDoubts &&
          std::ranges::all_of(state.added->earlier_doubts, sound_span) &&
-         state.added->reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
-         std::ranges::all_of(state.pins, sound);
+         state.added->made_up.size() <= kMostMadeUpSpans &&
+         std::ranges::all_of(state.added->made_up, sound_span) &&
+         IsSound(state.added->restored_on) && state.added->reigns.size() <= kReignsRemembered &&
+         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

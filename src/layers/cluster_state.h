@@ -56,6 +56,7 @@ struct TimeSpan {
 };
 
 inline constexpr size_t kMostEarlierDoubts = 16;
+inline constexpr size_t kMostMadeUpSpans = 16;
 
 // A leader's time in office, which lasts until the next one's.
 struct Reign {
@@ -83,6 +84,11 @@ struct AddedState {
   TimeSpan lost_history;
   // The latest, oldest first. They tell a copy of the store from the original, which has its id.
   std::vector<Reign> reigns;
+  // What new leaders skipped to make up for lost time, oldest first. It ages no history and no
+  // token.
+  std::vector<TimeSpan> made_up;
+  // A restored cluster's clock starts no earlier than this: the date of its restore (G3).
+  Timestamp restored_on;
 };
 
 struct ClusterState {

@@ -55,13 +55,17 @@ Task<Status> ClaimStore(Store& store, Identity identity) {
 }
 
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
-                            Timestamp horizon, Tree tree, TimeSpan lost_history) {
-  const Manifest manifest{.ref = {.nonce = Executor::Current().Random()},
-                          .cut = {.time = {ts},
-                                  .state = {.added = {{.lost_history = lost_history}},
-                                            .settings = settings,
-                                            .horizon = std::min(horizon, ts)}},
-                          .tree = std::move(tree)};
+                            Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on) {
+  AddedState added;
+  if (restored_on) {
+    added.lost_history = {ts + 1us, Timestamp::Max()};
+    added.restored_on = *restored_on;
+  }
+  const Manifest manifest{
+      .ref = {.nonce = Executor::Current().Random()},
+      .cut = {.time = {ts},
+              .state = {.added = {added}, .settings = settings, .horizon = std::min(horizon, ts)}},
+      .tree = std::move(tree)};
   CO_RETURN_IF_ERROR(co_await SaveManifest({.store = &store, .cluster = cluster}, manifest));
   Roots roots(store, cluster);
   CO_RETURN_IF_ERROR(co_await roots.Publish({.checkpoint = manifest.ref}));

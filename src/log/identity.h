@@ -37,9 +37,11 @@ Task<Status> CheckUnclaimed(Store& store);
 Task<Status> ClaimStore(Store& store, Identity identity);
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
-// row or ticket later than `ts`. Reads below `horizon` are refused.
+// row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
+// then the cluster does not know what came after `ts` (G3).
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
-                            Timestamp horizon, Tree tree, TimeSpan lost_history = {});
+                            Timestamp horizon, Tree tree,
+                            std::optional<Timestamp> restored_on = {});
 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "base/quantities.h"
 #include "log/listing.h"
 #include "store/create.h"
 
@@ -13,6 +16,8 @@ namespace {
 
 Counter records_written("log_records", "Log records that this node has written as leader");
 Counter bytes_written("log_written_bytes", "Bytes of the log records that this node has written");
+
+constexpr Duration kWarningInterval = 10s;
 
 Task<Bytes> SealCompressed(ClusterId cluster, Record record) {
   co_return SealRecord(cluster, Compressed(std::move(record)));
@@ -26,7 +31,17 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
       options_(std::move(options)),
       next_(first),
       confirmed_(first.slot - 1),
+      pace_(options_.pace),
       leased_until_(options_.leased_until) {}
+
+// Nothing behind an overdue record can be confirmed before it is. But each record that landed would
+// start the candidates' wait again (F2), for a leader that may never hear from the store.
+bool LogWriter::has_room() const {
+  if (!waiting_.empty() || in_flight_.size() >= options_.records_in_flight) return false;
+  const auto oldest = std::ranges::find(in_flight_, false, &Attempt::durable);
+  const Duration patience = std::max(lease_setting_ / 16, 2 * pace_.most());
+  return oldest == in_flight_.end() || Now() < oldest->confirmation.began + patience;
+}
 
 std::optional<Instant> LogWriter::oldest_attempt() const {
   if (in_flight_.empty()) return std::nullopt;
@@ -34,8 +49,25 @@ std::optional<Instant> LogWriter::oldest_attempt() const {
 }
 
 void LogWriter::Append(const Bytes& batch, Duration lease) {
-  Split(batch, lease);
+  lease_setting_ = lease;
+  WarnIfTooSlow();
+  Split(batch, pace_.Lease(lease));
   SendWaiting();
+}
+
+void LogWriter::WarnIfTooSlow() {
+  const Duration request = pace_.least();
+  if (!StorePace::IsTooSlow(request, lease_setting_) || Now() < warned_at_ + kWarningInterval) {
+    return;
+  }
+  warned_at_ = Now();
+  spdlog::warn(
+      "the store takes {} ms over a request, which is too long for a lease of {}, so this leader "
+      "cannot serve current reads. If it is as slow for all nodes, send this one `CONFIG SET lease "
+      "{}`",
+      request / 1ms, FormatDuration(lease_setting_),
+      FormatDuration(
+          std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(4 * request), kLongestLease)));
 }
 
 void LogWriter::HandOver(const Bytes& batch, std::string successor) {
@@ -56,7 +88,8 @@ void LogWriter::Split(const Bytes& batch, Duration lease) {
 }
 
 void LogWriter::SendWaiting() {
-  while (!waiting_.empty() && in_flight_.size() < options_.records_in_flight && !deposed_) {
+  const size_t most = options_.check_fences ? 1 : options_.records_in_flight;
+  while (!waiting_.empty() && in_flight_.size() < most && !deposed_) {
     Record record = std::move(waiting_.front());
     waiting_.pop_front();
     const Instant now = Now();
@@ -97,9 +130,15 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
     Status created = kOk;
     if (may_be_fenced()) created = co_await LookForSuccessor();
+    const Instant began = Now();
     if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
+    if (created.ok()) pace_.Note(began);
     if (may_be_fenced()) wary_until_ = Now() + lease;
-    if (created.ok() && Now() <= wary_until_) created = co_await LookForSuccessor();
+    if (created.ok() && options_.check_fences) {
+      created = co_await CheckFirstRecord(name);
+    } else if (created.ok() && Now() <= wary_until_) {
+      created = co_await LookForSuccessor();
+    }
     if (created.Is(ErrorCode::kFull) && options_.make_room) {
       co_await options_.make_room(object.size());
     } else if (!created.Is(ErrorCode::kUnavailable)) {
@@ -119,6 +158,18 @@ Task<Status> LogWriter::LookForSuccessor() {
   if (later.empty()) co_return kOk;
   REACHED("log.successor_found");
   co_return Error{ErrorCode::kExists, "a later epoch has begun"};
+}
+
+// A rival looks for this record after its own create, so at least one of the two sees the other.
+Task<Status> LogWriter::CheckFirstRecord(std::string name) {
+  TaskScope scope;
+  const Future<Status> check = Start(scope, options_.check_fences());
+  if (Now() <= wary_until_) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
+  const Status checked = co_await check;
+  if (checked.ok()) options_.check_fences = nullptr;
+  // If it stayed, the other branch of the log would take it for proof of a lost fence (L6).
+  if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({std::move(name)});
+  co_return checked;
 }
 
 Task<> LogWriter::Create(Attempt& attempt) {

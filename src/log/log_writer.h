@@ -7,6 +7,7 @@
 
 #include "base/task.h"
 #include "log/record.h"
+#include "log/store_pace.h"
 #include "store/store.h"
 
 namespace varve {
@@ -30,8 +31,13 @@ class LogWriter {
     bool compress = false;
     // No other node can fence the first slot before this.
     Instant leased_until = Instant::max();
+    // As the election found it.
+    StorePace pace;
     // If set, large records are sealed there, and compressed whatever `compress` says.
     Executor* background = nullptr;
+    // If set, it must succeed after the first record is durable, before that is confirmed or a
+    // second is sent. kUnavailable asks for another try (L10).
+    std::function<Task<Status>()> check_fences;
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // If set, a create of this size that found the store full awaits it, and is sent again.
@@ -42,16 +48,14 @@ class LogWriter {
 
   LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options);
 
-  // Whether an appended batch would be sent at once.
-  bool has_room() const {
-    return waiting_.empty() && in_flight_.size() < options_.records_in_flight;
-  }
+  // Whether to append now. If not, wait for the next confirmation.
+  bool has_room() const;
   Slot next_slot() const { return next_.slot; }
   size_t in_flight() const { return in_flight_.size(); }
   // When the oldest unconfirmed record was first sent.
   std::optional<Instant> oldest_attempt() const;
 
-  // Sends an encoded batch, whose records each earn a lease of this length.
+  // Sends an encoded batch, whose records each earn a lease of at least this length.
   void Append(const Bytes& batch, Duration lease);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
   void HandOver(const Bytes& batch, std::string successor);
@@ -69,6 +73,7 @@ class LogWriter {
     bool durable = false;
   };
 
+  void WarnIfTooSlow();
   void Split(const Bytes& batch, Duration lease);
   void SendWaiting();
   void ConfirmDurable();
@@ -76,6 +81,7 @@ class LogWriter {
   Task<Status> Write(std::string name, Bytes object, Duration lease, Instant unfenced_until);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
+  Task<Status> CheckFirstRecord(std::string name);
   Task<> Create(Attempt& attempt);
 
   Store& store_;
@@ -83,6 +89,9 @@ class LogWriter {
   Options options_;
   LogPosition next_;
   Slot confirmed_;
+  StorePace pace_;
+  Duration lease_setting_ = kLongestLease;
+  Instant warned_at_ = kLongAgo;
   Instant longest_lease_ = kLongAgo;
   Instant leased_until_;  // By the records that are confirmed.
   // Until then, a successor that was elected while the lease had lapsed may not yet have written.

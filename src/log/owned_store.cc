@@ -100,7 +100,9 @@ Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 
 Task<Error> OwnedStore::AwaitLoss() {
   for (;; co_await Sleep(kWatchInterval)) {
+    if (answers()) answers_until_ = Now() + kStaleAfter;
     const Status owned = co_await Check();
+    answers_until_ = owned.ok() ? Instant::max() : kLongAgo;
     if (owned.Is(ErrorCode::kCorrupt) && claim_->lost()) co_return owned.error();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 
@@ -24,6 +25,8 @@ class OwnedStore : public Store {
   Task<Status> Check();
   // Does so again and again, and says why once the store is no longer this one.
   Task<Error> AwaitLoss();
+  // False while AwaitLoss's last reading has failed or hangs. Any thread may call.
+  bool answers() const { return Now() < answers_until_.load(); }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
   Future<Status> Delete(std::vector<std::string> names) override;
@@ -49,6 +52,7 @@ class OwnedStore : public Store {
 
   Store& store_;
   std::shared_ptr<Claim> claim_;  // Requests that are under way share it.
+  std::atomic<Instant> answers_until_ = Instant::max();
 };
 
 }  // namespace varve

@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/hooks.h"
+#include "log/fence_check.h"
 #include "log/listing.h"
 
 namespace varve {
@@ -29,6 +30,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   // The record that committed the checkpoint is still to be read, and will state the lease.
   tail_ = {.read_at = Now()};
   unconfirmed_.clear();
+  fences_.clear();
   absences_.clear();
   failure_.reset();
 }
@@ -39,7 +41,13 @@ void Tailer::Offer(Record record) {
   pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
 
   const Slot slot = record.position.slot;
+  // The store has lost a fence that its leader has gone past.
+  const auto passed = std::ranges::find_if(fences_, [&](const Record& fence) {
+    return fence.position.epoch == record.position.epoch && fence.position.slot <= slot;
+  });
+  if (passed != fences_.end()) GoBackTo(passed->position);
   confirmed_ = std::max(confirmed_, slot);
+  if (record.position.epoch == next_.epoch) fences_.clear();
   if (record.position == next_ && !failure_) {
     Append(std::move(record));
   } else if (slot > next_.slot && ahead_bytes_ < buffer_bytes_ && !ahead_.contains(slot)) {
@@ -143,7 +151,15 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
 
 Task<Status> Tailer::LookBeyond() {
   const LogPosition missing = next_;
+  TaskScope scope;
+  const Future<Status> reread = Start(scope, Reread());
+  const Future<Status> fences = Start(scope, varve::CheckFences(store_, cluster_, fences_));
   CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, RecordName(missing), Lane::kLog));
+  CO_RETURN_IF_ERROR(co_await reread);
+  const Status checked = co_await fences;
+  if (next_ != missing) co_return kOk;
+  if (checked.Is(ErrorCode::kCorrupt)) failure_ = checked.error();
+  CO_RETURN_IF_ERROR(checked);
   for (const EpochRecords& records : epochs) {
     CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
     if (!record) continue;
@@ -159,13 +175,55 @@ Task<Status> Tailer::LookBeyond() {
   co_return kOk;
 }
 
+Task<Status> Tailer::Reread() {
+  std::vector<Record> records;
+  records.reserve(unconfirmed_.size());
+  for (const Unconfirmed& held : unconfirmed_) records.push_back(held.record);
+  CO_ASSIGN_OR_RETURN(const size_t replaced, co_await FirstReplaced(store_, cluster_, records));
+  if (replaced < records.size() && records.back().next() == next_) {
+    GoBackTo(records[replaced].position);
+  }
+  co_return kOk;
+}
+
+// The tail stays, since its lease covers those of the records before it (F2).
+void Tailer::GoBackTo(LogPosition position) {
+  if (position.slot <= confirmed_) return;
+  next_ = position;
+  const auto dropped = [&](const Record& record) { return record.position.slot >= position.slot; };
+  std::erase_if(unconfirmed_, [&](const Unconfirmed& held) { return dropped(held.record); });
+  std::erase_if(fences_, dropped);
+  absences_.clear();
+}
+
+void Tailer::OnOwnFence(const Record& fence) {
+  own_epoch_ = fence.next().epoch;
+  if (next_ != fence.next()) return;
+  confirmed_ = std::max(confirmed_, fence.position.slot);
+  Deliver();
+}
+
+Task<Status> Tailer::CheckFences() {
+  const LogPosition asked_at = next_;
+  const Status checked = co_await varve::CheckFences(store_, cluster_, fences_);
+  if (checked.Is(ErrorCode::kCorrupt) && next_ == asked_at) failure_ = checked.error();
+  co_return checked;
+}
+
 void Tailer::Append(Record record) {
   next_ = record.next();
-  confirmed_ =
-      std::max(confirmed_, record.fence() != nullptr || PLANTED_BUG("unconfirmed_record_applied")
-                               ? record.position.slot
-                               : record.confirmed);
-  tail_ = {Now(), record.lease, record.handover};
+  const Slot slot = record.position.slot;
+  const bool is_fence = record.fence() != nullptr;
+  if (is_fence) {
+    // Another node's fence confirms nothing. The store may yet lose it, and what its writer read.
+    if (next_.epoch == own_epoch_) confirmed_ = std::max(confirmed_, slot);
+    fences_.push_back(record);
+  } else {
+    confirmed_ =
+        std::max(confirmed_, PLANTED_BUG("unconfirmed_record_applied") ? slot : record.confirmed);
+    if (!fences_.empty() && record.confirmed > fences_.back().position.slot) fences_.clear();
+  }
+  tail_ = {Now(), record.lease, record.handover, is_fence};
   unconfirmed_.push_back({std::move(record), tail_.read_at});
 }
 

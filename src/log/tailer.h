@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "cache/cache.h"
@@ -16,7 +17,7 @@
 namespace varve {
 
 // Follows the log across fences, from pushes and from the store. It delivers each record once, in
-// order, and only when a push, a later record or a fence has confirmed it (L1).
+// order, and only when a push, a later record or this node's own fence has confirmed it (L1).
 class Tailer {
  public:
   enum class Found : uint8_t {
@@ -30,12 +31,18 @@ class Tailer {
     Instant read_at = kLongAgo;
     Duration lease{};
     std::optional<std::string> handover;
+    bool is_fence = false;
   };
 
   // How pushes have been arriving.
   struct Pushes {
     Instant last_at = kLongAgo;
     Duration usual_gap{};
+  };
+
+  struct Unconfirmed {
+    Record record;
+    Instant read_at;
   };
 
   using Deliverer = std::function<Status(const Record&, Instant read_at)>;
@@ -55,8 +62,20 @@ class Tailer {
   Task<Result<Found>> Poll();
 
   // Looks in the store for records that prove that the next slot was written (L6). If there are
-  // any, has_gap() becomes true.
+  // any, has_gap() becomes true. It also reads the unconfirmed records again, and goes back to one
+  // that a power cut has taken. Otherwise it does as CheckFences.
   Task<Status> LookBeyond();
+
+  // The records that have been read and not delivered. The next leader's fence will confirm them.
+  const std::deque<Unconfirmed>& unconfirmed() const { return unconfirmed_; }
+
+  // Says that the store has answered this node's create of `fence`. If it is the one in its slot,
+  // it is durable, and confirms the records before it.
+  void OnOwnFence(const Record& fence);
+
+  // Checks the fences that have been read since a leader last confirmed a record (L10). After
+  // kCorrupt, nothing more is delivered until a restart.
+  Task<Status> CheckFences();
 
   // The first slot that has not been read.
   LogPosition next() const { return next_; }
@@ -68,11 +87,6 @@ class Tailer {
   Instant fresh_at() const { return fresh_at_; }
 
  private:
-  struct Unconfirmed {
-    Record record;
-    Instant read_at;
-  };
-
   // A slot that was still unwritten at some moment.
   struct Absence {
     Slot slot;
@@ -84,6 +98,9 @@ class Tailer {
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
   Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
                              Slot reached_then);
+  Task<Status> Reread();
+  // Forgets the records from this one on, unless it is confirmed.
+  void GoBackTo(LogPosition position);
   void Append(Record record);
   void Deliver();
 
@@ -103,6 +120,8 @@ class Tailer {
   Tail tail_;
   Pushes pushes_;
   std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.
+  std::vector<Record> fences_;           // For CheckFences.
+  Epoch own_epoch_;                      // From OnOwnFence.
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;

@@ -18,9 +18,6 @@ constexpr size_t kReceiveBytes = 256 * kKiB;
 // A large value gives way to other connections after this much.
 constexpr size_t kSendBytesPerTurn = 1 * kMiB;
 constexpr size_t kPartsPerSend = 64;
-// A client that only has no more to send closes its half at once. One that closes after this long
-// with no traffic has run out of patience.
-constexpr Duration kLeastPatience = 100ms;
 
 Error Broken(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
 
@@ -195,7 +192,7 @@ void Stream::OnReady(uint32_t events) {
     Await(awaited() & ~EPOLLOUT);
     DeferToTurnEnd();
   }
-  if ((events & EPOLLRDHUP) != 0) NoteHangUp();
+  if ((events & EPOLLRDHUP) != 0) NoteClose();
   // The kernel would still hand over what came before a reset.
   if (watches_other_end_ && (events & EPOLLERR) != 0) events &= ~EPOLLIN;
   // The TLS handshake goes on even if the handler wants no input.
@@ -210,12 +207,21 @@ void Stream::OnReady(uint32_t events) {
   }
 }
 
-// The close is the last packet. TLS's goodbye may have come with it, and counts as data, so there
-// it is enough that the close has lain unseen.
-void Stream::NoteHangUp() {
+// With TLS, only reading can tell whether a request came with the close, or just the goodbye.
+void Stream::NoteClose() {
   Await(awaited() & ~EPOLLRDHUP);
+  heard_close_ = true;
+  if (!tls_ || !reading()) TellHangUp();
+}
+
+// The close is the last packet, so the kernel knows the quiet before it even if this process was
+// paused. But it takes TLS's goodbye for data. There the quiet runs from this end's last read or
+// write, and the time for which the goodbye has lain unseen counts too.
+void Stream::TellHangUp() {
+  if (!watches_other_end_ || std::exchange(told_hang_up_, true)) return;
   const Quiet quiet = QuietOf(socket_number());
-  if (quiet.since_data - (tls_ ? 0s : quiet.since_packet) >= kLeastPatience) handler_.OnGivenUp();
+  handler_.OnHangUp(tls_ ? std::max(quiet.since_data, Elapsed(traffic_at_, Now()))
+                         : quiet.since_data - quiet.since_packet);
 }
 
 void Stream::Receive() {
@@ -232,8 +238,10 @@ void Stream::Receive() {
     decrypted.clear();
     if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) return Fail(read.error());
     bytes = decrypted;
+    if (!bytes.empty()) traffic_at_ = Now();
     DeferToTurnEnd();  // The handshake may have an answer to send, or a goodbye have come.
   }
+  if (heard_close_ || heard_goodbye()) TellHangUp();
   if (!AnnounceIfOpen()) return;
   if (!bytes.empty()) return handler_.OnData(bytes);
   if (count == 0) EndInput();
@@ -260,6 +268,7 @@ Status Stream::Send() {
     if (count < 0) break;
     wire_.Consume(count);
     sent += count;
+    if (tls_) traffic_at_ = Now();
   }
   if (queued_bytes() > 0) Await(awaited() | EPOLLOUT);
   return kOk;

@@ -38,9 +38,10 @@ class Stream final : private Pollable {
     virtual void OnDrained() {}
     // The other end will send nothing more. To go on writing, return true, and Close later.
     virtual bool OnEndOfInput() { return false; }
-    // The other end closed after a wait, as one does that gives up. Comes before the input that is
-    // still unread, and only after WatchOtherEnd. It must not destroy the stream.
-    virtual void OnGivenUp() {}
+    // The other end has closed, or said TLS's goodbye, after this long with no traffic. Comes once,
+    // before the input that is still unread, and only after WatchOtherEnd. It must not destroy the
+    // stream.
+    virtual void OnHangUp(Duration /*quiet*/) {}
   };
 
   // Takes over a socket from a Listener. `handler` outlives the stream, and usually owns it.
@@ -64,7 +65,7 @@ class Stream final : private Pollable {
   // delivered. It would otherwise go on trying for minutes.
   void ResetOnClose();
   // For an accepted stream whose input must not be acted on long after it was sent. Asks for
-  // OnGivenUp, drops unread input at a reset, and ends an idle connection that is silent this long.
+  // OnHangUp, drops unread input at a reset, and ends an idle connection that is silent this long.
   void WatchOtherEnd(Duration silence);
   // For the socket's options. Negative while there is no connection.
   int socket_number() const { return descriptor().number(); }
@@ -101,7 +102,8 @@ class Stream final : private Pollable {
   void Adopt(Descriptor socket, uint32_t events);
   void OnReady(uint32_t events) override;
   void OnTurnEnd() override;
-  void NoteHangUp();
+  void NoteClose();
+  void TellHangUp();
   void Receive();
   Status Send();
   void Fail(Error reason);
@@ -121,11 +123,14 @@ class Stream final : private Pollable {
   WriteQueue wire_;
   State state_ = State::kDialling;
   bool watches_other_end_ = false;
+  bool heard_close_ = false;
+  bool told_hang_up_ = false;
   bool paused_ = false;
   bool ending_output_ = false;
   bool closing_ = false;
   bool input_ended_ = false;
   bool written_ = false;          // Since the last OnDrained.
+  Instant traffic_at_ = Now();    // Only with TLS: when plain bytes were last read, or any sent.
   std::optional<Error> failure_;  // For OnClose, at the end of the turn.
   bool* destroyed_ = nullptr;     // Set while the handler runs.
   TaskScope dialling_;

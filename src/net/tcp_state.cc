@@ -18,6 +18,11 @@ tcp_info InfoOf(int socket) {
   return info;
 }
 
+Quiet QuietOf(const tcp_info& info) {
+  return {.since_data = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent),
+          .since_packet = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv)};
+}
+
 }  // namespace
 
 size_t UnacknowledgedBytes(int socket) {
@@ -27,7 +32,7 @@ size_t UnacknowledgedBytes(int socket) {
 }
 
 void ResetWhenSilent(int socket, Duration patience) {
-  constexpr int kIdleSeconds = 2;
+  constexpr int kIdleSeconds = 1;
   constexpr int kIntervalSeconds = 1;
   const int probes = static_cast<int>(patience / 1s) - kIdleSeconds;
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
@@ -35,16 +40,14 @@ void ResetWhenSilent(int socket, Duration patience) {
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof(int));
 }
 
-bool LeavesBytesUnanswered(int socket, Duration patience) {
+Duration SilenceOf(int socket) {
   // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing.
   const tcp_info info = InfoOf(socket);
-  return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 && QuietOf(socket).since_packet >= patience;
+  const bool held_back =
+      info.tcpi_snd_wnd == 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0);
+  return held_back ? 0s : QuietOf(info).since_packet;
 }
 
-Quiet QuietOf(int socket) {
-  const tcp_info info = InfoOf(socket);
-  return {.since_data = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent),
-          .since_packet = 1ms * std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv)};
-}
+Quiet QuietOf(int socket) { return QuietOf(InfoOf(socket)); }
 
 }  // namespace varve

@@ -8,6 +8,7 @@
 #include "base/async.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
+#include "base/read_budget.h"
 #include "layers/snapshot.h"
 
 namespace varve {
@@ -68,6 +69,12 @@ bool HasCondition(const Commit& commit, const Op& op) {
 bool NeedsEvidence(const Commit& commit) {
   return !commit.token.empty() ||
          std::ranges::any_of(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+}
+
+size_t LookupBytes(const Commit& commit) {
+  const size_t lookups =
+      std::ranges::count_if(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
+  return std::clamp<size_t>(lookups, 1, kLookupsInFlight) * ReadBudget::kLookupBytes;
 }
 
 KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload) {

@@ -42,6 +42,8 @@ struct Evidence {
 // Whether judging the op depends on its key's state.
 bool HasCondition(const Commit& commit, const Op& op);
 bool NeedsEvidence(const Commit& commit);
+// The most memory that Gather holds while it waits for the store.
+size_t LookupBytes(const Commit& commit);
 
 KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload);
 

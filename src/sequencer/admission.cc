@@ -1,11 +1,19 @@
 #include "sequencer/admission.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/async.h"
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "sequencer/judge.h"
 
 namespace varve {
+namespace {
+
+// For the lookups of all connections together.
+constexpr size_t kMostLookupBytes = 64 * kMiB;
+
+}  // namespace
 
 void Admission::Add(Proposal proposal) {
   if (bytes_ >= limit_bytes_) {
@@ -53,7 +61,7 @@ Task<> Admission::LookAgain(Connection connection) {
       const CheckpointId tried = views_.Load()->checkpoint->id();
       const Instant deadline = Now() + kRequestTimeout / 2;
       Result<Evidence> evidence =
-          co_await Within(deadline, Gather(views_.Load(), std::get<Commit>(proposal.command)));
+          co_await Within(deadline, LookUp(std::get<Commit>(proposal.command)));
       if (evidence.Is(ErrorCode::kNotFound)) {
         // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
         // newest. If the log has no newer one, either the object is lost, or this leader is deposed
@@ -79,6 +87,18 @@ Task<> Admission::LookAgain(Connection connection) {
                 std::make_move_iterator(parked.end()));
   parked_.erase(connection);
   handlers_.on_ready();
+}
+
+Task<Result<Evidence>> Admission::LookUp(const Commit& commit) {
+  const size_t bytes = LookupBytes(commit);
+  if (lookup_bytes_ + bytes > kMostLookupBytes) {
+    co_return Error{ErrorCode::kOverloaded,
+                    "the leader is looking up too many keys; nothing was applied. Send it again "
+                    "later"};
+  }
+  lookup_bytes_ += bytes;
+  const absl::Cleanup refund = [this, bytes] { lookup_bytes_ -= bytes; };
+  co_return co_await Gather(views_.Load(), commit);
 }
 
 Proposal Admission::TakeFront() {

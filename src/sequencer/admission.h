@@ -39,12 +39,14 @@ class Admission {
   using Connection = std::pair<uint64_t, uint64_t>;
 
   Task<> LookAgain(Connection connection);
+  Task<Result<Evidence>> LookUp(const Commit& commit);
   Proposal TakeFront();
 
   const ViewCell& views_;
   size_t limit_bytes_;
   Handlers handlers_;
   size_t bytes_ = 0;
+  size_t lookup_bytes_ = 0;
   std::deque<Proposal> queue_;
   // Commits set aside for a lookup. They come before any of the same connection in `queue_`.
   std::map<Connection, std::deque<Proposal>> parked_;

@@ -56,6 +56,18 @@ void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
   added.ages_from = state.last_step_ts;
 }
 
+// The last leader's clock may itself have been behind the one that was heard, so what it stamped
+// can be younger than the made-up time would show.
+void NoteMadeUp(TimeSpan span, ClusterState& state) {
+  std::vector<TimeSpan>& spans = state.added->made_up;
+  if (spans.size() == kMostMadeUpSpans) {
+    // Counted as later than it was, the oldest only holds the horizons back for longer.
+    spans[1].from = spans[1].from - (spans[0].until - spans[0].from);
+    spans.erase(spans.begin());
+  }
+  spans.push_back(span);
+}
+
 // How far the last leader's clock has come at the least, if it was heard to its end, and so is the
 // clock that stamped the last batch.
 Timestamp LastLeadersTime(const View& view) {
@@ -87,13 +99,24 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
   // A node that never heard a leader is starting cold. Otherwise the last leader's clock must be
   // one of the two, since this machine and the store may share a wrong one.
   const bool cold = !view.freshness.clock;
-  const Timestamp later =
-      std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));
+  const Timestamp later = LaterDate(store);
   Timestamp reached = EarlierDate(store);
   if (!cold) {
     // Its last word may have waited through a pause, which both wall clocks then show.
     const Timestamp told = view.EstimateTime(Now()).ts;
     reached = std::max(std::min(later, told), std::min(reached, told + view.freshness.clock_slack));
+  }
+  if (const TimeSpan lost = state.added->lost_history; lost.until == Timestamp::Max()) {
+    // The cluster that was backed up may have used any timestamp up to the true date, and none may
+    // be used again. So this once, the clock goes by the latest of its witnesses.
+    reached = std::max(later, state.added->restored_on);
+    if (reached > EarlierDate(store) + kClockTolerance) {
+      spdlog::warn(
+          "the clocks of this node, the store and the restore differ by {} ms, and the "
+          "cluster's starts from the latest",
+          (reached - EarlierDate(store)) / 1ms);
+      state.added->doubtful_dates = lost;
+    }
   }
   // Wall clocks that are not to be believed cannot say for how long every node was down.
   const bool in_doubt = state.added->disputed_since || later + kClockTolerance < Read().ts ||
@@ -111,6 +134,7 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
              lost > 0s && lost <= kClockTolerance) {
     // The last batch took this long to get here. Such losses would add up to a step.
     REACHED("clock.handover_made_up");
+    NoteMadeUp({Read().ts, Read().ts + lost}, state);
     Adjust(lost);
   }
   in_time_ts_ = Read().ts;

@@ -38,6 +38,10 @@ constexpr Duration kReleaseInterval = 100ms;
 constexpr Duration kFreeingTime = 1500ms;
 // How often a full store is tried for room that somebody else has made.
 constexpr Duration kMeasureInterval = 1s;
+// A measurement that an error has cut short is made again, but jobs must not wait for ever.
+constexpr int kMeasureTries = 3;
+// A job that works reads or stores something far more often than this.
+constexpr Duration kFirstJobPatience = 20s;
 // A search that fails fills the store for a moment, so the pause after each is twice the last.
 constexpr Duration kFirstSeekPause = 1s;
 constexpr Duration kLongestSeekPause = 10min;
@@ -256,11 +260,17 @@ Task<> Reserve::EndSearch() {
 }
 
 Task<> Reserve::Rebuild() {
+  Duration job_patience = kFirstJobPatience;
+  int errors = 0;
   for (Instant next_time = kLongAgo; full();) {
     // Collection may be stuck, and jobs must not be.
     const Instant sweep_deadline = busy_at_ + 2 * tuning_.retire_patience;
     if (jobs_ > 0) {
-      co_await wake_.WaitUntil(Instant::max());
+      if (co_await JobHangs(job_patience)) {
+        // A measurement can take the room of a job that is only slow, so the next comes later.
+        job_patience *= 2;
+        co_await MeasureBesideJob();
+      }
     } else if (swept_ < committed_ && Now() < sweep_deadline) {
       co_await wake_.WaitUntil(sweep_deadline);
     } else if (measured_ && Now() < next_time) {
@@ -270,15 +280,36 @@ Task<> Reserve::Rebuild() {
       const Result<bool> enough = co_await TakeRoom();
       if (enough.ok() && *enough) {
         SetFull(false);
+      } else if (!enough.ok() && ++errors < kMeasureTries) {
+        continue;
       } else if (filler_.bytes() < shares().all() && Now() < busy_at_ + kFreeingTime) {
         co_await Sleep(kRetryPause);
       } else {
         if (enough.ok()) SetDeleteAllowance();
+        errors = 0;
         next_time = Now() + kMeasureInterval;
         measured_ = true;
         turn_.Notify();
       }
     }
+  }
+}
+
+Task<bool> Reserve::JobHangs(Duration patience) {
+  const std::atomic<uint64_t>& progress = *views_.Load()->checkpoint->storage().progress;
+  const uint64_t before = progress;
+  const Instant end = Now() + patience;
+  while (jobs_ > 0 && Now() < end) co_await wake_.WaitUntil(end);
+  co_return jobs_ > 0 && progress == before;
+}
+
+Task<> Reserve::MeasureBesideJob() {
+  const uint64_t kept = filler_.bytes();
+  if (const Result<bool> enough = co_await TakeRoom(); enough.ok() && *enough) {
+    SetFull(false);
+  } else {
+    co_await filler_.ShrinkTo(kept);
+    co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kLastCrumbs);
   }
 }
 

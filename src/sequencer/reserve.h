@@ -70,6 +70,10 @@ class Reserve {
   // These return when the store becomes full, and when it no longer is.
   Task<> KeepWhole();
   Task<> Rebuild();
+  // Waits for the jobs to end, and gives true if instead they do nothing for this long.
+  Task<bool> JobHangs(Duration patience);
+  // Ends the fill if there is room, or else leaves the job what it had borrowed.
+  Task<> MeasureBesideJob();
   // Takes what room there is, and says whether that was enough for writes to go on.
   Task<Result<bool>> TakeRoom();
   // Adds some of what is missing.

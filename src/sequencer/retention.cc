@@ -1,6 +1,7 @@
 #include "sequencer/retention.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -11,6 +12,15 @@ namespace {
 
 void DropExpired(ClusterTime now, ClusterState& state) {
   std::erase_if(state.pins, [&](const Pin& pin) { return pin.steady_expiry <= now.steady(); });
+}
+
+// The newest timestamp that is at least `age` old, not counting the time that leaders made up.
+Timestamp Aged(ClusterTime now, Duration age, const ClusterState& state) {
+  Timestamp ts = now.ts - age;
+  for (const TimeSpan& span : state.added->made_up | std::views::reverse) {
+    if (ts < span.until) ts = ts - (span.until - span.from);
+  }
+  return ts;
 }
 
 }  // namespace
@@ -58,7 +68,7 @@ void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
 
 void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   DropExpired(now, state);
-  Timestamp horizon = now.ts - state.settings.retention;
+  Timestamp horizon = Aged(now, state.settings.retention, state);
   if (horizon >= state.last_step_ts) {
     for (const Pin& pin : state.pins) {
       if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
@@ -67,9 +77,11 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
     if (lost.Contains(horizon)) horizon = std::min(lost.until, now.ts);
     state.horizon = std::max(state.horizon, horizon);
   }
-  if (const Timestamp oldest = now.ts - kTokenLifetime; oldest >= state.last_step_ts) {
+  if (const Timestamp oldest = Aged(now, kTokenLifetime, state); oldest >= state.last_step_ts) {
     state.token_horizon = std::max(state.token_horizon, oldest);
   }
+  const Timestamp passed = std::min(state.horizon, state.token_horizon);
+  std::erase_if(state.added->made_up, [&](TimeSpan span) { return span.until <= passed; });
 }
 
 }  // namespace varve

@@ -32,7 +32,7 @@ constexpr size_t kRecordBytesPerBucket = 48;
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
                      const Census& census, Reserve& reserve, const Tuning& tuning,
-                     LogPosition first, Instant leased_until, Handlers handlers)
+                     LogPosition first, Instant leased_until, StorePace pace, Handlers handlers)
     : store_(*storage.store),
       views_(views),
       census_(census),
@@ -56,7 +56,9 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .records_in_flight = tuning.records_in_flight,
            .compress = tuning.compress_records,
            .leased_until = leased_until,
+           .pace = pace,
            .background = &background,
+           .check_fences = handlers_.check_fences,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed =

@@ -28,13 +28,15 @@ class Sequencer {
     std::function<void(const Confirmation&, ClusterTime closed, Instant closed_at)> on_confirmed;
     // Must stop all use of the lease.
     std::function<void()> on_handover;
+    // As for LogWriter.
+    std::function<Task<Status>()> check_fences;
   };
 
   // The newest View must have applied the fence just before `first`, whose lease lasts until
-  // `leased_until`.
+  // `leased_until`. `pace` is what the election found.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
             const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
-            Instant leased_until, Handlers handlers);
+            Instant leased_until, StorePace pace, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();

@@ -25,11 +25,23 @@ constexpr size_t kMaxUnsentBytes = 256 * kKiB;
 constexpr size_t kMaxUnsentBeforeLogin = 4 * kKiB;
 constexpr size_t kReadAheadDivisor = 4;
 
+// TLS's goodbye can be seen only by reading all that comes before it.
+constexpr size_t kTlsReadAheadBytes = MemoryBudget::kSmallBytes;
+
+// After a cut, a close follows the bytes before it within a round trip and a delayed
+// acknowledgement.
+constexpr Duration kLateCloseTime = 250ms;
+// A kernel doubles its wait between resends, so the last can come as long after a cut as that
+// lasted.
+constexpr Duration kResendTime = 2 * kLongSilence;
+constexpr Duration kSparedTime = 60s;
+
 constexpr int kLoginSeconds = 10;
 constexpr int kStallSeconds = 10;
 constexpr Duration kLingerQuiet = 100ms;
 constexpr Duration kLingerLimit = 5s;
 
+Counter client_cuts("client_cuts", "Times that a client's machine stopped answering packets");
 Counter protocol_errors("protocol_errors", "Connections closed for a malformed frame or for HTTP");
 
 std::string_view Front(const WriteQueue& queue) {
@@ -91,6 +103,21 @@ void Connection::WatchBacklog() {
   }
 }
 
+// Some clients reconnect by themselves, and go on with a transaction whose WATCH or MULTI is lost.
+// So a connection inside one outlives a cut, but may change nothing more.
+bool Connection::WatchSilence() {
+  if (spared_until_) return Now() < *spared_until_;
+  const Duration silence = SilenceOf(stream_.socket_number());
+  if (silence < kMissedProbe) return true;
+  if (std::exchange(doubted_until_, Now() + kResendTime) < Now()) client_cuts.Add();
+  if (silence < kLongSilence) return true;
+  if (!in_transaction()) return false;
+  spared_until_ = Now() + kSparedTime;
+  interpreter_.client().session.Abandon();
+  Drain();
+  return true;
+}
+
 std::string_view Connection::Inspect() {
   seconds_logged_out_ = interpreter_.client().needs_login() ? seconds_logged_out_ + 1 : 0;
   if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
@@ -100,7 +127,7 @@ std::string_view Connection::Inspect() {
 
   const size_t undelivered = delivering_ ? stream_.UndeliveredBytes() : 0;
   delivering_ = undelivered > 0;
-  if (delivering_ && LeavesBytesUnanswered(stream_.socket_number(), kLongSilence)) {
+  if (!WatchSilence()) {
     stream_.ResetOnClose();
     return "its machine has stopped answering";
   }
@@ -122,10 +149,19 @@ std::string_view Connection::Inspect() {
 void Connection::OnData(std::string_view bytes) {
   received_ += bytes.size();
   if (finished_) return;
+  if (doubted_until_ != kLongAgo) tasks_.Spawn(AwaitLateClose());
   NoteIfSocketDrained();
   interpreter_.client().session.MarkArrival();
   Pump(bytes);
   worker_.gateway().VisitIfMany();
+}
+
+// A client may have given up during a cut, whose end delivers its requests and its close at once.
+// The end of a pause does the same, and with TLS the kernel's times do not tell them apart.
+void Connection::OnHangUp(Duration quiet) {
+  const bool held_up = awaiting_close_ || Now() < doubted_until_ ||
+                       (worker_.service().options.tls && worker_.pauses().JustResumed());
+  if (quiet >= kLeastPatience || held_up) interpreter_.client().session.Abandon();
 }
 
 void Connection::OnDrained() {
@@ -150,7 +186,7 @@ void Connection::Pump(std::string_view fresh) {
   pumping_ = true;
   interpreter_.AddReplies();
   deadlocked_ &= replies_backed_up();
-  if (!yielding_) RunRequests(fresh);
+  if (!yielding_ && !awaiting_close_) RunRequests(fresh);
   if (!fresh.empty()) input_.Append(fresh);
   awaiting_reader_ = replies_backed_up();
 
@@ -167,6 +203,10 @@ void Connection::Pump(std::string_view fresh) {
   if (finished_) tasks_.Spawn(Finish());
   if (ReadPatience& patience = client.session.patience(); patience.worn() && caught_up()) {
     patience.Reset();
+  }
+  // From its first transaction on, WatchSilence decides on a reset, and not the kernel.
+  if (in_transaction() && !std::exchange(transacts_, true)) {
+    ResetWhenSilent(stream_.socket_number(), kLongSilence + kSparedTime);
   }
   Settle();
   pumping_ = false;
@@ -234,14 +274,17 @@ bool Connection::caught_up() const {
          !stream_.HasUnreadInput();
 }
 
-// A drain lets a request or a transaction that has begun come to its end. One begins with its
-// WATCH, which some clients do not send again when they reconnect.
+// One begins with its WATCH, which some clients do not send again when they reconnect.
+bool Connection::in_transaction() const {
+  const Client& client = interpreter_.client();
+  return client.multi || !client.watches.since.empty();
+}
+
+// A drain lets a request or a transaction that has begun come to its end.
 bool Connection::past_last_request() const {
   if (parsed_ != Outcome::kIncomplete) return false;
   if (input_ended_ && consumed_ == received_) return true;
-  const Client& client = interpreter_.client();
-  return consumed_ >= serve_before_ && parser_.between_requests() && !client.multi &&
-         client.watches.since.empty();
+  return consumed_ >= serve_before_ && parser_.between_requests() && !in_transaction();
 }
 
 bool Connection::crowds_others() const {
@@ -251,8 +294,10 @@ bool Connection::crowds_others() const {
 // Decides whether to read on, and accounts for what is held.
 void Connection::Settle() {
   const MemoryBudget& memory = worker_.service().memory;
-  const bool reads_ahead = awaiting_reader_ && input_.size() < memory.limit() / kReadAheadDivisor &&
-                           !interpreter_.client().needs_login() && !memory.tight();
+  const size_t least_ahead = worker_.service().options.tls ? kTlsReadAheadBytes : 0;
+  const size_t most_ahead = awaiting_reader_ ? memory.limit() / kReadAheadDivisor : least_ahead;
+  const bool reads_ahead =
+      input_.size() < most_ahead && !interpreter_.client().needs_login() && !memory.tight();
   input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
   const size_t reads = memory.tight() ? 1 : ReadPipeline::kMostOpen;
   interpreter_.client().session.reads().Allow(awaiting_reader_ ? 0 : reads);
@@ -274,6 +319,14 @@ Task<> Connection::PumpNextTurn() {
   co_await worker_.backlog().Wait();
   yielding_ = false;
   has_turn_ = true;
+  Pump();
+}
+
+Task<> Connection::AwaitLateClose() {
+  if (std::exchange(doubted_until_, kLongAgo) <= Now() || awaiting_close_) co_return;
+  awaiting_close_ = true;
+  co_await Sleep(kLateCloseTime);
+  awaiting_close_ = false;
   Pump();
 }
 

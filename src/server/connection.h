@@ -41,7 +41,7 @@ class Connection final : private Stream::Handler {
   void OnData(std::string_view bytes) override;
   void OnDrained() override;
   bool OnEndOfInput() override;
-  void OnGivenUp() override { interpreter_.client().gave_up = true; }
+  void OnHangUp(Duration quiet) override;
   void OnClose(const Error& reason) override;
 
   // Runs requests from `input_`, and then from `fresh`, whose remainder it keeps.
@@ -55,14 +55,18 @@ class Connection final : private Stream::Handler {
   void Account();
   void NoteIfSocketDrained();
   Task<> PumpNextTurn();
+  Task<> AwaitLateClose();
   Task<> Finish();
 
   bool replies_backed_up() const;
   bool crowds_others() const;
   bool caught_up() const;
+  bool in_transaction() const;
   bool past_last_request() const;
   bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
+  // False if the connection should be reset.
+  bool WatchSilence();
 
   Worker& worker_;
   MemoryBudget::Share share_;
@@ -88,6 +92,13 @@ class Connection final : private Stream::Handler {
   bool draining_ = false;
   bool input_ended_ = false;
   bool finished_ = false;
+
+  // Until then, input may be a resend of what a cut held up.
+  Instant doubted_until_ = kLongAgo;
+  bool awaiting_close_ = false;
+  bool transacts_ = false;
+  // A connection that was cut off inside a transaction is kept until then, to refuse its EXEC.
+  std::optional<Instant> spared_until_;
 
   // For Inspect.
   uint64_t last_activity_ = 0;

@@ -6,6 +6,10 @@
 
 namespace varve::resp {
 
+// A client that only has no more to send closes its half at once. One that closes after this long
+// with no traffic has run out of patience.
+inline constexpr Duration kLeastPatience = 100ms;
+
 // Notices that its executor has not run for kLongPause, as when the process was stopped or
 // the machine frozen (W6).
 class PauseWatch {
@@ -21,10 +25,17 @@ class PauseWatch {
     const Instant now = Now();
     const Instant thawed_at = freezes_.long_noticed_at();
     const bool paused = now - last_awake_ > kLongPause || thawed_at != thawed_at_;
+    if (now - last_awake_ > kTick + kLeastPatience) resumed_at_ = now;
     last_awake_ = now;
     thawed_at_ = thawed_at;
     if (paused) on_pause_();
     return paused;
+  }
+
+  // Whether a pause that put off a tick, however short, has only just ended.
+  bool JustResumed() {
+    Check();
+    return Now() < resumed_at_ + kLeastPatience;
   }
 
  private:
@@ -40,6 +51,7 @@ class PauseWatch {
   const Freezes& freezes_;
   Callback on_pause_;
   Instant last_awake_ = Now();
+  Instant resumed_at_ = kLongAgo;
   Instant thawed_at_ = freezes_.long_noticed_at();
   TaskScope tasks_;
 };

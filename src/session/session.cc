@@ -143,12 +143,13 @@ Task<Status> Session::StepDown(std::string successor) {
   };
   co_await WaitForView(gateway_, succeeded, Now() + kHandoverPatience);
   const ViewPtr view = gateway_.TakeView();
+  // Any other error would say that nothing has happened, and invite the client to try again.
   if (!succeeded(*view)) {
-    co_return Error{ErrorCode::kNoLeader,
+    co_return Error{ErrorCode::kUnknown,
                     "the leader stepped down, but this node has seen no successor yet"};
   }
   if (!successor.empty() && view->leadership->name != successor) {
-    co_return MakeError(ErrorCode::kInvalid, "{} did not take over, and {} leads instead",
+    co_return MakeError(ErrorCode::kUnknown, "{} did not take over, and {} leads instead",
                         Quoted(successor), view->leadership->name);
   }
   if (before.epoch.number == receipt.number && view->leadership->name == before.name) {

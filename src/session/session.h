@@ -31,7 +31,7 @@ struct PinStatus {
 // transfer of large values. Errors are those that clients see.
 //
 // Use it on its gateway's thread. Cancel its tasks and pop its reads before destroying it. Writes
-// already submitted may still commit.
+// already sent to the leader may still commit.
 class Session {
  public:
   // `on_progress` is for reads().
@@ -78,6 +78,10 @@ class Session {
     reads_.Overtake();
     return writes_.Submit(std::move(command), awaited_until);
   }
+  // The client has given up, so no command may go to a leader that is not on its way already.
+  // Destroying the session does the same.
+  void Abandon() { writes_.Abandon(); }
+  bool abandoned() const { return writes_.abandoned(); }
   bool has_write_in_doubt() const { return writes_.in_doubt(); }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();

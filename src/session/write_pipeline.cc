@@ -42,6 +42,13 @@ std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view
   return repeats ? std::optional(use->receipt) : std::nullopt;
 }
 
+// A write that is given up runs out of time at once, for which neither leader nor load is to blame.
+Result<Receipt> Explained(Result<Receipt> verdict, bool abandoned) {
+  const bool too_late = verdict.Is(ErrorCode::kOverloaded) || verdict.Is(ErrorCode::kNoLeader);
+  if (abandoned && too_late) return GivenUp();
+  return verdict;
+}
+
 // A blob's ticket is dated by the View, and a leader keeps it open only for a node that it hears
 // from. Otherwise, as just after a pause or a cut, the ticket may be closed from the start (B2).
 Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
@@ -73,7 +80,8 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   Turn& turn = turns_.emplace_back();
   NodeShared& node = gateway_.shared();
   Submission submission{.proposal = {.session = session_, .command = std::move(command)},
-                        .arrived = arrived_.value_or(now)};
+                        .arrived = arrived_.value_or(now),
+                        .abandoned = abandoned_};
   Proposal& proposal = submission.proposal;
   // Its turn comes only after the writes before it.
   const Instant turn_deadline = unanswered_.size() > 1
@@ -103,11 +111,10 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       PAUSE_POINT("write.uploaded");
     }
     if (WantsEvidence(*commit, prepared)) {
-      ReadBudget::Reservation reservation(budget_);
       Result<Evidence> evidence =
           co_await Within(std::min({submission.deadline, awaited_until,
                                     Now() + node.tuning.pipeline.lookup_patience}),
-                          reservation.Run([&] { return LookUp(*commit, reservation); }));
+                          lookups_.LookUp(*commit));
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
@@ -128,7 +135,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   Release();
   Result<Receipt> verdict = co_await answer;
   if (is_commit) NoteVerdict(number, verdict);
-  co_return verdict;
+  co_return Explained(std::move(verdict), abandoned());
 }
 
 void WritePipeline::NoteVerdict(uint64_t place, const Result<Receipt>& verdict) {
@@ -168,15 +175,6 @@ Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Insta
     proposal.ticket = std::min(proposal.ticket.value_or(Timestamp::Max()), pointer.blob.ticket);
   }
   co_return kOk;
-}
-
-Task<Result<Evidence>> WritePipeline::LookUp(const Commit& commit,
-                                             ReadBudget::Reservation& reservation) {
-  const size_t lookups =
-      std::ranges::count_if(commit.ops, [&](const Op& op) { return HasCondition(commit, op); });
-  CO_RETURN_IF_ERROR(
-      reservation.Charge(std::min(lookups, kLookupsInFlight) * ReadBudget::kLookupBytes));
-  co_return co_await Gather(gateway_.TakeView(), commit);
 }
 
 void WritePipeline::Release() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <list>
+#include <memory>
 #include <optional>
 
 #include "base/async.h"
@@ -9,6 +11,7 @@
 #include "cluster/context/open_tickets.h"
 #include "cluster/forwarding/submission.h"
 #include "session/gateway.h"
+#include "session/lookup_line.h"
 #include "session/pipeline_depth.h"
 
 namespace varve {
@@ -17,20 +20,30 @@ inline Error NoVerdictInTime() {
   return {ErrorCode::kUnknown, "no verdict came in time; the write may or may not commit"};
 }
 
+inline Error GivenUp() {
+  return {ErrorCode::kLagging,
+          "the connection was closed or cut off while the command waited; nothing was applied, so "
+          "send it again"};
+}
+
 // Prepares one connection's commands for the leader: it uploads their large values and gathers
 // their evidence side by side, but lets them go only in the order given (W5).
 class WritePipeline {
  public:
   WritePipeline(Gateway& gateway, ReadBudget& budget)
       : gateway_(gateway),
-        budget_(budget),
+        lookups_(gateway, budget),
         session_(gateway.NextSessionId()),
         unanswered_(gateway.node().tuning().pipeline) {}
+  ~WritePipeline() { Abandon(); }
 
   // Says that every command that will be submitted before the next such call has now reached this
   // process.
   void MarkArrival(Instant now) { arrived_ = now; }
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
+
+  void Abandon() { *abandoned_ = true; }
+  bool abandoned() const { return *abandoned_; }
 
   bool idle() const { return unanswered_.size() == 0; }
   // How many commands have been taken on, and how many of those have their answers.
@@ -65,14 +78,14 @@ class WritePipeline {
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
-  Task<Result<Evidence>> LookUp(const Commit& commit, ReadBudget::Reservation& reservation);
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);
   // Hands on the prepared commands that have no unprepared one before them.
   void Release();
 
   Gateway& gateway_;
-  ReadBudget& budget_;
+  LookupLine lookups_;
   uint64_t session_;
+  std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>();
   uint64_t taken_ = 0;
   // Places in that count, of commits.
   uint64_t last_unknown_ = 0;

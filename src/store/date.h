@@ -26,4 +26,9 @@ inline Timestamp EarlierDate(const Store& store) {
   return std::min(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp::Max()));
 }
 
+// A date that neither clock has passed.
+inline Timestamp LaterDate(const Store& store) {
+  return std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));
+}
+
 }  // namespace varve

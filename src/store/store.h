@@ -88,8 +88,8 @@ class Store {
   // The gravest refusal that a request has met since the last call.
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
 
-  // Fails with kInvalid if the server says that it is of a kind, or has a layout, that can lose an
-  // object which it has shown. No trial can find that out. Call it once the store has answered.
+  // Fails with kInvalid if the server or file system is of a kind, or has a layout, that can lose
+  // an object which it has shown. No trial can find that out. Call it once the store has answered.
   virtual Task<Status> CheckServer() { co_return kOk; }
 
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/base/manual_executor.h"
@@ -74,7 +73,7 @@ class ReadBudgetTest : public testing::Test {
 };
 
 TEST_F(ReadBudgetTest, ReadsThatGrowSideBySideAllEndWithinTheBudget) {
-  for (int i = 0; i < 200; ++i) Begin({.bytes = 10 * kMiB, .step = kStep});
+  for (int i = 0; i < 200; ++i) Begin({.bytes = 10 * kMiB, .length = 100ms, .step = kStep});
   executor_.RunAll();
   for (const Read& read : reads_) {
     EXPECT_TRUE(Served(read));
@@ -125,21 +124,24 @@ TEST_F(ReadBudgetTest, CancelledReadsHoldNothing) {
   scope_.Cancel();
 }
 
-TEST_F(ReadBudgetTest, ReadIsRefusedOnlyIfItsLineStandsStill) {
-  for (int i = 0; i < 5; ++i) Begin({.bytes = 10 * kMiB, .length = 30s});
-  const Read& holder = Begin({.bytes = 10 * kMiB, .length = 1h});
+TEST_F(ReadBudgetTest, ReadWaitsFortySecondsThoughItsLineMoves) {
+  Begin({.bytes = 10 * kMiB, .length = 20s});
+  Begin({.bytes = 10 * kMiB, .length = 19s});
+  const Read& just_in_time = Begin({.bytes = 10 * kMiB, .length = 30s});
   const Read& last = Begin({.bytes = 10 * kMiB});
   executor_.RunAll();
-  EXPECT_TRUE(Served(holder));
+  EXPECT_TRUE(Served(just_in_time));
   EXPECT_TRUE(Refused(last));
-  EXPECT_EQ(last.ended, Instant{} + 200s);
+  EXPECT_EQ(last.ended, Instant{} + 40s);
 }
 
-TEST_F(ReadBudgetTest, OpenBugLetsAReadWaitForAsLongAsItsLineMoves) {
-  for (int i = 0; i < 20; ++i) Begin({.bytes = 10 * kMiB, .length = 30s});
-  const Read& last = Begin({.bytes = 10 * kMiB});
+TEST_F(ReadBudgetTest, WaitsOfAReadThatGrowsShareOneLimit) {
+  Begin({.bytes = 10 * kMiB, .length = 30s});
+  const Read& grows = Begin({.bytes = 10 * kMiB, .step = 2 * kMiB});
+  Begin({.bytes = 6 * kMiB, .length = 30s});
   executor_.RunAll();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last.ended, Instant{} + 1min), "last.ended");
+  EXPECT_TRUE(Refused(grows));
+  EXPECT_EQ(grows.ended, Instant{} + 40s);
 }
 
 TEST_F(ReadBudgetTest, ReadsThatFitPassOneThatWaitsForASlowClient) {
@@ -162,7 +164,10 @@ TEST_F(ReadBudgetTest, ReadsThatPassStarveNobody) {
   Begin({.bytes = 2 * kMiB});
   const Read& middling = Begin({.bytes = 7 * kMiB});
   for (int i = 0; i < 200; ++i) {
-    Begin({.bytes = 5 * kMiB, .step = i % 2 == 0 ? kStep : kMiB, .reply_kept = 2s});
+    Begin({.bytes = 5 * kMiB,
+           .length = 50ms,
+           .step = i % 2 == 0 ? kStep : kMiB,
+           .reply_kept = 100ms});
   }
   executor_.RunAll();
   for (const Read& read : reads_) EXPECT_TRUE(Served(read));
@@ -180,10 +185,10 @@ TEST_F(ReadBudgetTest, SlowClientsThatPassedHoldUpOnlyOthersThatWouldPass) {
   EXPECT_EQ(no_room.ended, Instant{} + 13s);
 }
 
-TEST_F(ReadBudgetTest, ReadsThatPassKeepOnlyTheirOwnLineMoving) {
+TEST_F(ReadBudgetTest, ReadsGoOnPassingThoseThatWaitInVain) {
   Begin({.bytes = 10 * kMiB, .reply_kept = 1h});
   const Read& blocked = Begin({.bytes = 10 * kMiB});
-  for (int i = 0; i < 100; ++i) Begin({.bytes = 6 * kMiB});
+  for (int i = 0; i < 100; ++i) Begin({.bytes = 6 * kMiB, .length = 350ms});
   const Read& also_blocked = Begin({.bytes = 10 * kMiB});
   const Read& last = Begin({.bytes = 6 * kMiB});
   executor_.RunAll();

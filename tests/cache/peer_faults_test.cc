@@ -1,5 +1,4 @@
 // Peers that are silent, slow, damaged or malformed.
-#include <gtest/gtest-spi.h>
 #include "base/codec.h"
 #include "cache/copies/copy_pace.h"
 #include "cache/peers/messages.h"
@@ -134,12 +133,46 @@ class SlowPeerOfAWarmingNodeTest : public SlowPeerTest {
   SlowPeerOfAWarmingNodeTest() : SlowPeerTest(1h) {}
 };
 
-TEST_F(SlowPeerOfAWarmingNodeTest, OpenBugOutlastsTheRequest) {
+TEST_F(SlowPeerOfAWarmingNodeTest, DoesNotOutlastTheRequest) {
   const std::vector<Piece> units = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false);
   std::vector<Piece> pieces;
   while (pieces.size() < 24) pieces.push_back(Part(large_, units.front().offset, 190 * kKiB));
-  const Duration taken = ReadInRounds(pieces);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(taken, kRequestTimeout), "taken");
+  EXPECT_LT(ReadInRounds(pieces), 1s);
+}
+
+TEST_F(SlowPeerOfAWarmingNodeTest, SendsManyReadersToAQuickStore) {
+  const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
+  box_.objects().conditions() = {.least_latency = 50ms, .most_latency = 50ms};
+  const Instant began = Now();
+  std::vector<Future<Result<Bytes>>> reads;
+  while (reads.size() < 1000) {
+    reads.push_back(StartRead(0, Part(large_, unit.offset + reads.size(), 8 * kKiB)));
+  }
+  for (auto& read : reads) ASSERT_TRUE(box_.Run(std::move(read)).ok());
+  EXPECT_LT(Now() - began, 1100ms);
+}
+
+TEST_F(SlowPeerOfAWarmingNodeTest, SendsFewReadersToABusyStore) {
+  const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
+  const SimStore::Trap busy(box_.objects(), {.process = "n0"}, Fate::kHold);
+  for (uint64_t i = 0; i < 1000; ++i) {
+    std::ignore = StartRead(0, Part(large_, unit.offset + i, 8 * kKiB));
+  }
+  box_.RunFor(900ms);
+  EXPECT_GE(busy.caught().size(), tuning_.fills_at_once);
+  EXPECT_LT(busy.caught().size(), 30);
+}
+
+// The home's other gets are answered, so it does not take the store for stalled.
+TEST_F(SlowPeerOfAWarmingNodeTest, WhoseGetHangsLeavesTimeForTheStore) {
+  Piece unit = Part(large_, 0, kMiB);
+  while (ring_.Place(unit).home) unit.offset += kMiB;
+  const SimStore::Trap hung(box_.objects(), {.prefix = "tables/", .process = "n1"}, Fate::kHold);
+  const Instant began = Now();
+  const auto read = StartRead(0, Part(large_, unit.offset, 100));
+  for (uint64_t value = 0; !read.ready(); box_.RunFor(10ms)) Read(1, Part(blob_, ++value, 10));
+  EXPECT_FALSE(hung.caught().empty());
+  EXPECT_LT(Now() - began, kRequestTimeout - 500ms);
 }
 
 TEST_F(SlowPeerTest, RoundsOfValuesWaitOnceForAFormerHome) {

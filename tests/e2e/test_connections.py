@@ -62,8 +62,8 @@ def test_a_client_that_goes_on_sending_is_told_that_the_connection_is_over(db):
 
 @pytest.mark.parametrize(
     "bad",
-    [b"*2\r\n$3\r\nGET\r\n$67108865\r\n", b"*99999999\r\n", b"*1\r\n$-5\r\n", b"x" * 70_000],
-    ids=["value", "count", "length", "inline"],
+    [b"*many\r\n", b"*1\r\n$-5\r\n", b"x" * 70_000],
+    ids=["count", "length", "inline"],
 )
 def test_a_bad_frame_is_refused_after_the_requests_before_it(db, node, key, bad):
     db.send(frame("SET", key, 1) + bad)
@@ -73,8 +73,15 @@ def test_a_bad_frame_is_refused_after_the_requests_before_it(db, node, key, bad)
     assert node.call("GET", key) == b"1"
 
 
-def test_a_client_that_sends_all_of_too_large_a_value_learns_why(db, key):
-    assert "the limit is 67108864" in db("PUT", key, bytes(64 * MIB + 1)).text
+@pytest.mark.parametrize(
+    ("count", "size"), [(1, 64 * MIB + 1), (131_072, 1), (3, 43 * MIB)], ids=["one", "many", "sum"]
+)
+def test_too_large_a_request_is_refused_and_the_pipeline_goes_on(db, key, count, size):
+    large = ("DEL", *[bytes(size)] * count)
+    first, refusal, second = db.pipeline(("INCR", key), large, ("INCR", key))
+    assert (first, refusal.word, second) == (1, "ERR", 2)
+    assert "the limit is 67108864" in refusal.text
+    assert db.pipeline(["MULTI"], ("INCR", key), large, ["EXEC"])[-1].word == "EXECABORT"
 
 
 def test_http_is_dropped_before_it_can_write(db, node):

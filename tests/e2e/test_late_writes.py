@@ -1,5 +1,6 @@
 """A write that its client gave up on, or that has waited for long, must not land on a newer one."""
 
+import contextlib
 import ctypes
 import resource
 import socket
@@ -30,6 +31,10 @@ def deafen(wire):
     accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
     program = struct.pack("HP", 1, ctypes.addressof(accept_nothing))
     wire.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+def heal(wire):
+    wire.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
 def wait_for_clients(node, count, **options):
@@ -65,10 +70,48 @@ def test_a_write_that_comes_after_a_cut_meets_a_reset(lone, connect, reply_in_fl
     deafen(wire)
     lone.resume()
     wait_for_clients(lone, 1, timeout=30)
-    wire.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    heal(wire)
     wire.send(frame("SET", "k", "late"))
     assert wire.rest() == b""
     assert lone.call("GET", "k") == b"kept"
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
+    lone, connect, closes
+):
+    def reply_after_a_cut():
+        wire = connect(lone)
+        assert wire("SET", "k", "kept") == "OK"
+        cuts = lone.info()["varve_client_cuts"]
+        deafen(wire)
+        wait_until(lambda: lone.info()["varve_client_cuts"] > cuts)
+        heal(wire)
+        # A kernel resends the write and the close together.
+        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
+            wire.send(frame("SET", "k", "held") + (b"" if closes else frame("QUIT")))
+            if closes:
+                wire.socket.shutdown(socket.SHUT_WR)
+        return wire.rest()
+
+    assert wait_until(reply_after_a_cut).startswith(b"-LAGGING" if closes else b"+OK")
+    assert lone.call("GET", "k") == (b"kept" if closes else b"held")
+
+
+def test_a_cut_does_not_cost_a_client_its_watch_unawares(lone, connect):
+    wire, control = connect(lone), connect(lone)
+    assert wire("WATCH", "k") == "OK"
+    deafen(wire)
+    time.sleep(3)  # So that the first has been cut off for longer when the second is reset.
+    assert control("PING") == "PONG"
+    deafen(control)
+    wait_for_clients(lone, 2, timeout=30)
+    heal(wire)
+    late, *_, outcome = wire.pipeline(("SET", "j", 1), ("MULTI",), ("SET", "k", 9), ("EXEC",))
+    assert late.word == outcome.word == "LAGGING"
+    assert wire.rest() == b""
+    assert lone.call("MGET", "j", "k") == [None, None]
 
 
 def test_a_client_that_only_rests_keeps_its_connection(lone, connect):

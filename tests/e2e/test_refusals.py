@@ -61,6 +61,26 @@ def test_exec_does_not_commit_after_a_watch_before_logging_in(start_cluster, con
     check_one_exec_is_stopped(db, "k")
 
 
+def test_nothing_reaches_this_database_after_a_select_before_logging_in(
+    start_cluster, connect, tmp_path
+):
+    (tmp_path / "password").write_text("secret")
+    options = {"password_file": tmp_path / "password", "client_options": {"password": "secret"}}
+    db = connect(start_cluster(nodes=1, **options).nodes[0])
+    select, login, write = db.pipeline(("SELECT", 1), ("AUTH", "secret"), ("SET", "k", 1))
+    assert (select.word, login, write.word) == ("NOAUTH", "OK", "ERR")
+
+
+def test_a_discard_that_was_turned_away_still_ends_its_transaction(start_cluster, connect):
+    db = connect(start_cluster(nodes=1, client_buffers="8MiB").nodes[0])
+    assert db("SET", "k", "v") == "OK"
+    # This is more than the sockets and the node hold, so its tail gets OVERLOADED.
+    flood = [("ECHO", bytes(32 << 10))] * 2000
+    *_, multi, write, discard = db.pipeline(*flood, ["MULTI"], ("SET", "k", "x"), ["DISCARD"])
+    assert multi.word == write.word == discard.word == "OVERLOADED"
+    assert db("GET", "k") == b"v"
+
+
 @pytest.mark.parametrize("ending", [["UNWATCH"], ["RESET"], ["MULTI", "DISCARD"]], ids=str)
 def test_a_failed_watch_ends_as_any_other_does(db, key, ending):
     assert db("WATCH", "").word == "ERR"

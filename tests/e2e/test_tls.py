@@ -1,6 +1,7 @@
 """Certificates, the end of a TLS connection, and what strangers can make a node hold."""
 
 import contextlib
+import itertools
 import os
 import socket
 import ssl
@@ -92,9 +93,7 @@ def test_bytes_after_a_goodbye_are_not_taken(secured, certify, port):
     own = certify("peer")
     context.load_cert_chain(own["tls_cert"], own["tls_key"])
     with contextlib.closing(Wire(getattr(cluster.leader(), port), context)) as wire:
-        wire.socket.setblocking(False)
-        with contextlib.suppress(ssl.SSLError):
-            wire.socket.unwrap()
+        say_goodbye(wire)
         with socket.socket(fileno=os.dup(wire.socket.fileno())) as bare:
             bare.settimeout(PATIENCE)
             with pytest.raises(ConnectionError):
@@ -141,25 +140,68 @@ def test_an_http_header_that_comes_in_pieces_is_limited(start_cluster, connect):
     assert wire.rest().startswith(b"HTTP/1.1 400")
 
 
-class StartedLateError(Exception):
-    pass
+def say_goodbye(wire):
+    """Sends TLS's goodbye, and leaves the socket open."""
+    wire.socket.setblocking(False)
+    with contextlib.suppress(ssl.SSLError):
+        wire.socket.unwrap()
 
 
-@pytest.mark.xfail(strict=True, raises=StartedLateError, reason="the goodbye counts as traffic")
-def test_no_write_starts_after_its_client_has_given_up_with_a_goodbye(secured):
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("behind", [1, 100])
+def test_no_write_starts_after_its_client_has_given_up_with_a_goodbye(secured, closes, behind):
     cluster, context = secured
     [node] = cluster.nodes
-    node.options["store_delay"] = "600ms"
-    node.restart()
-    for key in "abcde":  # A node that is slow to see the close does take it for giving up.
+
+    def gave_up_in_time(key):
         with contextlib.closing(Wire(node.port, context)) as wire:
-            wire("PING")
-            wire.send(frame("SET", "first", key, "GET") + frame("SET", key, "abandoned"))
-            time.sleep(0.3)
-            wire.socket.setblocking(False)
-            with contextlib.suppress(ssl.SSLError):
-                wire.socket.unwrap()
-        for _ in range(3):  # As long as both writes would take.
-            node.call("SET", "other", "write")
-        if node.call("GET", key):
-            raise StartedLateError
+            began = time.monotonic()
+            soon = wire("NOW") + 1_900_000
+            writes = frame("SET", key, "abandoned") * behind
+            wire.send(frame("PING") + frame("DIGEST", soon) + writes)  # That waits, alone.
+            assert wire.read() == "PONG"
+            time.sleep(0.3)  # The client's timeout.
+            say_goodbye(wire)
+            if closes:
+                wire.close()
+            in_time = time.monotonic() < began + 1.2
+            wait_until(lambda: node.info()["connected_clients"] == 1)
+        return in_time
+
+    # A node that is slow to see the goodbye takes it for giving up anyway, so try a few times.
+    keys = list(itertools.islice(filter(gave_up_in_time, range(30)), 3))
+    wait_until(lambda: node.call("SET", "later", 1))
+    assert node.call("MGET", *keys) == [None] * 3
+
+
+def test_a_goodbye_at_the_end_of_a_short_pause_is_giving_up(secured):
+    cluster, context = secured
+    [node] = cluster.nodes
+    with contextlib.closing(Wire(node.port, context)) as wire:
+        wire("PING")
+        node.pause()
+        wire.send(frame("SET", "k", "abandoned"))
+        time.sleep(1)  # The client's timeout.
+        say_goodbye(wire)
+        node.resume()
+        wait_until(lambda: node.info()["connected_clients"] == 1)
+    wait_until(lambda: node.call("SET", "later", 1))
+    assert node.call("GET", "k") is None
+
+
+def test_a_goodbye_straight_after_the_requests_is_not_giving_up(secured):
+    cluster, context = secured
+    [node] = cluster.nodes
+
+    def served():
+        with contextlib.closing(Wire(node.port, context)) as wire:
+            wire("DEL", "n")
+            time.sleep(0.3)  # Quiet before the requests does not count.
+            wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            wire.send(frame("INCR", "n") * 100)
+            say_goodbye(wire)
+            wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+            wait_until(lambda: node.info()["connected_clients"] == 1)
+        return node.call("GET", "n") == b"100"
+
+    wait_until(served)  # A node that is slow to see the goodbye must refuse them.

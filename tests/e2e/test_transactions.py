@@ -164,7 +164,8 @@ def test_a_drain_lets_a_watch_come_to_its_exec(start_cluster, connect):
 
 
 def test_nothing_meant_for_another_database_reaches_this_one(db, key):
-    replies = db.pipeline(("SELECT", 1), ("SET", key, 1), ("GET", key), ("SCAN", 0), ["PING"])
-    assert [reply.word for reply in replies[:4]] + replies[4:] == ["ERR"] * 4 + ["PONG"]
+    commands = ("SET", key, 1), ("GET", key), ("SCAN", 0), ("DIGEST", "LATEST")
+    *refusals, pong = db.pipeline(("SELECT", 1), *commands, ["PING"])
+    assert ([reply.word for reply in refusals], pong) == (["ERR"] * 5, "PONG")
     assert transact(db, ("SET", key, 1)).word == "ERR"
     assert db.pipeline(("SELECT", 0), ("GET", key)) == ["OK", None]

@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 import redis
 from harness import PATIENCE, varve, wait_until
-from images import on_image
 from minio_server import BUCKET, running_minio
 from rig.clocks import Clock
 from rig.nodes import BINARY
@@ -288,23 +287,6 @@ def test_a_relative_store_outlives_the_folder_that_its_node_began_in(start_clust
     node = start_cluster(0, store="../store").add_node(prefix=["env", "-C", began_in])
     began_in.rmdir()
     assert node.call("PUT", "key", "value")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only warns")
-def test_ext4_with_no_journal_is_refused(tmp_path):
-    result = init_with_no_journal(tmp_path)
-    assert result.returncode == 2
-
-
-def test_ext4_with_no_journal_is_named(tmp_path):
-    assert "has no journal" in init_with_no_journal(tmp_path).stderr
-
-
-def init_with_no_journal(tmp_path):
-    if os.getuid() != 0:
-        pytest.skip("mounting an image takes root")
-    subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", tmp_path / "image", "16M"], check=True)
-    return on_image(tmp_path / "image", tmp_path / "disk", "init", "--store", tmp_path / "disk")
 
 
 def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp_path):

@@ -80,7 +80,6 @@ def test_bad_identity_is_named(store, damage):
     expect_named(store, [store / "cluster"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it skips unconfirmed records")
 def test_a_value_that_only_the_last_record_names_is_checked(store):
     """No later record confirms the last, yet its writes were acknowledged."""
     records = objects(store, "log")

@@ -51,7 +51,8 @@ _VERDICTS = {
     "TOOOLD": (Read, Page, Pin, Write, Digest, Listing),
     "NOPIN": (Repin,),
 }
-_NO_SUCCESSOR = re.compile("may lead|did not take over|no other node took over")
+_NO_SUCCESSOR = "may lead|no other node took over"
+_OTHER_LEADS = "did not take over"
 
 
 class ErrorJudge:
@@ -134,10 +135,11 @@ class ErrorJudge:
     def _has_cause(self, event: Exchange, given_from: int) -> bool:
         """The node gave the error no sooner than `given_from`."""
         call = event.call
-        if isinstance(event, Stepdown) and call.error == "ERR":
+        if isinstance(event, Stepdown) and (call.error == "ERR" or _OTHER_LEADS in call.message):
             # The successor may be any node.
             others = (t for t in self._during(call.sent, call.done) if not _is_own(event, t))
-            return bool(_NO_SUCCESSOR.search(call.message)) and any(others)
+            words = _NO_SUCCESSOR if call.error == "ERR" else _OTHER_LEADS
+            return bool(re.search(words, call.message)) and any(others)
         return any(
             trouble.node == call.node and self._causes(trouble, event)
             for trouble in self._during(given_from, call.done)

@@ -302,7 +302,7 @@ LIES = [
          Stall(40 * SECOND, 43 * SECOND), get(call(40, takes=8), "LATEST", 40)),
     case("slow NOPIN", "answers", Repin(call(40, "NOPIN", takes=4.1), 1, 20)),
     case("slow STEPDOWN", "answers", fault("kill", 40, 41, "b"),
-         Stepdown(call(41, "ERR", takes=31, message="'b' did not take over"))),
+         Stepdown(call(41, "UNKNOWN", takes=31, message="'b' did not take over"))),
     case("CHECKPOINT hangs", "answers", Checkpoint(call(40, TIMEOUT, takes=20), 0)),
     *(case(f"{word} with no fault", "errors", failed_write(40, word, moved=MIB))
       for word in ("UNAVAILABLE", "LAGGING", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL")),

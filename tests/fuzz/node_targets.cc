@@ -2,6 +2,7 @@
 #include "base/envelope.h"
 #include "cluster/messages/messages.h"
 #include "log/record.h"
+#include "log/roots.h"
 #include "sim/cluster/connection.h"
 #include "tests/fuzz/target.h"
 
@@ -32,6 +33,17 @@ class Rig : public sim::Deployment {
   // Ends epoch 0, in the peer's favour.
   void ElectPeer() {
     Store({.position = {{}, Slot{1}}, .body = Fence{{kPeersEpoch, "peer", outside().name()}}});
+  }
+
+  // The same, as a checkpoint says it, so that a node follows the peer before it has any record.
+  void CheckpointPeersElection() {
+    Root root = *Unseal<Root>(cluster_id(), RootName(1), *store().Read(RootName(1)));
+    const std::string name = ManifestName(root.checkpoint);
+    Manifest manifest = *Unseal<Manifest>(cluster_id(), name, *store().Read(name));
+    root.cut_slot = manifest.cut.slot = Slot{1};
+    manifest.cut.leadership = {kPeersEpoch, "peer", outside().name()};
+    store().Write(name, Seal(cluster_id(), name, manifest));
+    store().Write(RootName(1), Seal(cluster_id(), RootName(1), root));
   }
 
   void Store(const Record& record) {
@@ -165,7 +177,7 @@ bool RunToFollower(const std::string& input) {
     push.object = SealAsIs(rig.cluster_id(), RecordName(push.position), push.object.view());
     message = Text(*decoded);
   }
-  rig.ElectPeer();
+  rig.CheckpointPeersElection();
   // The first link asks for a record, to show that the peer uses this store.
   const LogPosition shown{{}, Slot{2}};
   rig.Store({.position = shown});

@@ -28,8 +28,10 @@ class LogTest : public testing::Test {
   void Write(Epoch epoch, int64_t slot, int64_t confirmed) {
     Write({.position = {epoch, {slot}}, .confirmed = {confirmed}});
   }
-  void WriteFence(int64_t slot) {
-    Write({.position = {kOld, {slot}}, .confirmed = {slot - 1}, .body = Fence{{kNew}}});
+  Record WriteFence(int64_t slot) {
+    Record fence{.position = {kOld, {slot}}, .confirmed = {slot - 1}, .body = Fence{{kNew}}};
+    Write(fence);
+    return fence;
   }
 
   Result<Found> ReadToEnd() {
@@ -58,13 +60,53 @@ TEST_F(LogTest, RecordIsDeliveredOnlyOnceALaterOneConfirmsIt) {
   EXPECT_THAT(delivered_, ElementsAre(1));
 }
 
-TEST_F(LogTest, FenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
+TEST_F(LogTest, OwnFenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
   Write(kOld, 1, 0);
-  WriteFence(2);
+  tailer_.OnOwnFence(WriteFence(2));
   Write(kOld, 3, 0);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_THAT(delivered_, ElementsAre(1, 2));
   EXPECT_EQ(tailer_.next(), (LogPosition{kNew, {3}}));
+}
+
+TEST_F(LogTest, FenceOfAnotherNodeWaitsForItsWinnersFirstRecord) {
+  Write(kOld, 1, 0);
+  WriteFence(2);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, IsEmpty());
+  Write(kNew, 3, 2);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, ElementsAre(1, 2));
+}
+
+TEST_F(LogTest, CandidateGoesBackToARecordThatAPowerCutHasTaken) {
+  Write(kOld, 1, 0);
+  Write(kOld, 2, 0);
+  WriteFence(3);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  for (const int64_t slot : {2, 3}) box_.objects().Remove(RecordName({kOld, {slot}}));
+  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  EXPECT_EQ(tailer_.next(), (LogPosition{kOld, {2}}));
+  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).ok());
+  EXPECT_THAT(delivered_, IsEmpty());
+}
+
+TEST_F(LogTest, PushInTheSlotOfALostFenceDoesNotConfirmTheFence) {
+  WriteFence(1);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  tailer_.Offer({.position = {kOld, {1}}});
+  EXPECT_THAT(delivered_, ElementsAre(1));
+  EXPECT_EQ(tailer_.next(), (LogPosition{kOld, {2}}));
+}
+
+TEST_F(LogTest, FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt) {
+  WriteFence(1);
+  Write(kOld, 2, 0);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).ok());
+  Write(kOld, 3, 1);
+  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
 }
 
 TEST_F(LogTest, FenceInACollectedSlotIsDiscarded) {

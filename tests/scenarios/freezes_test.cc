@@ -161,7 +161,7 @@ TEST(Freeze, CountsOnceThoughBothTheLeaderAndTheHostShowIt) {
 }
 
 TEST(Freeze, IsNotReportedByANodeThatStartedWhileTheLogStoodStill) {
-  TestCluster cluster({.nodes = 2, .node = {.host_clock = true}});
+  TestCluster cluster({.nodes = 2, .node = {.trust_clock = false}});
   TestNode& leader = cluster.leader();
   TestNode& starter = cluster.follower();
   const Counter& noticed = **std::ranges::find(Counter::All(), "freezes_noticed", &Counter::name);

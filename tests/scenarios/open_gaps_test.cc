@@ -6,26 +6,29 @@
 namespace varve::sim {
 namespace {
 
-TEST(OverwrittenFence, OpenBugBeforeItsWinnersFirstRecordLetsTwoNodesAcknowledge) {
+TEST(OverwrittenRecord, OpenBugLastRecordOfADeadLeaderIsLostUnderAFence) {
   TestCluster cluster({.nodes = 2});
   TestNode& old = cluster.leader();
   TestNode& next = cluster.follower();
   const std::string old_log = fmt::format("log/{:016x}-", EpochOf(old));
-  const std::string next_log = fmt::format("log/{:016x}-", EpochOf(old) + 1);
   cluster.Put("before", "v");
-  SimStore::Trap old_records(cluster.store(), Creates(old_log, old), Fate::kHold);
-  SimStore::Trap next_records(cluster.store(), Creates(next_log, next), Fate::kHold);
-  auto first = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
-  cluster.WaitUntil([&] { return !next_records.caught().empty(); }, "a fence");
+  SimStore::Trap record(cluster.store(), Creates(old_log, old, 1), Fate::kHold);
+  SimStore::Trap fence(cluster.store(), Creates(old_log, next), Fate::kHold);
+  auto write = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
+  WaitUntilCaught(cluster, fence);
+  const SimStore::Trap later_records(cluster.store(), Creates(old_log, old), Fate::kFail);
+  next.Freeze();
+  next.Isolate();
+  record.Release();
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  old.Kill();
 
-  // To a create, a store that cannot read the fence is the same as one that has none.
-  cluster.store().Remove(cluster.store().Names(old_log).back());
-  old_records.Release();
-  const bool old_has_lock = first.get().ok();
-  next_records.Release();
-  cluster.WaitUntil([&] { return next.view()->leading; }, "a failover");
-  const bool next_has_lock = next.Submit(Write(OpKind::kInsert, "lock", "new")).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(old_has_lock && next_has_lock), "has_lock");
+  // To a create, a store that cannot read the record is the same as one that has none.
+  cluster.store().Remove(fence.caught().front());
+  fence.Release();
+  next.Thaw();
+  cluster.RunFor(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next.Get("lock"), kAbsent), "kAbsent");
 }
 
 }  // namespace

@@ -1,12 +1,13 @@
-// A store that, for a moment, lets a deposed leader's create replace the fence that ended its
-// epoch.
+// A store that, for a moment, lets a create replace the fence that ended an epoch.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
 namespace {
 
+std::string LogOfEpoch(int64_t number) { return fmt::format("log/{:016x}-", number); }
+
 std::string FenceOfEpoch(TestCluster& cluster, int64_t number) {
-  return cluster.store().Names(fmt::format("log/{:016x}-", number)).back();
+  return cluster.store().Names(LogOfEpoch(number)).back();
 }
 
 // To the deposed leader, a store that cannot read the fence is the same as one that has none.
@@ -55,6 +56,56 @@ TEST(OverwrittenFence, ByACreateThatWasUnderWayIsNeitherAcknowledgedNorReplayed)
   roots.Release();
   cluster.WaitUntil([&] { return EpochOf(old) > epoch; }, "a jump");
   cluster.CatchUp();
+  cluster.ExpectMatchesOracle();
+}
+
+TEST(OverwrittenFence, BeforeItsWinnersFirstRecordLetsOnlyOneNodeAcknowledge) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.follower();
+  const int64_t epoch = EpochOf(old);
+  cluster.Put("before", "v");
+  SimStore::Trap old_records(cluster.store(), Creates(LogOfEpoch(epoch), old), Fate::kHold);
+  SimStore::Trap next_records(cluster.store(), Creates(LogOfEpoch(epoch + 1), next), Fate::kHold);
+  auto first = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
+  WaitUntilCaught(cluster, next_records);
+
+  cluster.store().Remove(FenceOfEpoch(cluster, epoch));
+  old_records.Release();
+  EXPECT_EQ(Outcome(first.get()), "OK");
+  next_records.Release();
+  EXPECT_NE(Outcome(next.Submit(Write(OpKind::kInsert, "lock", "new"))), "OK");
+
+  // The loser has taken its record back, and rejoins at the next checkpoint.
+  cluster.WaitUntil([&] { return old.Submit(Increment("after")).ok(); }, "a write");
+  cluster.Cycle();
+  cluster.CatchUp();
+  EXPECT_EQ(next.Get("lock"), "old");
+  cluster.ExpectMatchesOracle();
+}
+
+TEST(OverwrittenFence, ByAnotherCandidatesLetsOnlyOneNodeAcknowledge) {
+  TestCluster cluster({.nodes = 3});
+  const int64_t epoch = EpochOf(cluster.leader());
+  TestNode& quick = cluster.follower(0);
+  TestNode& slow = cluster.follower(1);
+  cluster.Put("before", "v");
+  SimStore::Trap quick_fence(cluster.store(), Creates(LogOfEpoch(epoch), quick), Fate::kHold);
+  SimStore::Trap slow_fence(cluster.store(), Creates(LogOfEpoch(epoch), slow), Fate::kHold);
+  cluster.leader().Kill();
+  WaitUntilCaught(cluster, quick_fence);
+  WaitUntilCaught(cluster, slow_fence);
+  SimStore::Trap roots(cluster.store(), Creates("roots/", quick), Fate::kHold);
+  quick_fence.Release();
+  quick.Put("lock", "quick");
+
+  cluster.store().Remove(FenceOfEpoch(cluster, epoch));
+  slow_fence.Release();
+  EXPECT_NE(Outcome(slow.Submit(Write(OpKind::kInsert, "lock", "slow"))), "OK");
+
+  roots.Release();
+  cluster.CatchUp();
+  EXPECT_EQ(slow.Get("lock"), "quick");
   cluster.ExpectMatchesOracle();
 }
 

@@ -98,16 +98,17 @@ TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromTheLogBeforeTheNewestCheckpoint
   SimStore& store = cluster.store();
   // A reader's hold on an old checkpoint keeps the floor low.
   const ViewPtr slow_reader = cluster.follower().view();
-  for (int i = 0; i < 2000; ++i) cluster.Put("k", std::to_string(i));
+  // The room that this log takes must be well over what the reserve will want back.
+  for (int i = 0; i < 4000; ++i) cluster.Put("k", std::to_string(i));
   cluster.Cycle();
   cluster.leader().Kill();
   size_t crumbs = 0;
   for (const std::string& name : store.Names("reserve/")) {
     if (store.Read(name)->size() > 1 || ++crumbs > kLastCrumbs) store.Remove(name);
   }
-  ASSERT_GT(store.Names("log/").size(), 2000);
+  ASSERT_GT(store.Names("log/").size(), 4000);
   store.SetCapacity(store.UsedBytes());
-  EXPECT_EQ(cluster.leader().Get("k"), "1999");
+  EXPECT_EQ(cluster.leader().Get("k"), "3999");
   cluster.RunFor(20s);
   cluster.Put("k", "room");
   EXPECT_EQ(EpochOf(cluster.leader()), 2);

@@ -2,8 +2,6 @@
 // node leads, and stays (F5).
 #include <set>
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/world/random.h"
 #include "tests/scenarios/stories.h"
 
@@ -157,15 +155,28 @@ TEST(Succession, ReplacesALeaderWhoseOwnWayToTheStoreIsSlow) {
   }
 }
 
-TEST(Succession, OpenBugWaitsLongerForALeaderWhoseRecordsLandUnconfirmed) {
+TEST(Succession, WaitsNoLongerForALeaderWhoseRecordsLandUnconfirmed) {
   TestCluster cluster;
   TestNode& follower = cluster.follower();
   const SimStore::Trap lost(cluster.store(), Creates("log/", cluster.leader()), Fate::kHoldReply);
   WaitUntilCaught(cluster, lost);
   const WorldTime began = cluster.world().now();
   follower.Put("k", "v");
-  const WorldTime held = cluster.world().now() - began;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(held, 1300ms), "held");
+  EXPECT_LT(cluster.world().now() - began, 1300ms);
+}
+
+TEST(Succession, NorForOneThatGoesOnTakingWrites) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  const int64_t epoch = EpochOf(leader);
+  const SimStore::Trap lost(cluster.store(), Creates("log/", leader), Fate::kHoldReply);
+  WaitUntilCaught(cluster, lost);
+  for (int i = 0; i < 3; ++i) {
+    cluster.RunFor(430ms);
+    leader.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  }
+  EXPECT_GT(EpochOf(follower), epoch);
 }
 
 TEST(Succession, ALeaseIsRegainedOnASlowStore) {

@@ -69,6 +69,14 @@ TEST_F(WriteGateTest, RefusesAtOnceWhileItsQueueIsFull) {
   EXPECT_TRUE(second.Take().Is(ErrorCode::kOverloaded));
 }
 
+TEST_F(WriteGateTest, PassesAPinsRenewalWhileItsQueueIsFull) {
+  tuning_.queue_bytes = 1;
+  std::ignore = Add();
+  EXPECT_FALSE(Add(RenewPin{.id = 1, .lifetime = 1min}).ready());
+  ASSERT_EQ(passed_.size(), 1);
+  EXPECT_TRUE(std::holds_alternative<RenewPin>(passed_.back().submission.proposal.command));
+}
+
 TEST_F(WriteGateTest, RefusesACommitThatTheLeaderWouldFindTooLate) {
   Answer answer = Add();
   box_.RunFor(kRequestTimeout - Submission::kVerdictTime);

@@ -100,14 +100,27 @@ TEST(RequestParser, NamesWhatIsWrongWithAFrame) {
   EXPECT_THAT(Transcript("*" + std::string(100, '1')), FailsWith("too big header"));
 }
 
-TEST(RequestParser, RefusesAFramePastALimitFromItsHeader) {
-  EXPECT_THAT(Transcript("*1\r\n$67108864\r\n"), IsEmpty());
-  EXPECT_THAT(Transcript("*1\r\n$67108865\r\n"), FailsWith("the limit is 67108864"));
-  EXPECT_THAT(Transcript("*131073\r\n"), FailsWith("the limit is 131072"));
-  EXPECT_THAT(Transcript(std::string(65 * kKiB, 'a')), FailsWith("too big inline"));
-  EXPECT_THAT(Transcript("*2\r\n$3\r\nabc\r\n$3\r\n", 1, {.request_bytes = 5}),
-              FailsWith("over the limit of 5"));
+TEST(RequestParser, RefusesAFramePastALimitFromItsHeaderBeforeLogin) {
+  EXPECT_THAT(Transcript("*1\r\n$4096\r\n", 1, kLimitsBeforeLogin), IsEmpty());
+  EXPECT_THAT(Transcript("*1\r\n$4097\r\n", 1, kLimitsBeforeLogin), FailsWith("the limit is 4096"));
   EXPECT_THAT(Transcript("*11\r\n", 1, kLimitsBeforeLogin), FailsWith("the limit is 10"));
+  EXPECT_THAT(Transcript(Frame(Words(3, std::string(4'000, 'a'))), 1, kLimitsBeforeLogin),
+              FailsWith("8192 for the request"));
+}
+
+TEST(RequestParser, RefusesALongInlineCommand) {
+  EXPECT_THAT(Transcript(std::string(65 * kKiB, 'a')), FailsWith("too big inline"));
+}
+
+TEST(RequestParser, SkipsARequestPastALimitAndReadsTheNext) {
+  const std::string stream = Frame({"WATCH", "longer", "k"}) + Frame({"GET", "k"});
+  for (const FrameLimits& limits :
+       {FrameLimits{.arguments = 2}, {.argument_bytes = 5}, {.request_bytes = 11}}) {
+    EXPECT_THAT(Transcript(stream, 3, limits),
+                ElementsAre(Words{"WATCH", "<skipped>"}, Words{"GET", "k"}));
+  }
+  EXPECT_THAT(Transcript(stream, 3, {.arguments = 3, .argument_bytes = 6, .request_bytes = 12}),
+              ElementsAre(Words{"WATCH", "longer", "k"}, Words{"GET", "k"}));
 }
 
 TEST(RequestParser, SkipsARequestThatHasNoRoomAndReadsTheNext) {

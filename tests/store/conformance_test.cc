@@ -19,6 +19,7 @@ class Conformance : public testing::TestWithParam<std::string> {
     store_ = std::make_unique<BlockingStore>(StoreOptions{.url = url_});
   }
 
+  Variable any_disk_{"VARVE_ACCEPT_NO_JOURNAL", "yes"};
   TemporaryDirectory directory_;
   std::string url_ = "file://" + directory_.path();
   std::unique_ptr<Minio> minio_;

@@ -83,7 +83,7 @@ class MockS3 {
     int status = 200;
     std::string body;
     std::string date;
-    std::string server;
+    std::string server = "AmazonS3";
   };
 
   using Handler = std::function<Response(const Request&)>;

@@ -221,6 +221,20 @@ TEST(S3, OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced) {
   }
 }
 
+TEST(S3, FullServerThatMayBeMinioNeverVouchesForOwnBytesButStillTellsOfOthers) {
+  for (const char* name : {"MinIO", "nginx"}) {
+    const MockS3 server([name](const MockS3::Request& request) {
+      Response response{507};
+      if (request.target.ends_with("/a")) response = Response::Failure(412, "PreconditionFailed");
+      if (request.method == "GET") response = {200, "ours"};
+      response.server = name;
+      return response;
+    });
+    EXPECT_TRUE(Connect().Create("a", "ours", Lane::kLog).Is(ErrorCode::kFull));
+    EXPECT_TRUE(Connect().Create("a", "theirs", Lane::kLog).Is(ErrorCode::kExists));
+  }
+}
+
 TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
   const MockS3 server(Script{{Response::kStall}, {200, "bytes"}});
   const uint64_t retries = CounterTotal("store_retries");

@@ -29,7 +29,7 @@ class Trial : public testing::Test {
   }
 
   std::string Verdict(const Judge& judge) {
-    const MockS3 server([&](const Request& request) {
+    const auto answer = [&](const Request& request) {
       const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.method == "GET") return Response{200, objects_.at(key)};
@@ -42,6 +42,11 @@ class Trial : public testing::Test {
       Response response = judge(request, objects_.contains(key));
       if (response.status == 200) objects_[key] = request.body;
       return response;
+    };
+    const MockS3 server([&](const Request& request) {
+      Response response = answer(request);
+      response.server = name_;
+      return response;
     });
     const Variable unsaid("VARVE_S3_SYNCS", "");
     return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
@@ -50,6 +55,7 @@ class Trial : public testing::Test {
   void TearDown() override { EXPECT_THAT(objects_, IsEmpty()); }
 
   std::map<std::string, std::string> objects_;
+  std::string name_ = "AmazonS3";
 };
 
 TEST_F(Trial, RefusesAServerThatIgnoresTheCondition) {
@@ -70,12 +76,17 @@ TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
 
 TEST_F(Trial, RefusesServersThatAnswerBeforeTheySync) {
   for (const std::string name : {"MinIO", "SeaweedFS"}) {
-    EXPECT_THAT(Verdict([&](const Request&, bool exists) {
-                  Response response = Honestly(exists);
-                  response.server = name;
-                  return response;
-                }),
+    name_ = name;
+    EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
                 AllOf(HasSubstr(name), HasSubstr("VARVE_S3_SYNCS=yes")));
+  }
+}
+
+TEST_F(Trial, RefusesServersThatItDoesNotKnow) {
+  for (const std::string name : {"nginx", ""}) {
+    name_ = name;
+    EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
+                AllOf(HasSubstr("Amazon S3"), HasSubstr("VARVE_S3_SYNCS=yes")));
   }
 }
 

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "base/limits.h"
 #include "cache/pieces/fetch.h"
 
 namespace varve {
@@ -12,6 +15,9 @@ namespace {
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
 
 constexpr Duration kStockLookInterval = 50ms;
+// For a home that waits for the store. It leaves a reader time to ask the store itself.
+constexpr Duration kLongestHeadStart = kRequestTimeout - 1s;
+constexpr Duration kTurnLookInterval = 50ms;
 
 Task<> Pass(Future<PeerAnswer> answer, Promise<PeerAnswer> first) { first.Set(co_await answer); }
 
@@ -107,14 +113,39 @@ Task<PeerAnswer> UnitTier::RaceHome(Placement home, Future<PeerAnswer> answer, P
 Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
                                    Promise<PeerAnswer> first) {
   const Instant began = Now();
-  co_await Sleep(head_starts_.For(home, piece.size));
-  // While all nodes fill their disks, a healthy home may take seconds. More gets would slow it.
-  if (!settled()) co_return;
+  if (settled()) co_await Sleep(head_starts_.For(home, piece.size));
+  if (!settled()) co_await GiveColdHeadStart(home, piece);
   REACHED("cache.store_raced_home");
-  if (const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane); bytes.ok()) {
+  auto get = settled() ? FetchPiece(store_, piece, lane) : GetInTurn(piece, lane);
+  if (const Result<Bytes> bytes = co_await std::move(get); bytes.ok()) {
     head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
     first.Set(*bytes);
   }
+}
+
+// While all nodes fill their disks, a healthy home may take seconds. More gets would slow it.
+Task<> UnitTier::GiveColdHeadStart(Placement home, Piece piece) {
+  const Instant end =
+      Now() + kLongestHeadStart / (head_starts_.WasLate(home) ? tuning_.late_shortening : 1);
+  const Duration half = std::max<Duration>(head_starts_.For(home, piece.size) / 2, 1ms);
+  for (Duration pause = half; Now() < end; pause *= 2) {
+    co_await SleepUntil(std::min(Now() + pause, end));
+    Future<PeerAnswer> lacked = peers_.Ask(home, {Want::kLacked, piece});
+    co_await Sleep(half);
+    if (!lacked.ready() || !lacked.Take()) break;
+    REACHED("cache.home_awaits_store");
+  }
+}
+
+Task<Result<Bytes>> UnitTier::GetInTurn(Piece piece, Lane lane) {
+  while (!cold_races_.TryBegin()) co_await Sleep(Jitter(kTurnLookInterval));
+  bool answered = false;
+  const absl::Cleanup end = [&, began = Now()] {
+    cold_races_.End(answered, Elapsed(began, Now()));
+  };
+  const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane);
+  answered = bytes.ok();
+  co_return bytes;
 }
 
 Task<Result<Bytes>> UnitTier::Peek(Piece piece, Lane lane) {
@@ -172,6 +203,7 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
     if (units_->Contains(unit)) Discard(part.piece());
     co_return nothing;
   }
+  if (want == Want::kLacked) co_return units_->Contains(unit) ? Result<Bytes>(nothing) : Bytes();
   // A cold home needs its link for the units that everyone waits for.
   if (want == Want::kUnit && home_.cold()) co_await Sleep(tuning_.cold_copy_delay);
   const bool reader = want == Want::kPiece || want == Want::kPieceSoon;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "cache/copies/cold_races.h"
 #include "cache/copies/copier.h"
 #include "cache/copies/live_tables.h"
 
@@ -54,6 +55,11 @@ class UnitTier {
   // The home's answer, unless that is late and the store gives the piece sooner.
   Task<PeerAnswer> RaceHome(Placement home, Future<PeerAnswer> answer, Piece piece, Lane lane);
   Task<> GetAfterHeadStart(Placement home, Piece piece, Lane lane, Promise<PeerAnswer> first);
+  // The head start that a node gives before it has settled. It is longer for a home that says that
+  // it is waiting for the store.
+  Task<> GiveColdHeadStart(Placement home, Piece piece);
+  // Waits for its turn among the cold races.
+  Task<Result<Bytes>> GetInTurn(Piece piece, Lane lane);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   Task<> NoteWhenStocked();
   // Drops the units among these whose tables are not live by then.
@@ -70,6 +76,7 @@ class UnitTier {
   Share share_{peers_, *units_};
   CopyPace pace_{tuning_};
   HeadStarts head_starts_{tuning_};
+  ColdRaces cold_races_{tuning_};
   Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_, tuning_};
   Copier copier_{*units_, peers_, home_, pace_, tuning_};
   std::atomic<bool> stocking_began_ = false;

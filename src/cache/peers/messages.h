@@ -18,7 +18,8 @@ enum class Want : uint8_t {
   kMeet,       // The addresses that the peer knows. It adds the asker's, which is the name.
   kNewTable,   // News that a table is in the store, and will soon be live. The piece names it.
   kPieceSoon,  // As kPiece, but the asker would rather go to the store than wait for a cold home.
-  kLast = kPieceSoon,
+  kLacked,     // An empty answer if the peer lacks the piece, and so must wait for the store.
+  kLast = kLacked,
 };
 
 inline constexpr Duration kLongestPatience = 4s;
@@ -34,9 +35,12 @@ struct Question {
     return queues ? kLongestPatience : 1s;
   }
   // Whether the answer has the piece's size, and not just any up to most_bytes().
-  bool exact() const { return want != Want::kRecord && want != Want::kMeet; }
+  bool exact() const {
+    return want != Want::kRecord && want != Want::kMeet && want != Want::kLacked;
+  }
   uint64_t most_bytes() const {
     if (exact()) return piece.size;
+    if (want == Want::kLacked) return 0;
     return want == Want::kRecord ? 1 * kMiB : 64 * kKiB;
   }
   bool Allows(uint64_t answer_bytes) const {

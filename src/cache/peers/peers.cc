@@ -49,8 +49,8 @@ Bytes Peers::Welcome(const std::string& address) {
 void Peers::SpareLinks() { spared_until_ = Now() + tuning_.spared_for; }
 
 Future<PeerAnswer> Peers::Ask(const Placement& placement, Question question) {
-  const bool large =
-      question.want != Want::kDiscard && question.piece.size >= tuning_.spared_answer_bytes;
+  const bool large = question.want != Want::kDiscard && question.exact() &&
+                     question.piece.size >= tuning_.spared_answer_bytes;
   if (!placement.peer || (large && Now() < spared_until_.load())) {
     return Future<PeerAnswer>::Ready(std::nullopt);
   }

@@ -15,6 +15,7 @@
 #include "cluster/replica/environment.h"
 #include "cluster/replica/replica.h"
 #include "layers/holds.h"
+#include "log/store_pace.h"
 #include "table/blob.h"
 
 namespace varve {
@@ -71,6 +72,10 @@ struct NodeContext {
   Role* role = nullptr;
   // No other node can end the epoch that this node last tried to begin before this.
   Instant fence_lease_until = kLongAgo;
+  // How quick the store was when this node last stood for election.
+  StorePace election_pace;
+  // How long the store took over its last complaint. If too long, this node could hold no lease.
+  Duration complaint_time{};
   // It has seen that its store is the one that its cluster's leader writes to (O5).
   bool shares_store = false;
   // The node is shutting down, and must not lead.

@@ -108,13 +108,13 @@ Instant Follower::PollTime() const {
   const Duration lease = node_.replica.view().state->settings.lease;
   const Tailer::Tail& tail = tailer_.tail();
   if (node_.replica.full() || tailer_.has_gap()) return kLongAgo;
-  const bool handing_over = tail.handover && Now() < tail.read_at + lease / 4;
+  const bool handing_over = (tail.handover || tail.is_fence) && Now() < tail.read_at + lease / 4;
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
                                                  : std::min(lease / 20, kLongestPollInterval));
   // A push is due every quarter of a lease. But a busy leader that stops dead leaves records that
   // it never pushed, and the wait for its lease starts only when those have been read (F2).
   const Tailer::Pushes& pushes = tailer_.pushes();
-  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease / 2);
+  const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease * 3 / 8);
   const Instant pushed_until =
       upstream_ && upstream_->established() && !upstream_->withheld() && !tail.handover
           ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
@@ -191,13 +191,13 @@ Task<> Follower::SendComplaint() {
   });
   Complaint complaint{.reach = co_await node_.scout.Survey(std::move(peers))};
   const View& later = node_.replica.view();
-  complaint.may_lead =
-      self.may_lead && !node_.retiring && complaint_time_ < later.state->settings.lease;
+  complaint.may_lead = self.may_lead && !node_.retiring &&
+                       !StorePace::IsTooSlow(node_.complaint_time, later.state->settings.lease);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
                                         std::move(complaint), epoch, later.applied_ts());
-  if (made.ok()) complaint_time_ = Elapsed(began, Now());
+  if (made.ok()) node_.complaint_time = Elapsed(began, Now());
 }
 
 void Follower::WithdrawIfHeard() {
@@ -215,7 +215,7 @@ Instant Follower::ElectionTime() const {
   const Member& self = node_.shared.self;
   if (!self.may_lead || node_.retiring) return Instant::max();
   const Tailer::Tail& tail = tailer_.tail();
-  if (tail.handover == self.name) return tail.read_at;
+  if (tail.handover == self.name || fence_unanswered()) return tail.read_at;
   // A named successor has a lease's time to take over.
   const Duration wait = tail.handover && !tail.handover->empty()
                             ? node_.replica.view().state->settings.lease
@@ -225,8 +225,11 @@ Instant Follower::ElectionTime() const {
 }
 
 Task<Status> Follower::Campaign() {
+  if (fence_unanswered()) co_return co_await SendFence();
   const LogPosition position = tailer_.next();
+  const Instant looked_at = Now();
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
+  node_.election_pace.Note(looked_at);
   if (tailer_.next() != position || tailer_.has_gap()) co_return kOk;
 
   if (!HasTimeLeft(node_.replica.view().applied)) {
@@ -241,11 +244,17 @@ Task<Status> Follower::Campaign() {
               .body = Fence{{epoch, self.name, self.peer_address}}};
     node_.fence_lease_until = Now() + fence_->lease;
   }
+  co_return co_await SendFence();
+}
+
+Task<Status> Follower::SendFence() {
   PAUSE_POINT("election.before_fence");
   campaigns.Add();
   const Storage& storage = node_.shared.environment.storage;
+  const Instant sent_at = Now();
   const Status created = co_await storage.store->Create(
-      RecordName(position), SealRecord(storage.cluster, *fence_), Lane::kLog);
+      RecordName(fence_->position), SealRecord(storage.cluster, *fence_), Lane::kLog);
+  if (created.ok()) node_.election_pace.Note(sent_at);
   PAUSE_POINT("election.fenced");
   if (created.Is(ErrorCode::kFull)) {
     REACHED("election.made_room");
@@ -253,7 +262,14 @@ Task<Status> Follower::Campaign() {
   }
   // Whatever the store said, only reading the slot back, under L5, tells who won.
   if (created.Is(ErrorCode::kExists)) REACHED("election.slot_taken");
-  co_return created.Is(ErrorCode::kExists) ? kOk : created;
+  if (!created.Is(ErrorCode::kExists)) CO_RETURN_IF_ERROR(created);
+  tailer_.OnOwnFence(*fence_);
+  co_return kOk;
+}
+
+bool Follower::fence_unanswered() const {
+  return fence_ && fence_->next() == tailer_.next() &&
+         node_.replica.applied_slot() < fence_->position.slot;
 }
 
 bool Follower::elected() const {

@@ -37,6 +37,9 @@ class Follower : public Role {
 
   Instant ElectionTime() const;
   Task<Status> Campaign();
+  Task<Status> SendFence();
+  // Whether it has read its own fence, but the store has yet to answer that create.
+  bool fence_unanswered() const;
   bool elected() const;
 
   NodeContext& node_;
@@ -46,8 +49,6 @@ class Follower : public Role {
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
   Instant complained_at_ = kLongAgo;
-  // How long the store took over the last complaint. Past the lease, this node could hold none.
-  Duration complaint_time_{};
   // True at first, since this node may have complained before it restarted.
   bool may_have_complaints_ = true;
   Instant reported_at_ = kLongAgo;

@@ -56,7 +56,8 @@ Probe Prober::Next() {
           for_read,
           node_.replica.applied_slot(),
           round_trips_.Queued(round_trip),
-          node_.replica.view().EstimateTime(probed_at_).ts};
+          node_.replica.view().EstimateTime(probed_at_).ts,
+          !node_.shared.environment.store_answers()};
 }
 
 void Prober::OnLinkBroken() {
@@ -168,6 +169,11 @@ void Prober::CreditReplies() {
   const Instant sent_at = take(uncredited_, last_id_);
   const Instant proved_at = take(unproved_, proved_id_);
   if (sent_at == kLongAgo && proved_at == kLongAgo) return;
+  credited_at_ = std::max(credited_at_, sent_at);
+  Vouch(sent_at, proved_at);
+}
+
+void Prober::Vouch(Instant sent_at, Instant proved_at) {
   Freshness& freshness = node_.replica.freshness();
   // Views hide a lull from before a freeze only until the node is vouched for again.
   if (freshness.vouched_at <= node_.shared.freezes.noticed_at()) freshness.lull_until = kLongAgo;

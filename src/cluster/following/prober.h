@@ -30,6 +30,10 @@ class Prober {
   // A reply shows that the View was current when its probe left, but only once the records that it
   // names have been applied (F3, F4). This records that for each such reply.
   void CreditReplies();
+  // When the newest probe left whose reply has been credited.
+  Instant credited_at() const { return credited_at_; }
+  // By the leader's word the View was current at `sent_at`, and by its proof at `proved_at`.
+  void Vouch(Instant sent_at, Instant proved_at);
   // Makes room in the forwarder's windows, now that the records up to `pushed` have been pushed.
   // Records read from the store do not count, since their pushes are still queued.
   void CreditLink(Slot pushed);
@@ -76,6 +80,7 @@ class Prober {
   std::deque<Answer> uncredited_;
   std::deque<Answer> unproved_;  // The same, until the leader's proof has come too.
   uint64_t proved_id_ = 0;
+  Instant credited_at_ = kLongAgo;
   std::deque<Mark> marks_;
   uint64_t last_read_id_ = 0;  // Of the last probe that a read waited for.
   LeaderClock leader_clock_;

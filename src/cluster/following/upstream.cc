@@ -10,6 +10,12 @@
 #include "cluster/messages/complaints.h"
 
 namespace varve {
+namespace {
+
+// A link's task that wakes this late has been paused.
+constexpr Duration kLeastPause = 250ms;
+
+}  // namespace
 
 Upstream::Upstream(NodeContext& node, std::function<void()> on_trouble)
     : node_(node),
@@ -31,10 +37,11 @@ Task<> Upstream::DialLoop(std::string address) {
     node_.shares_store = true;
     replied_at_ = Now();
   }
+  side_link_.emplace(node_, prober_, address, on_trouble_);
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
-    heard_at_ = dialled_at;
+    heard_at_ = awake_at_ = dialled_at;
     link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
     link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
                   .on_close = [this] { Break(); }});
@@ -53,10 +60,9 @@ Task<> Upstream::SendUntilBroken() {
   const Duration silence_limit = tuning_.upstream.silence_limit;
   while (link_) {
     const Instant now = Now();
-    if (now >= heard_at_ + silence_limit) {
-      REACHED("upstream.silent_link");
-      Break();
-    } else if (link_->queued_bytes() > tuning_.queue_bytes + kMaxPeerMessageBytes) {
+    if (BreakIfStale()) break;
+    awake_at_ = now;
+    if (link_->queued_bytes() > tuning_.queue_bytes + kMaxPeerMessageBytes) {
       // That is more than all undecided writes can take, so the link is clogged with expired ones
       // (W7).
       Break();
@@ -69,6 +75,19 @@ Task<> Upstream::SendUntilBroken() {
       if (NextProbeTime() <= now + tuning_.probes.earliness) Send(prober_.Next());
     }
   }
+}
+
+// A reply that has waited through a pause tells an old time, and writes would get deadlines that
+// have passed. Earlier replies show for how long it has waited, but only after a short pause.
+bool Upstream::BreakIfStale() {
+  const Instant now = Now();
+  if (now >= heard_at_ + tuning_.upstream.silence_limit) {
+    REACHED("upstream.silent_link");
+  } else if (established_ || now < awake_at_ + tuning_.probes.idle_interval + kLeastPause) {
+    return false;
+  }
+  Break();
+  return true;
 }
 
 Instant Upstream::NextProbeTime() const {
@@ -107,6 +126,7 @@ void Upstream::Break() {
 }
 
 void Upstream::OnMessage(const Bytes& message) {
+  if (BreakIfStale()) return;
   heard_at_ = Now();
   const Result<ToFollower> decoded = DecodeToFollower(message);
   if (const Status handled = decoded.ok() ? Handle(*decoded, message) : decoded.error();
@@ -124,6 +144,11 @@ Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;
+}
+
+void Upstream::CreditReplies() {
+  prober_.CreditReplies();
+  if (side_link_) side_link_->OnApplied();
 }
 
 bool Upstream::pushed_steadily() const {

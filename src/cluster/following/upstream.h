@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/following/feed.h"
 #include "cluster/following/prober.h"
+#include "cluster/following/side_link.h"
 #include "cluster/messages/messages.h"
 
 namespace varve {
@@ -24,8 +26,8 @@ class Upstream {
   bool established() const { return established_; }
   // Whether the node at that address has been found to lead on another store.
   bool elsewhere() const { return elsewhere_; }
-  // Whether the leader is withholding pushes: its last reply named records that had not come.
-  bool withheld() const { return withheld_; }
+  // Whether pushes are withheld or queued: the leader has named records that had not come.
+  bool withheld() const { return withheld_ || (side_link_ && side_link_->behind()); }
   // When the leader last replied, or else when this object was made.
   Instant replied_at() const { return replied_at_; }
 
@@ -33,7 +35,7 @@ class Upstream {
   bool pushed_steadily() const;
 
   // Call when records have been applied from the store.
-  void CreditReplies() { prober_.CreditReplies(); }
+  void CreditReplies();
 
  private:
   Task<> DialLoop(std::string address);
@@ -44,6 +46,8 @@ class Upstream {
   void Hold(Forward forward);
   void Send(const ToLeader& message);
   void Break();
+  // Breaks a link that has been silent for too long, or whose first reply a pause has held up.
+  bool BreakIfStale();
   void OnMessage(const Bytes& message);
   Status Handle(const ToFollower& decoded, const Bytes& message);
   void OnPush();
@@ -53,12 +57,14 @@ class Upstream {
   const Tuning& tuning_;
   std::function<void()> on_trouble_;
   Prober prober_;
+  std::optional<SideLink> side_link_;  // Once the leader is known to use this store.
   std::unique_ptr<Link> link_;
   std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
   bool elsewhere_ = false;
   bool withheld_ = false;
   Instant heard_at_;
+  Instant awake_at_;  // When SendUntilBroken last ran, as it does for each probe.
   Instant replied_at_;
   Instant pushed_at_ = kLongAgo;
   Instant pushed_since_ = kLongAgo;

@@ -62,19 +62,24 @@ void Forwarder::SendFrom(uint64_t sequence) {
   const ViewPtr view = views_.Load();
   const Instant now = Now();
   const ClusterTime time = view->EstimateTime(now);
+  // A newer record may have made up for the delay of the last news, so it is not simply added.
+  const Timestamp steady = view->EstimateTime(now + view->freshness.clock_delay).steady();
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
     Forward forward{view->leadership->epoch};
-    for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_; ++next) {
+    for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_;) {
       auto& [entry, sent] = next->second;
       const Duration left = Elapsed(now, entry.submission.JudgeBy(freezes_));
       // One that was sent before goes again however late, to be refused in its place in the order.
-      if (left <= 0s && !sent) continue;
+      if (left <= 0s && !sent) {
+        next = Answer(next, TooLate(entry));
+        continue;
+      }
       if (std::exchange(sent, true)) REACHED("forwarder.resent_in_epoch");
       gate_.OnSent(entry, now, time.ts);
-      entry.submission.proposal.steady_deadline =
-          time.steady() + view->freshness.clock_delay + left;
+      entry.submission.proposal.steady_deadline = steady + left;
       forward.proposals.push_back(entry.submission.proposal);
       bytes += entry.bytes;
+      ++next;
     }
     if (!forward.proposals.empty()) channel_(std::move(forward));
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "base/async.h"
 #include "cluster/replica/freezes.h"
 #include "proposal/proposal.h"
@@ -17,13 +20,17 @@ struct Submission {
   Instant AnswerBy(const Freezes& freezes) const {
     return MayBeStale(freezes) ? arrived : deadline;
   }
-  // The leader refuses it after this.
-  Instant JudgeBy(const Freezes& freezes) const { return AnswerBy(freezes) - kVerdictTime; }
+  // The leader refuses it after this. For a command that was given up, that time has passed.
+  Instant JudgeBy(const Freezes& freezes) const {
+    return (abandoned && *abandoned ? arrived : AnswerBy(freezes)) - kVerdictTime;
+  }
 
   Proposal proposal;
   // It had reached this process by then.
   Instant arrived;
   Instant deadline;
+  // The serving thread sets it when the client gives up.
+  std::shared_ptr<const std::atomic<bool>> abandoned;
   // It may be refused early while the cluster is overloaded. See PipelineDepth.
   bool surplus = false;
   Promise<Result<Receipt>> answer;

@@ -62,14 +62,16 @@ WriteGate::WriteGate(const Freezes& freezes, const Tuning& tuning, Handlers hand
 }
 
 void WriteGate::Add(Submission submission, Instant now) {
-  if (held_bytes_ + passed_bytes_ >= tuning_.queue_bytes) {
+  // Other commands are small, and a connection has one at a time, so they need no bound here.
+  const bool commits = std::holds_alternative<Commit>(submission.proposal.command);
+  if (commits && held_bytes_ + passed_bytes_ >= tuning_.queue_bytes) {
     REACHED("forwarder.full");
     submission.answer.Set(Overloaded("this node's queue of writes is full"));
     return;
   }
   const size_t bytes = submission.proposal.bytes();
   Entry entry{.submission = std::move(submission), .bytes = bytes, .submitted_at = now};
-  if (std::holds_alternative<Commit>(entry.submission.proposal.command)) {
+  if (commits) {
     entry.order = ++last_order_;
     held_bytes_ += bytes;
     held_.push_back(std::move(entry));

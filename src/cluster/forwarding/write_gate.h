@@ -48,7 +48,7 @@ class WriteGate {
 
   WriteGate(const Freezes& freezes, const Tuning& tuning, Handlers handlers);
 
-  // Holds a commit until a Release, and passes any other command. Refuses it if the queue is full.
+  // Holds a commit until a Release, or refuses it if the queue is full. Passes any other command.
   void Add(Submission submission, Instant now);
   // Sends or refuses the held commits, oldest first, until one must be held longer.
   void Release();

@@ -375,6 +375,7 @@ Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
     if (!peer.member || !peer.member->may_lead) continue;
+    if (peer.report && peer.report->lost_store) continue;
     // A named node may be between two links. It needs none to take over.
     const bool named = name == peer.member->name && Now() < peer.heard_at + kLiveWithin;
     if (name.empty() ? !IsLive(peer) : !named) continue;
@@ -386,9 +387,12 @@ Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
   if (!settled()) {
     return Error{ErrorCode::kNoLeader, "the leader is new, and has not yet heard from every node"};
   }
-  if (name.empty()) return Error{ErrorCode::kInvalid, "no other live node may lead"};
-  return MakeError(ErrorCode::kInvalid, "no live node named {} may lead; NODES lists the live ones",
-                   Quoted(name));
+  if (name.empty())
+    return Error{ErrorCode::kInvalid, "no other live node may lead and reaches the store"};
+  return MakeError(
+      ErrorCode::kInvalid,
+      "no live node named {} may lead and reaches the store; NODES lists the live ones",
+      Quoted(name));
 }
 
 }  // namespace varve

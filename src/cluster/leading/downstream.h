@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/leading/relay_tree.h"
+#include "cluster/leading/side_answers.h"
 #include "cluster/messages/messages.h"
 #include "log/log_writer.h"
 #include "sequencer/census.h"
@@ -117,6 +118,7 @@ class Downstream : public Census {
   std::optional<Instant> full_since_;  // They have been full at every look since.
   Instant narrow_at_ = kLongAgo;       // When they had last been full for too long.
   RelayTree tree_;
+  SideAnswers side_answers_{node_};
   Bytes roster_;
   Signal membership_;
   TaskScope tasks_;

@@ -19,13 +19,15 @@ Leader::Leader(NodeContext& node)
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1}, node.fence_lease_until,
+                 node.election_pace,
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
                         if (!PLANTED_BUG("lease_outlives_handover")) {
                           node_.replica.SetLeading(false);
                         }
-                      }}),
+                      },
+                  .check_fences = [this] { return node_.replica.tailer().CheckFences(); }}),
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_(node.roots, downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),

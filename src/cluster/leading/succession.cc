@@ -66,6 +66,8 @@ class Succession {
   }
 
  private:
+  bool has_lease() const { return Now() < node_.replica.view().freshness.lease_until; }
+
   std::vector<Member> Content(const Complaints& complaints) const {
     std::vector<Member> content = downstream_.live_followers();
     std::erase_if(content, [&](const Member& member) { return complaints.contains(member.name); });
@@ -75,8 +77,7 @@ class Succession {
   // By how many the complainers outnumber the nodes that are served. A leader whose records are
   // confirmed too late for a lease does not even serve itself.
   int64_t Excess(const Complaints& complaints) const {
-    const bool serves_itself = Now() < node_.replica.view().freshness.lease_until;
-    return std::ssize(complaints) - std::ssize(Content(complaints)) - (serves_itself ? 1 : 0);
+    return std::ssize(complaints) - std::ssize(Content(complaints)) - (has_lease() ? 1 : 0);
   }
 
   bool AreMany(const Complaints& complaints) const {
@@ -93,7 +94,9 @@ class Succession {
       for (const Member& member : content) candidate.Count(complaint.reach, member.name);
     }
     for (const Member& member : content) {
-      if (member.may_lead) candidates.push_back({.name = member.name, .reached_by = 2});
+      // With no lease nobody is served, and its complaint will say whether it would do better.
+      if (!has_lease() || !downstream_.ChooseSuccessor(member.name).ok()) continue;
+      candidates.push_back({.name = member.name, .reached_by = 2});
     }
 
     const int64_t nodes = std::ssize(complaints) + std::ssize(content) + 1;

@@ -39,6 +39,8 @@ struct Probe {
   Duration queued{};
   // The cluster's clock had reached this when `wall_time` was read.
   Timestamp cluster_time;
+  // The store does not answer the sender, so it could not take over.
+  bool lost_store = false;
 };
 
 // Commands for the leader. A node sends all its undecided ones again on each new link, in order of

@@ -26,6 +26,8 @@ struct NodeEnvironment {
   HostClock host_clock;  // May be null.
   // The operator says that the monotonic clock runs on while the machine is frozen.
   bool trust_clock = false;
+  // Called on `protocol`. A follower that is pushed the log would not notice the store's loss.
+  std::function<bool()> store_answers = [] { return true; };
   // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.
   // That is light enough to share a thread with clients. Leading and reading the store's log are
   // not.

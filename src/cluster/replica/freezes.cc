@@ -54,7 +54,8 @@ void Freezes::CompareWithHost() {
 void Freezes::CheckStamp(ClusterTime time) {
   CheckHostClock();
   const std::lock_guard lock(mutex_);
-  if (!reference_) return;
+  // A log that stood still looks like a freeze, so only a node with no better way goes by its end.
+  if (!reference_ || (reference_->source == Source::kEndOfLog && counted())) return;
   const Timestamp expected =
       reference_->steady + Elapsed(reference_->at, Now()) + lost_since_reference_;
   if (time.steady() <= expected + kStampSlack || PLANTED_BUG("freeze_unnoticed")) return;
@@ -67,7 +68,9 @@ void Freezes::SetReference(ClusterTime time, Instant at, Source source) {
   if (at <= noticed_at_.load()) return;
   // With no reference, a freeze would have gone unnoticed, so treat the writes that are held as
   // stale.
-  if (!reference_ && Now() >= made_at_ + kTimeWithoutClients) long_noticed_at_ = Now();
+  if (!reference_ && !counted() && Now() >= made_at_ + kTimeWithoutClients) {
+    long_noticed_at_ = Now();
+  }
   reference_ = {time.steady(), at, source};
   lost_since_reference_ = {};
 }

@@ -37,7 +37,8 @@ class Freezes {
   void CheckStamp(ClusterTime time);
   // The cluster's clock had not passed `time` at `at`, or not by much. Later stamps are compared
   // with this. Records cannot serve, since a replay would move it on in steps too small to notice.
-  // A node that has heard no leader has only the log's end, which is old if the log stands still.
+  // A node that has heard no leader has only the log's end, which is old if the log stands still,
+  // and is not used if freezes are counted.
   enum class Source : uint8_t { kLeader, kEndOfLog };
   void SetReference(ClusterTime time, Instant at, Source source = Source::kLeader);
   bool has_reference() const;

@@ -210,10 +210,17 @@ Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
 }
 
 Task<Status> Replica::LoadNewestRoot() {
-  CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
-  if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
-  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint, /*warm=*/false));
-  co_return MoveTo(checkpoint, root);
+  for (CheckpointId missing;;) {
+    CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
+    if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
+    const auto checkpoint = co_await Load(root.checkpoint, /*warm=*/false);
+    if (checkpoint.ok()) co_return MoveTo(*checkpoint, root);
+    // A manifest may be collected before it has been read, but only after a later root is written.
+    if (!checkpoint.Is(ErrorCode::kNotFound) || root.checkpoint.id == missing) {
+      co_return checkpoint.error();
+    }
+    missing = root.checkpoint.id;
+  }
 }
 
 Task<Status> Replica::LoadCommitted() {

@@ -34,12 +34,6 @@ struct Watches {
   bool failed = false;  // A WATCH was refused, so EXEC acts as if its keys had changed.
 };
 
-inline Error GivenUp() {
-  return {ErrorCode::kLagging,
-          "the connection was closed while the command waited; nothing was applied, so send it "
-          "again"};
-}
-
 // The state of one connection that its commands can see.
 struct Client {
   Client(Service& node_service, Gateway& gateway, Callback progress_handler)
@@ -63,7 +57,6 @@ struct Client {
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.
   bool quitting = false;
-  bool gave_up = false;  // It has closed the connection after waiting in vain.
   std::optional<Multi> multi;
   Watches watches;
 };

@@ -60,6 +60,7 @@ enum CommandFlag : uint8_t {
   kSkipsQueue = 1 << 3,   // It runs at once, even after MULTI.
   kBeforeLogin = 1 << 4,  // It needs no password.
   kTakesToken = 1 << 5,
+  kReadsRows = 1 << 6,  // Readers, and commands that name keys, need not say so.
 };
 
 // Which arguments are keys, as Redis's COMMAND tells it. A `last` of -1 is the last argument.
@@ -83,7 +84,8 @@ struct CommandSpec {
   bool Has(CommandFlag flag) const { return (flags & flag) != 0; }
   bool changes() const { return Has(kChanges) || std::holds_alternative<Planner>(handler); }
   bool uses_data() const {
-    return changes() || keys.step != 0 || std::holds_alternative<Reader>(handler);
+    return changes() || Has(kReadsRows) || keys.step != 0 ||
+           std::holds_alternative<Reader>(handler);
   }
 
   std::string_view name;

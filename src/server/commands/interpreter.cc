@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "server/commands/arguments.h"
 #include "server/commands/transact.h"
+#include "server/resp/request_parser.h"
 
 namespace varve::resp {
 namespace {
@@ -22,6 +23,14 @@ Error StaleWrite() {
                    "the write may have waited over {} s while this node was paused, or {} s behind "
                    "an earlier request; nothing was applied, so send it again",
                    kLongPause / 1s, kBacklogTime / 1s);
+}
+
+Error Oversized() {
+  constexpr FrameLimits kLimits;
+  return Invalid(
+      "the request is too large: the limit is {} bytes for an argument, and {} arguments and {} "
+      "bytes in all",
+      kLimits.argument_bytes, kLimits.arguments, kLimits.request_bytes);
 }
 
 }  // namespace
@@ -83,6 +92,7 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
 }
 
 Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is_stale) const {
+  if (request.oversized()) return Oversized();
   if (request.skipped()) return client_.service.memory.Refusal();
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
   if (client_.wants_other_database && spec->uses_data()) {
@@ -94,7 +104,7 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
   } else if (spec->changes() && is_stale(*spec)) {
     return StaleWrite();
-  } else if (spec->changes() && client_.gave_up) {
+  } else if (spec->changes() && client_.session.abandoned()) {
     stale_writes.Add();
     return GivenUp();
   }
@@ -132,9 +142,15 @@ void Interpreter::FailSafe(const Request& request) {
   const std::string_view name = request[0];
   if (IsWord(name, "watch")) client_.watches.failed = true;
   if (IsWord(name, "readwrite")) client_.read_only = false;
+  if (IsWord(name, "select") && !client_.multi && request.size() == 2 && request[1] != "0") {
+    client_.wants_other_database = true;
+  }
   // An open transaction would keep out the AUTH that must come next.
   if (client_.needs_login()) return;
-  if (client_.multi && IsWord(name, "exec")) {
+  // Otherwise the client's next commands would get QUEUED, which it may take for their replies.
+  const bool ends = IsWord(name, "exec") ||
+                    (request.size() == 1 && (IsWord(name, "discard") || IsWord(name, "reset")));
+  if (client_.multi && ends) {
     client_.multi.reset();
     client_.watches = {};
   } else if (client_.multi || IsWord(name, "multi")) {

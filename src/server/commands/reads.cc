@@ -92,11 +92,11 @@ void TellHistory(const Read& read, Reply& reply) {
 Task<Status> RunDigest(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/false));
-  Client& client = call.client;
-  Result<Digest> hashed =
-      co_await Within([&client] { return client.gave_up ? kLongAgo : Now() + kInspectionInterval; },
-                      client.session.Hash(when, std::move(query.range)));
-  if (!hashed.ok() && client.gave_up) co_return GivenUp();
+  Session& session = call.client.session;
+  Result<Digest> hashed = co_await Within(
+      [&session] { return session.abandoned() ? kLongAgo : Now() + kInspectionInterval; },
+      session.Hash(when, std::move(query.range)));
+  if (!hashed.ok() && session.abandoned()) co_return GivenUp();
   CO_ASSIGN_OR_RETURN(const Digest digest, std::move(hashed));
   call.reply.Array(3);
   call.reply.Integer(digest.ts);
@@ -110,7 +110,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"getat", -3, Reader{PlanGetAt, TellVersions}, 0, {2, -1, 1}},
     {"range", -2, Reader{PlanRange, TellPage}},
     {"history", -2, Reader{PlanHistory, TellHistory}, 0, kOneKey},
-    {"digest", -2, RunDigest},
+    {"digest", -2, RunDigest, kReadsRows},
 });
 
 }  // namespace

@@ -249,7 +249,7 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
 
 Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   if (commit.ops.empty()) co_return Receipt{};
-  if (client_.gave_up) co_return GivenUp();
+  if (client_.session.abandoned()) co_return GivenUp();
   const Instant began = Now();
   const size_t bytes = ValueBytes(commit);
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);

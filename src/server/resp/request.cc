@@ -35,12 +35,13 @@ void Request::Append(std::string_view part) {
   }
 }
 
-void Request::Skip() {
+void Request::Skip(bool oversized) {
   const std::string name(size() > 0 ? (*this)[0].substr(0, kSharedBytes) : "");
   Clear();
   Begin(name.size());
   Append(name);
   skipped_ = true;
+  oversized_ = oversized;
 }
 
 void Request::Clear() {
@@ -53,7 +54,7 @@ void Request::Clear() {
   shared_.resize(0);
   own_.clear();
   bytes_ = 0;
-  skipped_ = false;
+  skipped_ = oversized_ = false;
 }
 
 }  // namespace varve::resp

@@ -25,13 +25,14 @@ class Request {
   Bytes Value(size_t index) const;
   // The memory held, counting arguments that have only begun to arrive.
   size_t bytes() const { return bytes_; }
-  // There was no room for it, so it has at most its first word, and must be refused.
+  // It has at most its first word, and must be refused: for its size, or else for lack of room.
   bool skipped() const { return skipped_; }
+  bool oversized() const { return oversized_; }
 
   // Starts an argument, which calls to Append then fill.
   void Begin(size_t size);
   void Append(std::string_view part);
-  void Skip();
+  void Skip(bool oversized);
   void Clear();
 
  private:
@@ -49,6 +50,7 @@ class Request {
   std::vector<std::shared_ptr<std::string>> own_;
   size_t bytes_ = 0;
   bool skipped_ = false;
+  bool oversized_ = false;
 };
 
 // Whether an argument is that keyword, in either case.

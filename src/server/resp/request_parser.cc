@@ -120,7 +120,8 @@ Outcome RequestParser::OnInline(std::string_view line) {
 
 Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& limits) {
   if (!count) return Fail("invalid multibulk length");
-  if (std::cmp_greater(*count, limits.arguments)) {
+  oversized_ = std::cmp_greater(*count, limits.arguments);
+  if (oversized_ && !limits.skips_oversized) {
     return Fail(fmt::format("invalid multibulk length: {} arguments, and the limit is {}", *count,
                             limits.arguments));
   }
@@ -133,15 +134,18 @@ Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& 
 Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits& limits) {
   if (!length || *length < 0) return Fail("invalid bulk length");
   bytes_left_ = static_cast<size_t>(*length);
-  if (bytes_left_ > limits.argument_bytes) {
-    return Fail(fmt::format("invalid bulk length: {} bytes, and the limit is {}", bytes_left_,
-                            limits.argument_bytes));
-  }
   declared_bytes_ += bytes_left_;
-  if (declared_bytes_ > limits.request_bytes) {
-    return Fail(fmt::format("the request is over the limit of {} bytes", limits.request_bytes));
+  const bool too_long =
+      bytes_left_ > limits.argument_bytes || declared_bytes_ > limits.request_bytes;
+  if (too_long && !limits.skips_oversized) {
+    return Fail(fmt::format("invalid bulk length: the limit is {} bytes, and {} for the request",
+                            limits.argument_bytes, limits.request_bytes));
   }
-  if (request_.bytes() + bytes_left_ > limits.room_bytes) request_.Skip();
+  oversized_ |= too_long;
+  // A request with too many arguments keeps its name, on which its refusal may have to act.
+  const bool skips = too_long || (oversized_ && request_.size() > 0) ||
+                     request_.bytes() + bytes_left_ > limits.room_bytes;
+  if (skips && !request_.oversized()) request_.Skip(oversized_);
   if (!request_.skipped()) request_.Begin(bytes_left_);
   state_ = State::kBody;
   return Outcome::kIncomplete;

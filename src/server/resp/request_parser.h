@@ -16,12 +16,16 @@ struct FrameLimits {
   size_t inline_bytes = 64 * kKiB;
   // A request that needs more memory than this is skipped, and the connection lives on.
   size_t room_bytes = SIZE_MAX;
+  // Whether a request past the first three limits is skipped too, or counts as malformed. Many
+  // clients answer a close by sending their pipeline again, with the part that has run.
+  bool skips_oversized = true;
 };
 
 inline constexpr FrameLimits kLimitsBeforeLogin{.arguments = 10,
                                                 .argument_bytes = 4 * kKiB,
                                                 .request_bytes = 8 * kKiB,
-                                                .inline_bytes = 4 * kKiB};
+                                                .inline_bytes = 4 * kKiB,
+                                                .skips_oversized = false};
 
 // Turns a connection's bytes into requests, however they are split. It reads arrays of bulk strings
 // and inline commands, judges each limit from the header, and does no I/O.
@@ -30,7 +34,7 @@ class RequestParser {
   enum class Outcome : uint8_t {
     kIncomplete,  // The input is used up.
     kRequest,     // request() is whole, and not empty.
-    kSkipped,     // A request has ended for which there was no room. Only its name is kept.
+    kSkipped,     // A request has ended that was too large to keep. Only its name is kept.
     kMalformed,   // See error(). The rest of the stream has no meaning.
     kHttp,        // Likewise. A web page can make a browser send this, with commands in the body.
   };
@@ -62,6 +66,7 @@ class RequestParser {
   size_t arguments_left_ = 0;
   size_t bytes_left_ = 0;  // Of the argument, or of its terminator.
   size_t declared_bytes_ = 0;
+  bool oversized_ = false;
   std::string line_;  // The start of a line whose end has not arrived.
   Request request_;
   std::string error_;

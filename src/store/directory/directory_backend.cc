@@ -1,9 +1,6 @@
 #include "store/directory/directory_backend.h"
 
 #include <array>
-#include <atomic>
-
-#include <spdlog/spdlog.h>
 
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
@@ -16,8 +13,7 @@ namespace {
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  explicit DirectoryBackend(File root)
-      : lacks_journal_(LacksJournal(root)), directory_(std::move(root)) {
+  explicit DirectoryBackend(File root) : journal_(CheckJournal(root)), directory_(std::move(root)) {
     TidyAfter(0s);
   }
 
@@ -52,14 +48,7 @@ class DirectoryBackend : public Backend {
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }
 
-  void CheckServer(Reply<Done> reply) override {
-    if (lacks_journal_.exchange(false)) {
-      spdlog::warn(
-          "the store's file system has no journal, so a power cut can lose acknowledged writes. "
-          "`tune2fs -j` adds one");
-    }
-    reply(kOk);
-  }
+  void CheckServer(Reply<Done> reply) override { reply(journal_); }
 
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
 
@@ -84,7 +73,7 @@ class DirectoryBackend : public Backend {
     });
   }
 
-  std::atomic<bool> lacks_journal_;  // Until that has been said.
+  const Status journal_;
   Directory directory_;
   // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
   std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};

@@ -4,15 +4,46 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <vector>
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 namespace varve {
+namespace {
+
+bool LacksJournal(const File& directory) {
+  struct statfs file_system{};
+  const Result<struct stat> status = directory.Stat();
+  if (!status.ok() || fstatfs(directory.fd(), &file_system) != 0 ||
+      file_system.f_type != EXT4_SUPER_MAGIC) {
+    return false;
+  }
+  std::error_code unknown;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status->st_dev), minor(status->st_dev)), unknown);
+  if (unknown) return false;
+  std::string task;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task;
+  // The old ext2 driver, which has the same magic number, has no such file.
+  return task.empty() || task == "<none>";
+}
+
+// A start of the machine empties /tmp, though not what is mounted under it.
+bool IsTemporary(const File& directory) {
+  std::error_code unknown;
+  const Result<struct stat> status = directory.Stat();
+  struct stat temporary{};
+  return std::filesystem::canonical(directory.path(), unknown).native().starts_with("/tmp/") &&
+         status.ok() && stat("/tmp", &temporary) == 0 && temporary.st_dev == status->st_dev;
+}
+
+}  // namespace
 
 Status CheckMount(const File& directory) {
   struct statfs file_system{};
@@ -35,15 +66,20 @@ Status CheckMount(const File& directory) {
                    directory.path());
 }
 
-bool LacksJournal(const File& directory) {
-  const Result<struct stat> status = directory.Stat();
-  if (!status.ok()) return false;
-  std::error_code unknown;
-  const std::filesystem::path device = std::filesystem::read_symlink(
-      fmt::format("/sys/dev/block/{}:{}", major(status->st_dev), minor(status->st_dev)), unknown);
-  std::string task;
-  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task;
-  return task == "<none>";
+Status CheckJournal(const File& directory) {
+  const char* word = std::getenv("VARVE_ACCEPT_NO_JOURNAL");  // NOLINT(concurrency-mt-unsafe)
+  bool accepted = false;
+  if (word != nullptr && *word != '\0' && !absl::SimpleAtob(word, &accepted)) {
+    return MakeError(ErrorCode::kInvalid, "VARVE_ACCEPT_NO_JOURNAL is {}, not yes or no",
+                     Quoted(word));
+  }
+  if (accepted || IsTemporary(directory) || !LacksJournal(directory)) return kOk;
+  return MakeError(ErrorCode::kInvalid,
+                   "{} is on a file system that has no journal, where a power cut can lose "
+                   "acknowledged writes. Use another disk, or add a journal with `tune2fs -j` and "
+                   "mount it again. To accept the risk, as for a trial or to back up a store that "
+                   "is there, set VARVE_ACCEPT_NO_JOURNAL=yes",
+                   directory.path());
 }
 
 bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device) {

@@ -12,9 +12,10 @@ namespace varve {
 // Refuses a directory on a FUSE mount (O3), or on an NFS mount that remembers missing files (O1).
 Status CheckMount(const File& directory);
 
-// Whether it is on an ext file system with no journal, whose repair after a power cut can destroy
-// files that were synced.
-bool LacksJournal(const File& directory);
+// Refuses a directory on an ext file system with no journal, whose repair after a power cut can
+// destroy files that were synced, unless VARVE_ACCEPT_NO_JOURNAL accepts that. A directory in /tmp
+// is not refused, since no journal would make it outlast a power cut.
+Status CheckJournal(const File& directory);
 
 // Whether the text of /proc/self/mountinfo shows that the NFS mount of `device` asks its server
 // about every missing file.

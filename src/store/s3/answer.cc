@@ -27,7 +27,7 @@ bool AsksToSlowDown(const S3Answer& answer) {
 // way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
   return answer.http.status == 507 ||
-         (answer.server_kind() == ServerKind::kMinio &&
+         (MayBeMinio(answer.server_kind()) &&
           absl::StrContains(answer.message, "no space left on device")) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
 }
@@ -119,6 +119,7 @@ Refusal S3Answer::refusal() const {
 }
 
 ServerKind S3Answer::server_kind() const {
+  if (http.server == "AmazonS3") return ServerKind::kAmazon;
   if (http.server.starts_with("MinIO")) return ServerKind::kMinio;
   return http.server.starts_with("SeaweedFS") ? ServerKind::kSeaweedFs : ServerKind::kOther;
 }

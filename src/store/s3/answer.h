@@ -7,8 +7,13 @@
 
 namespace varve {
 
-// The servers whose ways matter.
-enum class ServerKind : uint8_t { kOther, kSeaweedFs, kMinio };
+// The servers whose ways matter, as their `Server` header names them.
+enum class ServerKind : uint8_t { kOther, kAmazon, kSeaweedFs, kMinio };
+
+// A proxy may hide MinIO's name, so a server that is not known is treated with the same care.
+inline bool MayBeMinio(ServerKind kind) {
+  return kind == ServerKind::kMinio || kind == ServerKind::kOther;
+}
 
 // What came of one attempt at an S3 request.
 struct S3Answer {

@@ -58,9 +58,7 @@ Task<Status> AwaitSync(S3Channel& channel) {
   const S3Answer answer = co_await channel.Call(request);
   executor.tasks().Spawn(DeleteKey(channel, request.key));
   if (answer.ok()) co_return kOk;
-  const Error error = answer.Explain(channel.settings(), request);
-  // A full store must still tell a node that it has lost a race.
-  co_return error.code == ErrorCode::kFull ? Status(kOk) : error;
+  co_return answer.Explain(channel.settings(), request);
 }
 
 Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPace pace) {
@@ -77,14 +75,17 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPa
     co_return answer.Explain(channel.settings(), request);
   }
   // The caller may find its own bytes there, and rely on them. A trial's are of no value.
-  if (answer.server_kind() == ServerKind::kMinio && !name.starts_with(kProbePrefix)) {
-    CO_RETURN_IF_ERROR(co_await AwaitSync(channel));
+  Status synced = kOk;
+  if (MayBeMinio(answer.server_kind()) && !name.starts_with(kProbePrefix)) {
+    synced = co_await AwaitSync(channel);
+    if (!synced.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(synced);
   }
-  // Another copy of this same request may have created it.
-  if (answer.resent) {
+  // Another copy of this same request may have created it. And a full store must still tell a node
+  // that it has lost a race, though one whose own bytes are there has to wait for room.
+  if (answer.resent || !synced.ok()) {
     const Result<Bytes> found = co_await GetObject(channel, name, {}, nullptr);
     if (found.Is(ErrorCode::kUnavailable)) co_return found.error();
-    if (found.ok() && *found == bytes) co_return kOk;
+    if (found.ok() && *found == bytes) co_return synced;
   }
   co_return MakeError(ErrorCode::kExists, "{} already exists", name);
 }

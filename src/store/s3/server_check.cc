@@ -23,19 +23,26 @@ Task<Status> CheckQuorums(S3Channel& channel) {
       to_write, to_read, to_read - 1);
 }
 
+std::string_view HowToMakeItSync(ServerKind kind) {
+  if (kind == ServerKind::kMinio) return "Run MinIO with MINIO_FS_OSYNC=on";
+  if (kind == ServerKind::kSeaweedFs) return "Make SeaweedFS sync every write";
+  return "Make sure that it syncs every write, which MinIO does only with MINIO_FS_OSYNC=on";
+}
+
 }  // namespace
 
 Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
-  if (kind == ServerKind::kOther) co_return kOk;
-  const bool minio = kind == ServerKind::kMinio;
+  if (kind == ServerKind::kAmazon) co_return kOk;
   if (!channel.settings().server_syncs) {
     co_return MakeError(
         ErrorCode::kInvalid,
-        "this kind of store by default answers before it syncs, so a power cut "
-        "loses acknowledged writes. {}, and then set VARVE_S3_SYNCS=yes for Varve",
-        minio ? "Run MinIO with MINIO_FS_OSYNC=on" : "Make SeaweedFS sync every write");
+        "{} before it syncs, so that a power cut loses acknowledged writes. {}, and then set "
+        "VARVE_S3_SYNCS=yes for Varve",
+        kind == ServerKind::kOther ? "this store does not say that it is Amazon S3, and may answer"
+                                   : "this kind of store by default answers",
+        HowToMakeItSync(kind));
   }
-  co_return minio ? co_await CheckQuorums(channel) : kOk;
+  co_return MayBeMinio(kind) ? co_await CheckQuorums(channel) : kOk;
 }
 
 }  // namespace varve

@@ -298,6 +298,8 @@ class Director:
                 pass
             with self._faults.narrow(heir, "both"):
                 time.sleep(1)
+                with self._faults.staged("narrow-heir", None, nullcontext()):
+                    time.sleep(7)
             with self._faults.narrow(self._operator.leader()[0], "in"):
                 time.sleep(1)
                 self.kill_leader()

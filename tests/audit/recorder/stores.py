@@ -38,7 +38,7 @@ class Directory:
     losses = ("read-only",)
 
     def __init__(self, data: Path, in_memory: bool) -> None:
-        self.environment: dict[str, str] = {}
+        self.environment = {"VARVE_ACCEPT_NO_JOURNAL": "yes"}
         self._root = data / "store"
         self._root.mkdir()
         self.url = str(self._root)

@@ -67,6 +67,12 @@ def read_shed_with_the_writes(f: Forgery) -> None:
     f.fail(middle(_accepted(f, "overload", 0, "GETAT", "-latest.")), "OVERLOADED")
 
 
+@breaks("narrow-heir-leaves-none-behind")
+def follower_lags_behind_a_narrow_heir(f: Forgery) -> None:
+    f.drop_events("stall")
+    f.fail(middle(_accepted(f, "narrow-heir", 0, "GETAT", "-latest.")), "LAGGING")
+
+
 @breaks("overload-reads-promptly")
 def read_waits_behind_writes(f: Forgery) -> None:
     f.drop_events("stall")

@@ -34,6 +34,12 @@ def _copies(e: Evidence) -> list[Request]:
     return [copy for write in e.writes for copy in write.copies]
 
 
+def _reads_with_no_writes(e: Evidence) -> list[Request]:
+    """Those on connections that do not write, since a read may fail with the writes around it."""
+    writing = {copy.connection for copy in _copies(e)}
+    return [read.request for read in e.reads if read.request.connection not in writing]
+
+
 def _age(e: Evidence, copy: Request) -> float:
     """At its reply. A node that has just thawed dates a write from before the freeze."""
     return copy.received - e.timeline.own_time(copy)
@@ -114,13 +120,18 @@ def overload_commits(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def overload_serves_reads(e: Evidence, v: Verdict) -> None:
-    """Judges connections that do not write, since a read may fail with the writes around it."""
-    writing = {copy.connection for copy in _copies(e)}
-    reads = [read.request for read in e.reads if read.request.connection not in writing]
-    for read in _during(e, "overload", reads):
+    for read in _during(e, "overload", _reads_with_no_writes(e)):
         refused = read.error in (*SHED, "LAGGING", "UNAVAILABLE")
         excused = refused and e.timeline.excuses(2, read.sent - 5, read)
         v.expect(not refused or excused, read, tested=not read.error)
+
+
+@promise(nodes=3)
+def narrow_heir_leaves_none_behind(e: Evidence, v: Verdict) -> None:
+    for read in _during(e, "narrow-heir", _reads_with_no_writes(e)):
+        lagging = read.error == "LAGGING"
+        excused = lagging and e.timeline.excuses(2, read.sent - 5, read)
+        v.expect(not lagging or excused, read, tested=not read.error)
 
 
 @promise(nodes=3)

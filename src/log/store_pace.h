@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/executor.h"
+#include "layers/cluster_state.h"
+
+namespace varve {
+
+// How long the store takes over a request for the log, and what that means for a lease (F12).
+class StorePace {
+ public:
+  // Whether requests that take this long leave a node without a lease. Its own way to the store may
+  // be at fault, so it should yield to another node, and not make all of them wait for it.
+  static bool IsTooSlow(Duration request, Duration setting) {
+    return request >= std::max<Duration>(setting, 1s);
+  }
+
+  // Call as a request succeeds. Of those that overlap only one counts, since a single stall holds
+  // them all up.
+  void Note(Instant began) {
+    if (began < noted_at_) return;
+    noted_at_ = Now();
+    previous_ = std::exchange(last_, Elapsed(began, noted_at_));
+  }
+
+  // The last two requests took between these.
+  Duration least() const { return std::min(previous_, last_); }
+  Duration most() const { return std::max(previous_, last_); }
+
+  // The lease for a record. One that is to end a lapse takes three requests to confirm (L8), and
+  // its lease must then last through the next record's create.
+  Duration Lease(Duration setting) const {
+    if (IsTooSlow(least(), setting)) return setting;
+    return std::clamp(4 * least(), setting, kLongestLease);
+  }
+
+ private:
+  Instant noted_at_ = kLongAgo;
+  Duration previous_{};
+  Duration last_{};
+};
+
+}  // namespace varve

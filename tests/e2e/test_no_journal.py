@@ -1,0 +1,76 @@
+"""Stores on ext4 with no journal, whose repair after a power cut can destroy synced files."""
+
+import os
+import subprocess
+
+import pytest
+from harness import varve
+from images import on_image
+from rig.nodes import BINARY
+
+ACCEPT = "VARVE_ACCEPT_NO_JOURNAL"
+
+
+@pytest.fixture
+def disk(tmp_path):
+    return tmp_path / "disk"
+
+
+@pytest.fixture
+def run(tmp_path, disk):
+    """Call it to run a subcommand with such a file system mounted on `disk`."""
+    if os.getuid() != 0:
+        pytest.skip("mounting an image takes root")
+    image = tmp_path / "image"
+    subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", image, "2G"], check=True)
+    yield lambda *command: on_image(image, disk, *command)
+    image.unlink()
+
+
+def test_ext4_with_no_journal_is_refused(
+    run, disk, start_cluster, free_port, tmp_path, monkeypatch
+):
+    node = start_cluster(1).leader()
+    for command in (
+        ["init", "--store", disk / "old"],
+        ["backup", "--node", node.address, "--to", disk / "backups"],
+    ):
+        assert run(*command).returncode == 0
+
+    monkeypatch.delenv(ACCEPT)
+    serve = ["serve", "--name=a", f"--listen=127.0.0.1:{free_port}", "--cache-disk=0"]
+    for command in (
+        ["init", "--store", disk / "new"],
+        [*serve, "--store", disk / "old"],
+        ["up", "--dir", disk / "up", "--port=0"],
+        ["backup", "--node", node.address, "--to", disk / "backups"],
+        ["restore", "--from", disk / "backups", "--store", disk / "new"],
+    ):
+        result = run(*command)
+        assert (result.returncode, f"{ACCEPT}=yes" in result.stderr) == (2, True), result
+
+    for name in ("old", "backups"):
+        assert run("verify", "--store", disk / name).returncode == 0
+    subprocess.run(["tune2fs", "-j", tmp_path / "image"], check=True)
+    assert run("init", "--store", disk / "new").returncode == 0
+
+
+def test_a_trial_in_tmp_is_not_refused(run, disk, tmp_path, monkeypatch):
+    monkeypatch.delenv(ACCEPT)
+    assert run("init", "--store", disk / "store").returncode == 2
+    with BINARY.open("rb") as program:  # The mount may hide its path.
+        script = f"mount {tmp_path}/image /tmp && /dev/stdin init --store /tmp/store"
+        subprocess.run(["unshare", "--mount", "sh", "-c", script], stdin=program, check=True)
+
+
+def test_a_benchmark_runs_there_unasked(run, disk, monkeypatch):
+    monkeypatch.setenv(ACCEPT, "no")
+    load = ["--rows=100", "--rate=0.001", "--scans=0", "--warm-up=0s", "--length=1s"]
+    result = run("bench", "harrowgate", "--nodes=1", "--connections=8", f"--dir={disk}", *load)
+    assert result.returncode == 0, result
+
+
+def test_a_word_that_is_neither_yes_nor_no_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv(ACCEPT, "maybe")
+    result = varve("init", "--store", tmp_path / "store", check=False)
+    assert (result.returncode, "not yes or no" in result.stderr) == (2, True), result

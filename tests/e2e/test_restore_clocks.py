@@ -1,0 +1,44 @@
+"""A restored cluster refuses the timestamps that it lacks, though some clock is wrong."""
+
+import datetime
+import subprocess
+import time
+
+import pytest
+from harness import BINARY, varve, wait_until
+from rig.clocks import Clock
+from rig.resp import Failure
+
+
+@pytest.mark.parametrize(
+    ("restore_error", "node_error"), [(0, -3600), (-3600, -3600), (3600, 0), (0, 3600)]
+)
+def test_a_cluster_restored_under_a_wrong_clock_refuses_what_it_lacks(
+    start_cluster, new_store, connect, restore_error, node_error
+):
+    [node] = start_cluster(nodes=1).nodes
+    backups, store = new_store(), new_store()
+    wait_until(lambda: node.call("PUT", "stock", 10), "a write")
+    varve("backup", "--node", node.address, "--to", backups)
+    time.sleep(3)  # The write must lie well after the backup.
+    lost = wait_until(lambda: node.call("PUT", "stock", 50), "a write")
+
+    restored = start_cluster(nodes=0, store=store)
+    clock = Clock(restored.directory / "clock")
+    clock.set_wall_error(restore_error)
+    time.sleep(1.1)  # S3 gives its date in whole seconds.
+    restore = [*clock.prefix, BINARY, "restore", "--from", backups, "--store", store]
+    subprocess.run(restore, check=True)
+    clock.set_wall_error(node_error)
+    first = restored.add_node(prefix=clock.prefix)
+    written = wait_until(lambda: first.call("PUT", "stock", 11), "a write")
+    wait_until(lambda: first.call("NOW") > lost, "its clock to pass the lost write")
+
+    db = connect(first)
+    refusal = db("GETAT", lost, "stock")
+    assert isinstance(refusal, Failure)
+    assert refusal.text.startswith("TOOOLD")
+    assert db("GETAT", written, "stock")[1][0][0] == b"11"
+    time.sleep(1.1)  # A date is exact only to within 1 s.
+    by_date = db("GETAT", datetime.datetime.now(datetime.UTC).isoformat(), "stock")
+    assert isinstance(by_date, Failure) or by_date[1][0][0] == b"11"

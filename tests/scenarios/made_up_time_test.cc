@@ -1,0 +1,55 @@
+// The time that a new leader makes up ages no history (F7).
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Duration kRetention = 10s;
+
+class MadeUpTime : public testing::Test {
+ protected:
+  // The leader's clock loses time, and it writes "old" and then "new" with no follower hearing of
+  // that. Its successor goes on from the clock as it was.
+  Timestamp WriteWhileBehindAndFailOver() {
+    TestNode& leader = cluster_.leader();
+    cluster_.RunFor(1s);
+    leader.Isolate();
+    leader.FreezeWithClock();
+    cluster_.RunFor(600ms);
+    leader.Thaw();
+    const Timestamp old = leader.Put("k", "old");
+    replaced_at_ = cluster_.world().now();
+    leader.Put("k", "new");
+    leader.Kill();
+    cluster_.Heal();
+    cluster_.Put("other", "v");
+    leader.Restart();
+    return old;
+  }
+  WorldTime TimeUntilTooOld(Timestamp ts) {
+    cluster_.WaitUntil([&] { return cluster_.leader().view()->horizon() > ts; }, "the horizon");
+    return cluster_.world().now() - replaced_at_;
+  }
+
+  TestCluster cluster_{{.settings = {.retention = kRetention, .checkpoint_interval = 100ms}}};
+  WorldTime replaced_at_{};
+};
+
+TEST_F(MadeUpTime, DoesNotMoveTheHorizonEarly) {
+  const Timestamp old = WriteWhileBehindAndFailOver();
+  ASSERT_GT(cluster_.times_reached("clock.handover_made_up"), 0);
+  const WorldTime kept = TimeUntilTooOld(old);
+  EXPECT_GE(kept, kRetention - 50ms);  // The clock may be slewed by 0.5%.
+  EXPECT_LE(kept, kRetention + 500ms);
+}
+
+TEST_F(MadeUpTime, DelaysNoLaterHistoryHoweverOftenTheLeaderChanges) {
+  for (size_t i = 0; i < 2 * kMostMadeUpSpans; ++i) WriteWhileBehindAndFailOver();
+  cluster_.RunFor(kRetention);
+  const Timestamp later = cluster_.Put("k", "later");
+  replaced_at_ = cluster_.world().now();
+  EXPECT_LE(TimeUntilTooOld(later), kRetention + 300ms);
+}
+
+}  // namespace
+}  // namespace varve::sim

@@ -1,0 +1,127 @@
+// A leader holds a lease on any store whose requests take less than the lease (F12).
+#include <sstream>
+
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+void SetLatency(TestCluster& cluster, Duration latency) {
+  cluster.store().conditions() = {.least_latency = latency * 97 / 100, .most_latency = latency};
+}
+
+// Every node takes a write and a read each second, and the lead stays where it is.
+void ExpectSteadyService(TestCluster& cluster) {
+  const int64_t epoch = EpochOf(cluster.leader());
+  for (int second = 0; second < 20; ++second) {
+    std::vector<Pending<std::string>> reads;
+    std::vector<Pending<Result<Receipt>>> writes;
+    for (TestNode& node : cluster.nodes()) {
+      reads.push_back(node.GetAsync("k"));
+      writes.push_back(node.SubmitAsync(Write(OpKind::kPut, "k", "v")));
+    }
+    cluster.RunFor(1s);
+    for (auto& read : reads) ASSERT_EQ(read.get(), "v");
+    for (auto& write : writes) ASSERT_EQ(Outcome(write.get()), "OK");
+  }
+  EXPECT_EQ(EpochOf(cluster.leader()), epoch);
+}
+
+class SlowStore : public testing::TestWithParam<int> {
+ protected:
+  SlowStore() { cluster_.Put("k", "v"); }
+
+  const Duration latency_ = GetParam() * 1ms;
+  const Duration recovery_ = 10s + 20 * latency_;
+  TestCluster cluster_{{.node = {.trust_clock = false}}};
+};
+
+TEST_P(SlowStore, IsServedAfterItTurnsSlow) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+}
+
+TEST_P(SlowStore, IsServedByTheFirstSuccessor) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  TestNode& old = cluster_.leader();
+  const int64_t epoch = EpochOf(old);
+  old.Kill();
+  cluster_.RunFor(recovery_);
+  SetLatency(cluster_, 1ms);
+  old.Restart();
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+  EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
+}
+
+TEST_P(SlowStore, IsServedAfterAStall) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(10s);
+  cluster_.store().SetStalled(true);
+  cluster_.RunFor(4s);
+  cluster_.store().SetStalled(false);
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+}
+
+TEST_P(SlowStore, IsServedWithTheShortestLease) {
+  cluster_.Set("lease", 100ms);
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowStore, testing::Values(300, 600, 700, 750, 950));
+
+TEST(TooSlowStore, IsServedOnceTheLeaseIsRaised) {
+  TestCluster cluster;
+  cluster.Put("k", "v");
+  SetLatency(cluster, 1100ms);
+  std::ostringstream log;
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  cluster.RunFor(40s);
+  spdlog::set_default_logger(usual_logger);
+  EXPECT_THAT(log.str(), testing::HasSubstr("CONFIG SET lease 5s"));
+  for (TestNode& node : cluster.nodes()) {
+    if (node.view()->leading) std::ignore = node.Submit(Configure{{{"lease", 5s}}});
+  }
+  cluster.RunFor(30s);
+  ExpectSteadyService(cluster);
+}
+
+TEST(TooSlowStore, DoesNotKeepTheLeadGoingRound) {
+  TestCluster cluster;
+  SetLatency(cluster, 1100ms);
+  cluster.RunFor(90s);
+  const int64_t epoch = EpochOf(cluster.nodes()[0]);
+  cluster.RunFor(120s);
+  EXPECT_EQ(EpochOf(cluster.nodes()[0]), epoch);
+}
+
+TEST(StalledStore, DoesNotLengthenTheNextFailover) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  cluster.store().SetStalled(true);
+  for (int i = 0; i < 7; ++i, cluster.RunFor(100ms)) {
+    leader.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  }
+  cluster.store().SetStalled(false);
+  leader.Put("k", "v");
+  leader.Put("k", "v");
+  leader.Kill();
+  const WorldTime began = cluster.world().now();
+  follower.Put("k", "v");
+  EXPECT_LT(cluster.world().now() - began, 1300ms);
+}
+
+}  // namespace
+}  // namespace varve::sim
