@@ -1,18 +1,39 @@
 #include "server/acceptor.h"
 
-#include <sys/socket.h>
-
 #include "base/counter.h"
+#include "net/stream.h"
 
 namespace varve::resp {
 namespace {
 
 constexpr Duration kWatchInterval = 250ms;
+// Each holds a descriptor beyond the limit on connections.
+constexpr size_t kMostRefusals = 32;
+constexpr Duration kRefusalTime = 5s;
 
 Counter accepted_connections("accepted_connections", "Client connections accepted");
 Counter refused_connections("refused_connections", "Client connections refused at the limit");
 
 }  // namespace
+
+// Tells a client that there is no room for it, which over TLS takes a handshake first.
+class Acceptor::Refusal final : private Stream::Handler {
+ public:
+  Refusal(Descriptor socket, const TlsContextPtr& tls)
+      : stream_(std::in_place, static_cast<Stream::Handler&>(*this), std::move(socket), tls) {
+    stream_->Write(std::string_view("-ERR max number of clients reached\r\n"));
+    stream_->EndOutput();
+  }
+
+  bool over() const { return !stream_ || Now() >= deadline_; }
+
+ private:
+  void OnData(std::string_view /*bytes*/) override {}
+  void OnClose(const Error& /*reason*/) override { stream_.reset(); }
+
+  std::optional<Stream> stream_;
+  Instant deadline_ = Now() + kRefusalTime;
+};
 
 Acceptor::Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler handler)
     : service_(service), listener_(std::move(listener)), handler_(std::move(handler)) {
@@ -20,13 +41,18 @@ Acceptor::Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler
   listener_->Start([this](Descriptor socket) { OnSocket(std::move(socket)); });
 }
 
+Acceptor::~Acceptor() = default;
+
 void Acceptor::NoteIfClear() {
   const Instant now = Now();
   if (!listener_->HasBacklog()) clear_at_ = now;
 }
 
 Task<> Acceptor::Watch() {
-  for (;; co_await Sleep(kWatchInterval)) NoteIfClear();
+  for (;; co_await Sleep(kWatchInterval)) {
+    NoteIfClear();
+    refusals_.remove_if(std::mem_fn(&Refusal::over));
+  }
 }
 
 void Acceptor::OnSocket(Descriptor socket) {
@@ -39,8 +65,9 @@ void Acceptor::OnSocket(Descriptor socket) {
     return;
   }
   refused_connections.Add();
-  constexpr std::string_view kRefusal = "-ERR max number of clients reached\r\n";
-  if (!service_.options.tls) send(socket.number(), kRefusal.data(), kRefusal.size(), MSG_NOSIGNAL);
+  refusals_.remove_if(std::mem_fn(&Refusal::over));
+  if (refusals_.size() == kMostRefusals) refusals_.pop_front();
+  refusals_.emplace_back(std::move(socket), service_.options.tls);
 }
 
 }  // namespace varve::resp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "base/async.h"
@@ -17,8 +18,11 @@ class Acceptor {
   using Handler = std::function<void(Descriptor socket, Instant since)>;
 
   Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler handler);
+  ~Acceptor();
 
  private:
+  class Refusal;
+
   void OnSocket(Descriptor socket);
   void NoteIfClear();
   Task<> Watch();
@@ -28,6 +32,7 @@ class Acceptor {
   Handler handler_;
   // No connection was waiting at the port then. A pause or a lack of descriptors leaves it behind.
   Instant clear_at_ = Now();
+  std::list<Refusal> refusals_;  // Oldest first.
   TaskScope tasks_;
 };
 

@@ -100,6 +100,19 @@ def test_bytes_after_a_goodbye_are_not_taken(secured, certify, port):
                 bare.sendall(bytes(64 * MIB))
 
 
+def test_a_client_past_the_limit_is_told_why(secured):
+    cluster, context = secured
+    [node] = cluster.nodes
+    node.options["max_connections"] = 1  # The harness has that one.
+    node.restart()
+
+    def answer():
+        with contextlib.suppress(OSError), contextlib.closing(Wire(node.port, context)) as wire:
+            return wire("PING")
+
+    assert wait_until(answer).text == "ERR max number of clients reached"
+
+
 def test_a_hello_that_goes_on_is_refused(secured, connect):
     wire = connect(secured[0].leader())
     wire.socket.settimeout(20)
