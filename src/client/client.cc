@@ -101,10 +101,13 @@ Task<Result<int64_t>> Client::CallForInteger(Request request) {
   co_return ParseInteger(reply.view());
 }
 
-Task<Result<Timestamp>> Client::Commit(Request ops) {
+std::string NewToken() {
   Executor& executor = Executor::Current();
-  const std::string token = fmt::format("{:016x}{:016x}", executor.Random(), executor.Random());
-  ops.insert(ops.begin(), {"COMMIT", "TOKEN", token});
+  return fmt::format("{:016x}{:016x}", executor.Random(), executor.Random());
+}
+
+Task<Result<Timestamp>> Client::Commit(Request ops) {
+  ops.insert(ops.begin(), {"COMMIT", "TOKEN", NewToken()});
   size_t bytes = 0;
   for (const std::string& word : ops) bytes += word.size();
   // A node takes longer over a large write, and sending it again would only start that anew.

@@ -12,6 +12,9 @@
 
 namespace varve::client {
 
+// A TOKEN that no other request has.
+std::string NewToken();
+
 // A cluster, used through one of its nodes at a time. Calls may overlap, but retries can reorder
 // them. Use it on one event loop's thread, and cancel its tasks before destroying it.
 class Client {

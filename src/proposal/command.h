@@ -51,6 +51,8 @@ struct Commit {
 struct AddPin {
   Timestamp ts;
   Duration lifetime{};
+  // Copies with the same id share one pin. Zero lets the leader choose.
+  int64_t id = 0;
 };
 
 struct RenewPin {

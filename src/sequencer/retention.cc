@@ -32,13 +32,20 @@ Status Apply(const AddPin& command, ClusterTime now, ClusterState& state) {
   }
   if (command.ts > now.ts + kMaxFuture) return TooNew(command.ts, now.ts);
   DropExpired(now, state);
+  Pin pin{command.id != 0 ? command.id : now.ts.value, command.ts, now.steady() + command.lifetime};
+  // Its client may have the reply to either copy, so the pin must keep what each was promised.
+  if (const auto copy = std::ranges::find(state.pins, pin.id, &Pin::id); copy != state.pins.end()) {
+    pin.ts = std::min(pin.ts, copy->ts);
+    pin.steady_expiry = std::max(pin.steady_expiry, copy->steady_expiry);
+    state.pins.erase(copy);
+  }
   if (state.pins.size() >= kMaxPins) {
     return MakeError(
         ErrorCode::kOverloaded,
         "the cluster already has {} pins, which is the limit. UNPIN one, or wait for one to expire",
         kMaxPins);
   }
-  state.pins.push_back({now.ts.value, command.ts, now.steady() + command.lifetime});
+  state.pins.push_back(pin);
   return kOk;
 }
 

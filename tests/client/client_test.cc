@@ -4,6 +4,7 @@
 
 #include <array>
 #include <list>
+#include <set>
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
@@ -40,6 +41,7 @@ class ScriptedNode {
     std::erase_if(pages, [](const std::string& request) { return !request.starts_with("RANGE"); });
     return pages;
   }
+  size_t pin_tokens() const { return pin_tokens_.size(); }
   size_t connections() const { return peers_.size(); }
   void SayOnFirstConnection(std::string_view reply) { peers_.front().stream.Write(reply); }
 
@@ -66,6 +68,7 @@ class ScriptedNode {
     ReplyReader reader(request);
     std::vector<std::string> words(reader.Array());
     for (std::string& word : words) word = reader.Text();
+    if (words[0] == "PIN" && words.size() == 5) pin_tokens_.insert(std::exchange(words[4], "t"));
     requests_.push_back(absl::StrJoin(words, " "));
     if (answers_.contains(requests_.back())) script_.push_front(answers_[requests_.back()]);
     ASSERT_FALSE(script_.empty()) << requests_.back();
@@ -79,7 +82,8 @@ class ScriptedNode {
 
   std::deque<std::string> script_;
   std::map<std::string, std::string> answers_;
-  std::vector<std::string> requests_;
+  std::vector<std::string> requests_;  // With "t" for a pin's token.
+  std::set<std::string> pin_tokens_;
   std::unique_ptr<Listener> listener_;
   std::list<Peer> peers_;
 };
@@ -268,13 +272,29 @@ TEST_F(ClientTest, PinIsHeldUntilItIsReleased) {
   EXPECT_TRUE(pin.held());
   EXPECT_TRUE(Await(pin.Release()).ok());
   EXPECT_FALSE(pin.held());
-  EXPECT_THAT(node.requests(), ElementsAre("PIN -30s 60", "UNPIN 7"));
+  EXPECT_THAT(node.requests(), ElementsAre("PIN -30s 60 TOKEN t", "UNPIN 7"));
+}
+
+TEST_F(ClientTest, PinIsSentAgainUnderItsToken) {
+  const ScriptedNode node({"-UNKNOWN no verdict\r\n", "*2\r\n:7\r\n:99\r\n"});
+  Client client({node.address()}, {});
+  ASSERT_TRUE(Await(Pin(client).Take("LATEST")).ok());
+  EXPECT_THAT(node.requests(), ElementsAre("PIN LATEST 60 TOKEN t", "PIN LATEST 60 TOKEN t"));
+  EXPECT_EQ(node.pin_tokens(), 1);
+}
+
+TEST_F(ClientTest, PinGoesWithoutATokenToAnOldNode) {
+  const ScriptedNode node(
+      {"-ERR wrong number of arguments for 'pin' command\r\n", "*2\r\n:7\r\n:99\r\n"});
+  Client client({node.address()}, {});
+  ASSERT_TRUE(Await(Pin(client).Take("LATEST")).ok());
+  EXPECT_THAT(node.requests(), ElementsAre("PIN LATEST 60 TOKEN t", "PIN LATEST 60"));
 }
 
 TEST_F(ClientTest, PinIsRenewedOnAnotherConnectionAndTakenAgainIfItLapsed) {
-  const ScriptedNode node({}, {{"PIN LATEST 1", "*2\r\n:7\r\n:99\r\n"},
+  const ScriptedNode node({}, {{"PIN LATEST 1 TOKEN t", "*2\r\n:7\r\n:99\r\n"},
                                {"REPIN 7 1", "-NOPIN 7\r\n"},
-                               {"PIN 99 1", "*2\r\n:8\r\n:99\r\n"},
+                               {"PIN 99 1 TOKEN t", "*2\r\n:8\r\n:99\r\n"},
                                {"REPIN 8 1", "+OK\r\n"}});
   Client client({node.address()}, {});
   Pin pin(client, 1s);

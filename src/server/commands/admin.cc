@@ -4,6 +4,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/envelope.h"
 #include "base/quantities.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
@@ -28,14 +29,29 @@ Task<Status> SubmitForOk(Call call, Command command) {
   co_return kOk;
 }
 
+// The id that a PIN's token stands for, or zero if it has none. It lies above the timestamps that
+// other pins have for ids, and still fits the numbers of JavaScript.
+Result<int64_t> ParsePinId(const Request& request) {
+  constexpr uint64_t kLeastId = uint64_t{1} << 52;
+  Arguments arguments(request, 3);
+  int64_t id = 0;
+  if (arguments.Take("token")) {
+    ASSIGN_OR_RETURN(const std::string_view token, arguments.Token());
+    id = static_cast<int64_t>(kLeastId + Checksum(token) % kLeastId);
+  }
+  if (!arguments.done()) return arguments.Unexpected();
+  return id;
+}
+
 Task<Status> RunPin(Call call) {
   Session& session = call.client.session;
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request));
   const Instant deadline = Now() + kAnswerTimeout;
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await session.Resolve(when));
   CO_ASSIGN_OR_RETURN(const Receipt receipt,
-                      co_await SubmitBy(deadline, session, AddPin{ts, lifetime}));
+                      co_await SubmitBy(deadline, session, AddPin{ts, lifetime, id}));
   call.reply.Array(2);
   call.reply.Integer(receipt.number);
   call.reply.Integer(ts);
@@ -181,7 +197,7 @@ const CommandSpec* RefineConfig(const Request& request) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"pin", 3, RunPin, kChanges},
+    {"pin", -3, RunPin, kChanges},
     {"repin", 3, RunRepin, kChanges},
     {"unpin", 2, RunUnpin, kChanges},
     {"pins", 1, RunPins},

@@ -100,6 +100,13 @@ Result<std::string_view> Arguments::Text() {
   return request_[next_++];
 }
 
+Result<std::string_view> Arguments::Token() {
+  ASSIGN_OR_RETURN(const std::string_view token, Text());
+  if (!token.empty() && token.size() <= kMaxTokenBytes) return token;
+  return Invalid("a token must have 1 to {} bytes, and this one has {}", kMaxTokenBytes,
+                 token.size());
+}
+
 Result<Bytes> Arguments::Value() {
   RETURN_IF_ERROR(Text());
   return request_.Value(next_ - 1);

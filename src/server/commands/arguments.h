@@ -38,6 +38,7 @@ class Arguments {
 
   // Each steps over the next argument, and fails if there is none.
   Result<std::string_view> Text();
+  Result<std::string_view> Token();
   Result<Bytes> Value();
   Result<int64_t> Number();
   // A timestamp or a version.

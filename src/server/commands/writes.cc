@@ -47,12 +47,7 @@ Result<bool> TakeCommitOption(Arguments& arguments, Commit& commit) {
     return true;
   }
   if (!commit.token.empty() || !arguments.Take("token")) return false;
-  ASSIGN_OR_RETURN(const std::string_view token, arguments.Text());
-  if (token.empty() || token.size() > kMaxTokenBytes) {
-    return Invalid("a token must have 1 to {} bytes, and this one has {}", kMaxTokenBytes,
-                   token.size());
-  }
-  commit.token = token;
+  ASSIGN_OR_RETURN(commit.token, arguments.Token());
   return true;
 }
 

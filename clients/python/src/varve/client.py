@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import os
+import secrets
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -181,7 +182,12 @@ class Client:
 
     def pin(self, at: When, seconds: int) -> Pin:
         least = self._seen.least(when_word(at))
-        pin_id, ts = self._call("PIN", when_word(at), seconds)
+        try:
+            pin_id, ts = self._call("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
+        except errors.InvalidRequestError as error:
+            if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
+                raise
+            pin_id, ts = self._call("PIN", when_word(at), seconds)
         if ts < least:
             try:
                 return self.pin(least, seconds)
