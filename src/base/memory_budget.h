@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 
 #include "base/result.h"
@@ -26,6 +28,10 @@ class MemoryBudget {
     void Set(size_t bytes) {
       bytes -= bytes % kStepBytes;
       if (bytes == bytes_) return;
+      if (RankOf(bytes) != RankOf(bytes_)) {
+        if (RankOf(bytes) > 0) ++budget_.ranks_[RankOf(bytes)];
+        if (RankOf(bytes_) > 0) --budget_.ranks_[RankOf(bytes_)];
+      }
       budget_.used_.fetch_add(bytes - bytes_, std::memory_order_relaxed);
       bytes_ = bytes;
     }
@@ -47,7 +53,14 @@ class MemoryBudget {
   size_t spare() const { return limit_ / 4; }
   size_t used() const { return used_.load(std::memory_order_relaxed); }
   bool tight() const { return used() > limit_ / 2; }
+  bool refuses_large() const { return used() > most_admitted(); }
   bool exceeded() const { return used() > limit_; }
+
+  // Whether no share, on any thread, is twice as large as this. Small ones all rank alike.
+  bool IsAmongLargest(size_t bytes) const {
+    return std::all_of(ranks_.begin() + RankOf(bytes) + 1, ranks_.end(),
+                       [](const std::atomic<uint32_t>& shares) { return shares == 0; });
+  }
 
   // The largest request or reply to take on now.
   size_t room() const {
@@ -62,10 +75,12 @@ class MemoryBudget {
   }
 
  private:
+  static int RankOf(size_t bytes) { return std::bit_width(bytes / kSmallBytes); }
   size_t most_admitted() const { return limit_ - spare(); }
 
   size_t limit_;
   alignas(64) std::atomic<size_t> used_ = 0;
+  std::array<std::atomic<uint32_t>, 64> ranks_{};  // How many shares have each rank above zero.
 };
 
 }  // namespace varve

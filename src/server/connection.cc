@@ -309,7 +309,8 @@ void Connection::Settle() {
 void Connection::Account() {
   const size_t before = held_bytes();
   share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.held_bytes());
-  if (held_bytes() > before && worker_.service().memory.exceeded()) worker_.ShedSoon();
+  if (held_bytes() > before && worker_.service().memory.exceeded())
+    worker_.service().overflow.Ring();
   if (interpreter_.holds_room()) return;
   interpreter_.client().session.reservation().Release(crowds_others() ? stream_.held_bytes() : 0);
 }

@@ -8,6 +8,7 @@
 #include "base/read_budget.h"
 #include "cache/cache.h"
 #include "cluster/node.h"
+#include "server/alarm.h"
 #include "server/info.h"
 #include "server/options.h"
 #include "server/scan_table.h"
@@ -32,6 +33,7 @@ struct Service {
   std::atomic<int64_t> last_client_id = 0;
   ScanTable scans{kMaxScanCursors};
   MemoryBudget memory{options.buffer_bytes};
+  Alarm overflow;  // Rung when `memory` is exceeded.
   ReadBudget reads{memory};
 };
 

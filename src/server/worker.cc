@@ -11,6 +11,7 @@ namespace varve::resp {
 namespace {
 
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kShedInterval = 2ms;
 
 Counter evicted_connections("evicted_connections",
                             "Connections closed for holding memory, stalling, silence or no login");
@@ -22,6 +23,7 @@ Worker::Worker(Service& service)
       gateway_(service.node),
       pauses_(service.node.freezes(), [this] { OnPause(); }) {
   tasks_.Spawn(Patrol());
+  tasks_.Spawn(WatchMemory());
 }
 
 Worker::~Worker() { service_.connections -= connections_.size(); }
@@ -52,12 +54,18 @@ void Worker::OnPause() {
 }
 
 Task<> Worker::Patrol() {
-  for (Instant due = Now() + kInspectionInterval;;) {
-    co_await alarm_.WaitUntil(due);
-    if (service_.memory.exceeded()) Shed();
-    if (Now() < due) continue;
+  for (;;) {
+    co_await Sleep(kInspectionInterval);
     InspectAll();
-    due = Now() + kInspectionInterval;
+  }
+}
+
+// The largest holder may be on any thread, and the next largest on another.
+Task<> Worker::WatchMemory() {
+  for (;;) {
+    const Future<Done> overflow = service_.overflow.Wait();
+    for (; service_.memory.exceeded(); co_await Sleep(kShedInterval)) Shed();
+    co_await overflow;
   }
 }
 
@@ -79,7 +87,7 @@ void Worker::Shed() {
   }
   std::ranges::sort(holders, std::greater(), &Connection::held_bytes);
   for (Connection* holder : holders) {
-    if (!service_.memory.exceeded()) break;
+    if (!service_.memory.exceeded() || !service_.memory.IsAmongLargest(holder->held_bytes())) break;
     Evict(*holder, "connections are over their memory limit, and it is among the largest");
   }
 }

@@ -34,13 +34,12 @@ class Worker {
   PauseWatch& pauses() { return pauses_; }
   BacklogQueue& backlog() { return backlog_; }
   void Destroy(Connection& connection);
-  // The memory budget is exceeded.
-  void ShedSoon() { alarm_.Notify(); }
 
  private:
   void OnPause();
   Task<> Patrol();
   void InspectAll();
+  Task<> WatchMemory();
   void Shed();
   void Evict(Connection& connection, std::string_view reason);
 
@@ -51,7 +50,6 @@ class Worker {
   BacklogQueue backlog_;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::optional<Promise<Done>> drained_;
-  Signal alarm_;
   Instant last_warning_ = kLongAgo;
   TaskScope tasks_;
 };

@@ -236,16 +236,6 @@ def test_values_are_not_fetched_until_there_is_room(start_node, connect):
     wait_until(lambda: node.info()["varve_buffer_bytes"] == 0)
 
 
-def test_the_largest_holder_is_closed_when_memory_runs_out(start_node, connect):
-    node = start_node(client_buffers="8MiB")
-    modest, greedy = connect(node), connect(node)
-    assert modest.pipeline(["MULTI"], ("SET", "k", "v")) == ["OK", "QUEUED"]
-    with contextlib.suppress(ConnectionError):
-        greedy.send(frame("MULTI") + frame("SET", "k", bytes(1000)) * 20_000)
-    assert greedy.rest().count(b"QUEUED") < 20_000
-    assert modest("EXEC") == ["OK"]
-
-
 def test_only_the_password_opens_a_connection(guarded, connect):
     db = connect(guarded)
     for words in (["PING"], ("SET", "k", 1), ["INFO"], ["MULTI"], ("HELLO", 3), ["NONSENSE"]):

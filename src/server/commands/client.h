@@ -44,6 +44,14 @@ struct Client {
 
   // Where plain Redis commands read.
   When plain_when() const { return read_only ? When::Recent() : When::Latest(); }
+  size_t transaction_bytes() const { return watches.bytes + (multi ? multi->bytes : 0); }
+  // A transaction that is built from small requests is refused when a large request would be.
+  Status CheckRoomToKeep(const Request& request) const {
+    const MemoryBudget& memory = service.memory;
+    const bool large = transaction_bytes() + request.bytes() > MemoryBudget::kSmallBytes;
+    if (large && memory.refuses_large()) return memory.Refusal();
+    return kOk;
+  }
   bool needs_login() const { return !logged_in && !service.options.password.empty(); }
 
   Service& service;

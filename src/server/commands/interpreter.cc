@@ -49,8 +49,7 @@ bool Interpreter::ready() const {
 }
 
 size_t Interpreter::bytes() const {
-  return bytes_in_flight_ + reads().bytes() + client_.watches.bytes +
-         (client_.multi ? client_.multi->bytes : 0);
+  return bytes_in_flight_ + reads().bytes() + client_.transaction_bytes();
 }
 
 bool Interpreter::TryRun(Request& request, IsStale is_stale) {
@@ -124,7 +123,7 @@ Status Interpreter::CheckQueueable(const CommandSpec& spec, const Request& reque
     return Invalid("a transaction may queue at most {} commands and {} bytes", kMaxQueuedCommands,
                    kMaxQueuedBytes);
   }
-  return kOk;
+  return client_.CheckRoomToKeep(request);
 }
 
 Call Interpreter::MakeCall(const Request& request) {

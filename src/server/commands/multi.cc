@@ -31,6 +31,7 @@ Task<Status> RunWatch(Call call) {
   constexpr size_t kWatchOverheadBytes = 96;
   Watches& watches = call.client.watches;
   if (call.client.multi) co_return Invalid("WATCH inside MULTI is not allowed");
+  CO_RETURN_IF_ERROR(call.client.CheckRoomToKeep(call.request));
   std::vector<std::string> keys = Strings(call.request, 1);
   std::erase_if(keys, [&](const std::string& key) { return watches.since.contains(key); });
   if (watches.since.size() + keys.size() > kMaxCommitOps) {

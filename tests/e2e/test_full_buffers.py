@@ -1,0 +1,43 @@
+"""Who pays when --client-buffers runs out. A client that is closed may send its writes again."""
+
+import contextlib
+
+import pytest
+from harness import wait_until
+from rig.resp import Failure, frame
+
+MIB = 1 << 20
+THREADS = 4
+
+
+def test_small_holders_are_not_closed_for_a_large_one_on_another_thread(start_cluster, connect):
+    node = start_cluster(1, client_buffers="16MiB", threads=THREADS).nodes[0]
+    # Threads take connections in turn. So many make an even share smaller than each request.
+    wires = [connect(node) for _ in range(400)]
+    large, small = wires[0], [wire for i, wire in enumerate(wires) if i % THREADS][:150]
+    large.send(frame("ECHO", bytes(11 * MIB))[:100])
+    wait_until(lambda: node.info()["varve_buffer_bytes"] >= 11 * MIB)
+    request = frame("ECHO", bytes(60_000))
+    for wire in small:
+        wire.send(request[:100])
+    assert large.rest() == b""
+    for wire in small:
+        with contextlib.suppress(ConnectionError):
+            wire.send(request[100:])
+        assert wire.read() == bytes(60_000)
+
+
+@pytest.mark.parametrize("part", ["queue", "watches"])
+def test_a_transaction_that_outgrows_the_buffers_is_refused_and_not_closed(
+    start_cluster, connect, part
+):
+    db = connect(start_cluster(1, client_buffers="8MiB").nodes[0])
+    keys = [[b"%04000d" % (10 * row + column) for column in range(10)] for row in range(300)]
+    if part == "queue":
+        commands = [["MULTI"], *(("DEL", *row) for row in keys)]
+    else:
+        commands = [*(("WATCH", *row) for row in keys), ["MULTI"]]
+    *replies, outcome = db.pipeline(*commands, ("SET", "k", 1), ["EXEC"])
+    assert {reply.word for reply in replies if isinstance(reply, Failure)} == {"OVERLOADED"}
+    assert outcome is None or outcome.word == "EXECABORT"
+    assert db("GET", "k") is None
