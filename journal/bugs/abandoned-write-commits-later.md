@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first request after a missed probe waits 0.25 s
+Cost: a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s
 
 Known from earlier fault runs, and shown with redis-py: a `SET` timed out on a node that was paused for 2 s, or cut off
 for 8 or 53 s. The client closed, and wrote a newer value elsewhere. When the fault ended the old `SET` committed.
@@ -29,6 +29,12 @@ missed probe. For 12 s after one, which covers the kernel's doubling waits betwe
 and a close in that time is giving up. Taking every close that comes with a request for giving up was rejected: it would
 drop the last write of a healthy client that sends and closes, which Redis applies.
 
+The independent review of this fix found two holes. The 0.25 s ran from the first byte, so on a narrow link a large write and
+its close came after it. And a short pause does what a cut does if the request is larger than the node's window: its tail and the
+close wait in the client's kernel, and arrive together. Now a pause of over 1 s with 16 KiB waiting counts like a missed probe. The
+node reads on, and holds writes until input has stopped for 0.25 s. It holds them for 1 s at most, since some clients never
+stop sending, but a later close still counts as giving up.
+
 ## What no server can close
 
 Let a client send `SET`, send nothing until the reply, and close if none comes in time. Take two runs. In the first the
@@ -48,6 +54,7 @@ There the write carries a deadline, which bounds the window.
 | A cut of under 2.5 s, or one that a pause of the node hid. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
 | A cut of under 6 s, if the client gives up without closing | The same |
 | The client closed within 0.1 s of traffic, so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
+| A pipeline that takes over 1 s to arrive after the fault, or lay behind a full window in a pause of under 1 s | A reply has met the closed socket, and its reset has come back |
 | A proxy | As long after the proxy lets it go, so with no bound |
 
 In each case the client was never given an outcome, and the history stays linearizable. `IFVERSION` and `READAT` put the

@@ -28,9 +28,14 @@ constexpr size_t kReadAheadDivisor = 4;
 // TLS's goodbye can be seen only by reading all that comes before it.
 constexpr size_t kTlsReadAheadBytes = MemoryBudget::kSmallBytes;
 
-// After a cut, a close follows the bytes before it within a round trip and a delayed
-// acknowledgement.
+// A socket that holds this much may have shut its window.
+constexpr size_t kLeastWindowBytes = 16 * kKiB;
+// A close that was held up lies behind at most what the client's socket holds,
+constexpr size_t kLateReadAheadBytes = 8 * kMiB;
+// and follows the last of that within a round trip and a delayed acknowledgement.
 constexpr Duration kLateCloseTime = 250ms;
+// A client that goes on sending must be served all the same.
+constexpr Duration kLongestHold = 1s;
 // A kernel doubles its wait between resends, so the last can come as long after a cut as that
 // lasted.
 constexpr Duration kResendTime = 2 * kLongSilence;
@@ -63,6 +68,12 @@ Connection::Connection(Worker& worker, Descriptor socket)
 void Connection::DistrustInput() {
   stale_before_ = kOpenEnded;
   NoteIfSocketDrained();
+}
+
+void Connection::DoubtBacklog() {
+  const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
+  const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
+  if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) tasks_.Spawn(AwaitLateClose());
 }
 
 void Connection::Drain() {
@@ -109,7 +120,8 @@ bool Connection::WatchSilence() {
   if (spared_until_) return Now() < *spared_until_;
   const Duration silence = SilenceOf(stream_.socket_number());
   if (silence < kMissedProbe) return true;
-  if (std::exchange(doubted_until_, Now() + kResendTime) < Now()) client_cuts.Add();
+  if (std::exchange(doubted_until_, Now() + kResendTime) < Now() || !was_cut_) client_cuts.Add();
+  was_cut_ = true;
   if (silence < kLongSilence) return true;
   if (!in_transaction()) return false;
   spared_until_ = Now() + kSparedTime;
@@ -149,7 +161,7 @@ std::string_view Connection::Inspect() {
 void Connection::OnData(std::string_view bytes) {
   received_ += bytes.size();
   if (finished_) return;
-  if (doubted_until_ != kLongAgo) tasks_.Spawn(AwaitLateClose());
+  if (std::exchange(was_cut_, false) && Now() < doubted_until_) tasks_.Spawn(AwaitLateClose());
   NoteIfSocketDrained();
   interpreter_.client().session.MarkArrival();
   Pump(bytes);
@@ -159,8 +171,8 @@ void Connection::OnData(std::string_view bytes) {
 // A client may have given up during a cut, whose end delivers its requests and its close at once.
 // The end of a pause does the same, and with TLS the kernel's times do not tell them apart.
 void Connection::OnHangUp(Duration quiet) {
-  const bool held_up = awaiting_close_ || Now() < doubted_until_ ||
-                       (worker_.service().options.tls && worker_.pauses().JustResumed());
+  const bool just_resumed = worker_.pauses().JustResumed();
+  const bool held_up = Now() < doubted_until_ || (just_resumed && worker_.service().options.tls);
   if (quiet >= kLeastPatience || held_up) interpreter_.client().session.Abandon();
 }
 
@@ -186,7 +198,7 @@ void Connection::Pump(std::string_view fresh) {
   pumping_ = true;
   interpreter_.AddReplies();
   deadlocked_ &= replies_backed_up();
-  if (!yielding_ && !awaiting_close_) RunRequests(fresh);
+  if (!yielding_) RunRequests(fresh);
   if (!fresh.empty()) input_.Append(fresh);
   awaiting_reader_ = replies_backed_up();
 
@@ -294,7 +306,8 @@ bool Connection::crowds_others() const {
 // Decides whether to read on, and accounts for what is held.
 void Connection::Settle() {
   const MemoryBudget& memory = worker_.service().memory;
-  const size_t least_ahead = worker_.service().options.tls ? kTlsReadAheadBytes : 0;
+  size_t least_ahead = worker_.service().options.tls ? kTlsReadAheadBytes : 0;
+  if (interpreter_.client().may_be_gone) least_ahead = kLateReadAheadBytes;
   const size_t most_ahead = awaiting_reader_ ? memory.limit() / kReadAheadDivisor : least_ahead;
   const bool reads_ahead =
       input_.size() < most_ahead && !interpreter_.client().needs_login() && !memory.tight();
@@ -323,11 +336,23 @@ Task<> Connection::PumpNextTurn() {
   Pump();
 }
 
+// Reads on, and holds back writes, until the input stops. If it is still coming after kLongestHold,
+// a close goes on counting as giving up.
 Task<> Connection::AwaitLateClose() {
-  if (std::exchange(doubted_until_, kLongAgo) <= Now() || awaiting_close_) co_return;
-  awaiting_close_ = true;
-  co_await Sleep(kLateCloseTime);
-  awaiting_close_ = false;
+  doubted_until_ = Now() + kResendTime;
+  Client& client = interpreter_.client();
+  if (std::exchange(client.may_be_gone, true)) co_return;
+  stream_.ResumeReading();
+  const Instant deadline = Now() + kLongestHold;
+  bool coming = true;
+  while (coming && Now() < deadline) {
+    const uint64_t before = received_;
+    co_await Sleep(kLateCloseTime);
+    coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
+  }
+  const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
+  if (!coming && !mid_request) doubted_until_ = kLongAgo;
+  client.may_be_gone = false;
   Pump();
 }
 

@@ -21,6 +21,8 @@ class Connection final : private Stream::Handler {
 
   // Until the socket has been drained once, what arrives may not change the cluster (W6).
   void DistrustInput();
+  // After a pause. If much input has piled up, the client's close may be stuck behind it.
+  void DoubtBacklog();
   // Answers what the client has already sent, and closes.
   void Drain();
 
@@ -93,9 +95,9 @@ class Connection final : private Stream::Handler {
   bool input_ended_ = false;
   bool finished_ = false;
 
-  // Until then, input may be a resend of what a cut held up.
+  // Until then, input and a close may be what a cut or a pause held up.
   Instant doubted_until_ = kLongAgo;
-  bool awaiting_close_ = false;
+  bool was_cut_ = false;  // And no input has come since.
   bool transacts_ = false;
   // A connection that was cut off inside a transaction is kept until then, to refuse its EXEC.
   std::optional<Instant> spared_until_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/async.h"
 #include "base/limits.h"
 #include "cluster/replica/freezes.h"
@@ -10,26 +12,31 @@ namespace varve::resp {
 // with no traffic has run out of patience.
 inline constexpr Duration kLeastPatience = 100ms;
 
-// Notices that its executor has not run for kLongPause, as when the process was stopped or
-// the machine frozen (W6).
+// In a pause of this length a client may have given up.
+inline constexpr Duration kShortPause = 1s;
+
+// Notices that its executor has not run for kShortPause or kLongPause, as when the process was
+// stopped or the machine frozen (W6).
 class PauseWatch {
  public:
-  PauseWatch(const Freezes& freezes, Callback on_pause)
+  using Handler = std::function<void(bool is_long)>;
+
+  PauseWatch(const Freezes& freezes, Handler on_pause)
       : freezes_(freezes), on_pause_(std::move(on_pause)) {
     tasks_.Spawn(Tick());
   }
 
-  // Calls `on_pause`, and returns true, if a long pause has ended that was not yet noticed. Other
-  // work may run before the next tick, so whatever must not act on stale input calls this first.
-  bool Check() {
+  // Calls `on_pause` if a pause has ended that was not yet noticed. Other work may run before the
+  // next tick, so whatever must not act on stale input calls this first.
+  void Check() {
     const Instant now = Now();
     const Instant thawed_at = freezes_.long_noticed_at();
-    const bool paused = now - last_awake_ > kLongPause || thawed_at != thawed_at_;
-    if (now - last_awake_ > kTick + kLeastPatience) resumed_at_ = now;
+    const Duration gap = Elapsed(last_awake_, now);
+    const bool is_long = gap > kLongPause || thawed_at != thawed_at_;
+    if (gap > kTick + kLeastPatience) resumed_at_ = now;
     last_awake_ = now;
     thawed_at_ = thawed_at;
-    if (paused) on_pause_();
-    return paused;
+    if (is_long || gap > kShortPause) on_pause_(is_long);
   }
 
   // Whether a pause that put off a tick, however short, has only just ended.
@@ -49,7 +56,7 @@ class PauseWatch {
   }
 
   const Freezes& freezes_;
-  Callback on_pause_;
+  Handler on_pause_;
   Instant last_awake_ = Now();
   Instant resumed_at_ = kLongAgo;
   Instant thawed_at_ = freezes_.long_noticed_at();

@@ -21,7 +21,7 @@ Counter evicted_connections("evicted_connections",
 Worker::Worker(Service& service)
     : service_(service),
       gateway_(service.node),
-      pauses_(service.node.freezes(), [this] { OnPause(); }) {
+      pauses_(service.node.freezes(), std::bind_front(&Worker::OnPause, this)) {
   tasks_.Spawn(Patrol());
   tasks_.Spawn(WatchMemory());
 }
@@ -35,6 +35,7 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   connections_[connection] = std::move(owned);
   if (Now() - since > kLongPause || since <= service_.node.freezes().long_noticed_at())
     connection->DistrustInput();
+  if (Now() - since > kShortPause) connection->DoubtBacklog();
 }
 
 void Worker::Drain(Promise<Done> done) {
@@ -49,8 +50,11 @@ void Worker::Destroy(Connection& connection) {
   if (drained_ && connections_.empty()) drained_->Set({});
 }
 
-void Worker::OnPause() {
-  for (const auto& [connection, owner] : connections_) connection->DistrustInput();
+void Worker::OnPause(bool is_long) {
+  for (const auto& [connection, owner] : connections_) {
+    if (is_long) connection->DistrustInput();
+    connection->DoubtBacklog();
+  }
 }
 
 Task<> Worker::Patrol() {

@@ -36,7 +36,7 @@ class Worker {
   void Destroy(Connection& connection);
 
  private:
-  void OnPause();
+  void OnPause(bool is_long);
   Task<> Patrol();
   void InspectAll();
   Task<> WatchMemory();

@@ -19,6 +19,7 @@ class LookupLine {
 
   // `commit` must outlive the task.
   Task<Result<Evidence>> LookUp(const Commit& commit);
+  bool backed_up() const { return !waiting_.empty(); }
 
  private:
   using Room = std::optional<ReadBudget::Reservation>;

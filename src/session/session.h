@@ -82,6 +82,8 @@ class Session {
   // Destroying the session does the same.
   void Abandon() { writes_.Abandon(); }
   bool abandoned() const { return writes_.abandoned(); }
+  // A write is waiting for memory. One that is submitted now would use up its time behind it.
+  bool writes_backed_up() const { return writes_.backed_up(); }
   bool has_write_in_doubt() const { return writes_.in_doubt(); }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();

@@ -45,6 +45,7 @@ class WritePipeline {
   void Abandon() { *abandoned_ = true; }
   bool abandoned() const { return *abandoned_; }
 
+  bool backed_up() const { return lookups_.backed_up(); }
   bool idle() const { return unanswered_.size() == 0; }
   // How many commands have been taken on, and how many of those have their answers.
   uint64_t taken() const { return taken_; }

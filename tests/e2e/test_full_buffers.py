@@ -1,6 +1,9 @@
 """Who pays when --client-buffers runs out. A client that is closed may send its writes again."""
 
 import contextlib
+import itertools
+import os
+import random
 
 import pytest
 from harness import wait_until
@@ -41,3 +44,19 @@ def test_a_transaction_that_outgrows_the_buffers_is_refused_and_not_closed(
     assert {reply.word for reply in replies if isinstance(reply, Failure)} == {"OVERLOADED"}
     assert outcome is None or outcome.word == "EXECABORT"
     assert db("GET", "k") is None
+
+
+def test_conditional_writes_of_uncached_keys_are_slowed_by_a_lack_of_room(start_cluster, connect):
+    node = start_cluster(1, cache_disk=0, cache_memory="16MiB").nodes[0]
+    keys = [f"k{number:05}" for number in range(60_000)]
+    db = connect(node)
+    for first in range(0, len(keys), 500):
+        rows = [(key, os.urandom(800)) for key in keys[first : first + 500]]  # Too small for blobs.
+        assert db("MSET", *itertools.chain(*rows)) == "OK"
+    db("CHECKPOINT")
+    node.options |= {"store_delay": "100ms", "client_buffers": "16MiB"}
+    node.restart()
+    replies = connect(node).pipeline(
+        *(("UPDATE", key, "x") for key in random.Random(1).sample(keys, 3000))
+    )
+    assert [reply for reply in replies if isinstance(reply, Failure)] == []

@@ -58,6 +58,40 @@ def test_a_write_that_was_given_up_in_a_short_pause_is_not_applied(lone, connect
     assert lone.call("GET", "k") == b"kept"
 
 
+@pytest.mark.parametrize(("count", "size"), [(1, 300_000), (3000, 100)])
+def test_a_close_that_a_short_pause_left_behind_a_full_window_is_giving_up(
+    lone, connect, count, size
+):
+    wire = connect(lone)
+    wire.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    assert wire("SET", "k", "kept") == "OK"
+    lone.pause()
+    wire.send(frame("SET", "k", bytes(size)) * count)
+    time.sleep(1.2)  # The client's timeout.
+    wire.close()
+    lone.resume()
+    wait_for_clients(lone, 1)
+    wait_until(lambda: lone.call("SET", "later", 1))
+    assert lone.call("GET", "k") == b"kept"
+
+
+def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(lone, connect):
+    wire = connect(lone)
+    assert wire("SET", "k", "kept") == "OK"
+    deafen(wire)
+    wait_until(lambda: lone.info()["varve_client_cuts"] > 0)
+    heal(wire)
+    request = frame("SET", "k", "abandoned")
+    with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
+        wire.send(request[:5])
+        time.sleep(1.5)
+        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        wire.send(request[5:])
+        wire.socket.shutdown(socket.SHUT_WR)
+    assert wire.rest() != b"+OK\r\n"
+    assert lone.call("GET", "k") == b"kept"
+
+
 @pytest.mark.parametrize("reply_in_flight", [False, True])
 def test_a_write_that_comes_after_a_cut_meets_a_reset(lone, connect, reply_in_flight):
     wire = connect(lone)

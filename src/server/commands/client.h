@@ -65,6 +65,7 @@ struct Client {
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.
   bool quitting = false;
+  bool may_be_gone = false;  // Its writes wait, in case its close is on the way.
   std::optional<Multi> multi;
   Watches watches;
 };

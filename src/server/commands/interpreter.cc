@@ -43,7 +43,7 @@ Interpreter::~Interpreter() {
 // Reads that wait between writes leave the others as many places.
 bool Interpreter::ready() const {
   if (running_ || client_.quitting) return false;
-  return done() || (writes_.size() < kMaxWritesInFlight &&
+  return done() || (writes_.size() < kMaxWritesInFlight && !client_.session.writes_backed_up() &&
                     reads().size() < ReadPipeline::kMostOpen + writes_.size() &&
                     bytes_in_flight_ < kMaxBytesInFlight && !client_.service.memory.tight());
 }
@@ -59,6 +59,7 @@ bool Interpreter::TryRun(Request& request, IsStale is_stale) {
   const auto* reader = std::get_if<Reader>(handler);
   const auto* planner = std::get_if<Planner>(handler);
   if (planner != nullptr ? !reads().LetsWriteGo() : reader == nullptr && !done()) return false;
+  if (runs && client_.may_be_gone && (*admitted)->changes()) return false;
 
   commands.Add();
   if (reader != nullptr) {
