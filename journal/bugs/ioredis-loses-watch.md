@@ -2,14 +2,26 @@
 
 State: partly fixed
 
-Cost: a stopping node waits up to its 5 s for a connection that watches keys
+Cost: a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute
 
 Found by a tester of the clients. A node was restarted between `WATCH` and `MULTI`. ioredis reconnected, sent the
 transaction with no watch and raised nothing, and `EXEC` overwrote another client's write.
 
 A drain now waits for a connection that has watches, as it did for one inside `MULTI`, so a rolling restart no longer
-causes this unless the client takes over 5 s. A crash or a broken connection still does. The node cannot cure that: the
-new connection carries no sign of the old one, and its transaction is a valid one with no watch.
+causes this unless the client takes over 5 s. Nor does the node break such a connection for other reasons: it
+outlives a cut by a minute and has its `EXEC` refused, and a request that is too large, or finds no room, is refused without a close.
 
-Tests: `test_a_drain_lets_a_watch_come_to_its_exec` in `tests/e2e/test_transactions.py`, and
+A crash, or a reset from elsewhere, still does. What ioredis 6.2 sends after it has lost a watch was recorded, beside what a new
+process sends for `multi().set(...).exec()` with no watch. The 314 bytes are the same. The new connection may reach any node,
+at any later time, from an address that other clients share. So a node must commit both or neither. Nor can a node leave a mark
+in the client: ioredis sends again only its options, its database, its subscriptions and its unanswered commands.
+
+Committing neither was tried, in [this patch](../ioredis-first-exec.patch). The first `EXEC` with no `WATCH`, on a connection that
+names itself ioredis, gives nil. The test below then passes, and the test of ioredis's plain use fails: every program's first
+transaction is dropped, with a nil that a program with no watch does not look for. That is worse than the bug, which Redis has too.
+Doing so only for a while after a restart, or after a watch from the same address was lost, would drop sound transactions
+in the same way, and still miss a client that comes back later or at another node. The cure lies in the client.
+
+Tests: `test_a_cut_does_not_cost_a_client_its_watch_unawares` in `tests/e2e/test_late_writes.py`,
+`test_a_drain_lets_a_watch_come_to_its_exec` in `tests/e2e/test_transactions.py`, and
 `test_ioredis_keeps_its_watch_through_a_crash` in `tests/e2e/test_redis_clients.py`, which is expected to fail.

@@ -21,4 +21,10 @@ size_t RaiseOpenFileLimit() {
   return limit.rlim_cur;
 }
 
+size_t FitStrangers(size_t wanted) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_max / 24, 1, wanted);
+}
+
 }  // namespace varve

@@ -11,4 +11,8 @@ size_t UsableCores();
 // Raises the limit on open files as far as is allowed, and gives it.
 size_t RaiseOpenFileLimit();
 
+// How many of `wanted` connections a port may hold for strangers, so that they never take the
+// descriptors that the store needs.
+size_t FitStrangers(size_t wanted);
+
 }  // namespace varve

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "net/resources.h"
 
 namespace varve {
 namespace {
@@ -31,7 +32,7 @@ std::unique_ptr<Link> TcpTransport::Dial(const std::string& address, PeerService
 }
 
 void TcpTransport::Admit(Descriptor socket) {
-  if (unproven_.size() == kMaxUnproven) {
+  if (unproven_.size() >= FitStrangers(kMaxUnproven)) {
     Judge(*unproven_.front(), Error{ErrorCode::kOverloaded, "too many links await their proof"});
   }
   unproven_.push_back(std::make_unique<TcpLink>(

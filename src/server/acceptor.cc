@@ -1,6 +1,7 @@
 #include "server/acceptor.h"
 
 #include "base/counter.h"
+#include "net/resources.h"
 #include "net/stream.h"
 
 namespace varve::resp {
@@ -66,7 +67,7 @@ void Acceptor::OnSocket(Descriptor socket) {
   }
   refused_connections.Add();
   refusals_.remove_if(std::mem_fn(&Refusal::over));
-  if (refusals_.size() == kMostRefusals) refusals_.pop_front();
+  if (refusals_.size() >= FitStrangers(kMostRefusals)) refusals_.pop_front();
   refusals_.emplace_back(std::move(socket), service_.options.tls);
 }
 

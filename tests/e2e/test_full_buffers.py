@@ -56,6 +56,7 @@ def test_conditional_writes_of_uncached_keys_are_slowed_by_a_lack_of_room(start_
     db("CHECKPOINT")
     node.options |= {"store_delay": "100ms", "client_buffers": "16MiB"}
     node.restart()
+    wait_until(lambda: node.call("CHECKPOINT") and node.info()["varve_ingest_bytes"] < 16 * MIB)
     replies = connect(node).pipeline(
         *(("UPDATE", key, "x") for key in random.Random(1).sample(keys, 3000))
     )

@@ -8,6 +8,7 @@
 #include <boost/beast/http/write.hpp>
 
 #include "base/async.h"
+#include "net/resources.h"
 #include "net/stream.h"
 
 namespace varve {
@@ -98,7 +99,7 @@ class HttpServer::Exchange : private Stream::Handler {
 HttpServer::HttpServer(std::unique_ptr<Listener> listener, HttpRoutes routes)
     : routes_(std::move(routes)), listener_(std::move(listener)) {
   listener_->Start([this](Descriptor socket) {
-    if (exchanges_.size() == kMaxConnections) exchanges_.pop_front();
+    if (exchanges_.size() >= FitStrangers(kMaxConnections)) exchanges_.pop_front();
     exchanges_.emplace_back(*this, std::move(socket));
   });
 }
