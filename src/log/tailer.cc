@@ -12,6 +12,10 @@ namespace varve {
 namespace {
 
 constexpr int64_t kMaxReadAhead = 32;
+// A jump leaves the caches cold, so it must spare this many records.
+constexpr int64_t kLeastJump = 8 * kMaxReadAhead;
+// How often a node that is that far behind sees whether it is gaining on the log.
+constexpr Duration kProgressInterval = 2s;
 
 }  // namespace
 
@@ -32,6 +36,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   unconfirmed_.clear();
   fences_.clear();
   absences_.clear();
+  behind_.reset();
   failure_.reset();
 }
 
@@ -50,8 +55,10 @@ void Tailer::Offer(Record record) {
   if (record.position.epoch == next_.epoch) fences_.clear();
   if (record.position == next_ && !failure_) {
     Append(std::move(record));
-  } else if (slot > next_.slot && ahead_bytes_ < buffer_bytes_ && !ahead_.contains(slot)) {
+  } else if (slot > next_.slot && !ahead_.contains(slot)) {
     REACHED("tailer.push_ahead_of_gap");
+    // The newest are kept, since only they can reach back to the cut of a later checkpoint.
+    while (!ahead_.empty() && ahead_bytes_ >= buffer_bytes_) TakeFirstAhead();
     ahead_bytes_ += record.bytes();
     ahead_.emplace(slot, std::move(record));
   }
@@ -61,6 +68,10 @@ void Tailer::Offer(Record record) {
 Task<Result<Tailer::Found>> Tailer::Poll() {
   Deliver();
   if (failure_) co_return *failure_;
+  if (LosesGround()) {
+    CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Advance());
+    if (root.cut_slot >= next_.slot + kLeastJump) co_return Found::kCollected;
+  }
   const LogPosition first = next_;
   const Slot reached_then = reached();
   const Instant asked_at = Now();
@@ -85,6 +96,26 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
     position.slot = position.slot + 1;
   }
   co_return Found::kMore;
+}
+
+// A store that is much further from this node than from the leader gives records more slowly than
+// they are written. Only a jump to a new checkpoint, while the pushes since its cut are still kept,
+// can then close the gap.
+bool Tailer::LosesGround() {
+  const int64_t missing = confirmed_.value - next_.slot.value;
+  if (missing < kLeastJump) {
+    behind_.reset();
+    return false;
+  }
+  if (behind_ && Now() < behind_->at + kProgressInterval) return false;
+  const std::optional<Behind> before = std::exchange(behind_, Behind{missing, Now()});
+  return before && missing >= before->records;
+}
+
+Record Tailer::TakeFirstAhead() {
+  Record record = std::move(ahead_.extract(ahead_.begin()).mapped());
+  ahead_bytes_ -= record.bytes();
+  return record;
 }
 
 // Looks well ahead first, so that a long replay seldom has to wait for this.
@@ -229,8 +260,7 @@ void Tailer::Append(Record record) {
 
 void Tailer::Deliver() {
   while (!ahead_.empty() && ahead_.begin()->first <= next_.slot) {
-    Record record = std::move(ahead_.extract(ahead_.begin()).mapped());
-    ahead_bytes_ -= record.bytes();
+    Record record = TakeFirstAhead();
     if (record.position == next_) Append(std::move(record));
   }
   while (!failure_ && !unconfirmed_.empty() &&

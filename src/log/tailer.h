@@ -23,7 +23,7 @@ class Tailer {
   enum class Found : uint8_t {
     kMore,       // Poll again.
     kTail,       // The next slot is unwritten.
-    kCollected,  // The next slot is at or below the floor: restart from the newest root.
+    kCollected,  // Restart from the newest root: the next slot is collected, or hopelessly behind.
   };
 
   // The last record read, confirmed or not.
@@ -47,8 +47,9 @@ class Tailer {
 
   using Deliverer = std::function<Status(const Record&, Instant read_at)>;
 
-  // If `deliver` fails, nothing more is delivered until a restart. Pushes that are ahead of a gap
-  // are kept, up to `buffer_bytes`. Far from the tail, it asks `cache` before the store.
+  // If `deliver` fails, nothing more is delivered until a restart. The newest pushes that are
+  // ahead of a gap are kept, up to `buffer_bytes`. Far from the tail, it asks `cache` before the
+  // store.
   Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes, Deliverer deliver,
          Cache* cache = nullptr);
 
@@ -93,6 +94,14 @@ class Tailer {
     Instant at;
   };
 
+  // How many confirmed records were still unread at some moment.
+  struct Behind {
+    int64_t records = 0;
+    Instant at;
+  };
+
+  bool LosesGround();
+  Record TakeFirstAhead();
   Slot reached() const { return std::max(confirmed_, reached_); }
   Task<bool> StoreReaches(LogPosition position);
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
@@ -125,6 +134,7 @@ class Tailer {
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;
+  std::optional<Behind> behind_;
   std::deque<Absence> absences_;
   Instant fresh_at_ = kLongAgo;
   std::optional<Error> failure_;
