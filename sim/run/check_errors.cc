@@ -182,14 +182,6 @@ class ErrorChecker {
     }
     // The leader chose a node that then failed, and after its lease any node could win.
     if (fit < asked && operation.error->message.starts_with("no other node took over")) return;
-    // A follower that has been dropped is not live until it has dialled again (W7).
-    if (operation.error->message.starts_with("no other live node")) {
-      const size_t dropped = std::ranges::count_if(history_.troubles, [&](const Trouble& trouble) {
-        return trouble.harm == Harm::kDropping && trouble.from >= from &&
-               trouble.from <= operation.answered;
-      });
-      fit -= std::min(fit, dropped);
-    }
     // If any node was asked for, one of them is the leader.
     history_.Expect(raced || fit <= (successor.empty() ? 1 : 0), operation,
                     "a fit successor takes over");

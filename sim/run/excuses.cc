@@ -158,8 +158,7 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       if (subject.starts_with("election.")) return add(kFrozen);
       if (subject.starts_with("pickup.")) return add(kPickupHeld);
       return;
-    case Harm::kLinkCut:   // It depends on who leads.
-    case Harm::kDropping:  // Only a handover cannot wait for the next dial.
+    case Harm::kLinkCut:  // It depends on who leads.
       return;
     case Harm::kLinksNarrow:
       // The windows take a second to grow.
@@ -170,8 +169,6 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       return add(kIngestFull);
     case Harm::kOutdated:
       return add(kOutdated);
-    case Harm::kLeftBehind:
-      return add(kCatchingUp);
     case Harm::kAsking:
       return add(kAskingPeers);
     case Harm::kTimeInDoubt:
@@ -315,8 +312,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   const bool short_backlog = std::ranges::any_of(plan.nodes, [](const NodeOptions& options) {
     return options.tuning.backlog_bytes < Tuning{}.backlog_bytes;
   });
-  const Spans behind =
-      setbacks + At(node, kCatchingUp) + (short_backlog ? At(node, kLogFaulty) : Spans());
+  const Spans behind = setbacks + (short_backlog ? At(node, kLogFaulty) : Spans());
   const Spans reading = During(node, {kLogFaulty, kReplaying});
   At(node, kCatchingUp) = Prolonged(behind, reading, redial_time_) - setbacks;
   // To a starting node with no host clock, a log that has stalled can look like a freeze.

@@ -6,12 +6,6 @@ namespace {
 // The longest lease that a run sets, on the slowest clock.
 constexpr Duration kLeaseAfterThaw = 3100ms;
 
-// By default, collection waits longer than a node takes to warm a checkpoint.
-bool HasImpatientLeader(const Plan& plan) {
-  return plan.Range([](const Tuning& tuning) { return tuning.retire_patience; }).min <
-         Tuning{}.retire_patience;
-}
-
 bool HasSmallWindow(const Plan& plan) {
   return std::ranges::any_of(plan.nodes, [](const NodeOptions& node) {
     return node.tuning.window_spare_bytes < Tuning{}.window_spare_bytes;
@@ -31,18 +25,9 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-    // The fence that ended an epoch outlives the records around it.
-    const bool collected =
-        branch == "tailer.slot_collected" || branch == "tailer.fence_below_floor";
-    if (collected && HasImpatientLeader(plan)) {
-      Note(Harm::kLeftBehind, Process::Current().name(), kLongestLook);
-    }
     if (branch == "clock.majority_step" || branch == "clock.disputed" ||
         branch == "clock.downtime_unknown") {
       Note(Harm::kTimeInDoubt, "", kForever);
-    }
-    if (branch == "downstream.slow_follower_dropped") {
-      Note(Harm::kDropping, Process::Current().name(), 0s);
     }
     // A small window may let only one commit go in each round trip.
     if (const Duration latency = network().conditions().most_latency;

@@ -27,10 +27,8 @@ enum class Harm : uint8_t {
   kWindowFull,   // On a slowed network, its writes wait for room in a small window.
   kIngestFull,   // Writes have outrun its checkpoints.
   kOutdated,     // No fault: some node has a newer checkpoint.
-  kLeftBehind,   // No fault: a leader did not wait, and collected records that it had yet to read.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
-  kDropping,     // No fault: as leader, it has just dropped a follower whose link was too full.
   kTimeInDoubt,  // As leader, it found the cluster's clock at odds with the wall clocks.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.

@@ -82,9 +82,4 @@ def _of_fault(fault: Fault, recovered: int, timeline: Timeline) -> Iterator[Trou
             spans.append((Need.STORE if kind in _STORE_CUTS else Need.NOTHING, overdue))
         elif led:
             spans.append((_CURRENT, min(end, timeline.replaced(fault) + _LAST_ANSWERS)))
-        # A node that is still filling its disk waits for a silent peer before it asks the store.
-        restarts = timeline.outages(node, fault.start - _RECOVERY, fault.healed)
-        peer_is_silent = kind in _CUTS or (kind in PAUSES | {"strand-leader"} and not victim)
-        if peer_is_silent and any(outage.restarted for outage in restarts):
-            spans.append((Need.STORE, end))
         yield from (Trouble(node, need, fault.start, until, fault) for need, until in spans if need)

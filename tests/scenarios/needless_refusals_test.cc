@@ -92,6 +92,17 @@ TEST(Refusals, SpareAWriteBehindOneThatWasGivenUpInAFailover) {
   EXPECT_EQ(node.Get("given up"), kAbsent);
 }
 
+TEST(Refusals, SpareAStepDownJustAfterTheOnlyFollowerWasDropped) {
+  TestCluster cluster({.nodes = 2, .node = {.tuning = {.queue_bytes = 1, .backlog_bytes = 1}}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  cluster.network().conditions().socket_bytes = 0;
+  cluster.Block(leader, follower);
+  while (cluster.times_reached("downstream.slow_follower_dropped") == 0) leader.Put("k", "v");
+  EXPECT_EQ(Outcome(leader.StepDown()), "OK");
+  EXPECT_TRUE(follower.view()->leading);
+}
+
 // A node starts while its leader is paused, and is sent a write.
 class StalledLog : public testing::Test {
  protected:

@@ -246,6 +246,7 @@ void Downstream::Send(Peer& peer, const Bytes& message) {
   if (!peer.link) return;
   if (peer.link->queued_bytes() > tuning_.backlog_bytes + tuning_.queue_bytes) {
     REACHED("downstream.slow_follower_dropped");
+    peer.dropped_as_slow = true;
     Drop(peer);
     return;
   }
@@ -371,17 +372,19 @@ std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
 
 Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
   // A successor must read the whole log before it can fence it, and nobody leads meanwhile.
-  const auto applied = [](const Peer& peer) { return peer.report ? peer.report->applied : Slot{}; };
+  const auto rank = [this](const Peer& peer) {
+    return std::tuple(IsLive(peer), peer.report ? peer.report->applied : Slot{}, peer.heard_at);
+  };
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
     if (!peer.member || !peer.member->may_lead) continue;
     if (peer.report && peer.report->lost_store) continue;
-    // A named node may be between two links. It needs none to take over.
-    const bool named = name == peer.member->name && Now() < peer.heard_at + kLiveWithin;
-    if (name.empty() ? !IsLive(peer) : !named) continue;
-    if (best == nullptr ||
-        std::pair(applied(peer), peer.heard_at) > std::pair(applied(*best), best->heard_at))
-      best = &peer;
+    // A node may be between two links, and needs none to take over. But one that has closed its own
+    // may be dead, so it must be named.
+    const bool wanted =
+        name.empty() ? peer.link || peer.dropped_as_slow : name == peer.member->name;
+    if (!wanted || Now() >= peer.heard_at + kLiveWithin) continue;
+    if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }
   if (best != nullptr && best->member) return best->member->name;
   if (!settled()) {

@@ -64,6 +64,7 @@ class Downstream : public Census {
     // The probes whose replies await a proof, and when each was answered.
     std::deque<std::pair<uint64_t, Instant>> unproved;
     bool subscribed = false;
+    bool dropped_as_slow = false;
     Instant looked_at = kLongAgo;
     std::optional<Instant> full_since;  // Its link has been backed up at every look since.
     // While pushes are withheld, the first record that the follower has not been sent.
