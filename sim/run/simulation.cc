@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/run/checks.h"
+#include "sim/run/lasting_partition.h"
 #include "sim/run/nemesis.h"
 #include "sim/run/recovery.h"
 #include "sim/run/workload.h"
@@ -96,9 +97,9 @@ RunReport Simulate(uint64_t seed, size_t nodes) {
       history.Violate("no recovery: {}", recovered.error().message);
     }
   }
-  return {history.violations, stage.world().trace(),
-          history.violations.empty() ? Count(stage, nemesis) : Totals{}, stage.hooks().branches(),
-          errors};
+  const Totals totals = history.violations.empty() ? Count(stage, nemesis) : Totals{};
+  if (history.violations.empty() && nodes == 0) CheckLastingPartitions(stage, client);
+  return {history.violations, stage.world().trace(), totals, stage.hooks().branches(), errors};
 }
 
 }  // namespace varve::sim

@@ -204,6 +204,7 @@ bool SimStore::GetResident(const Process& client, std::string_view name, uint64_
 
 Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
                                                      const std::string& after) {
+  if (conditions_.list_delay > 0s) co_await Sleep(conditions_.list_delay);
   std::vector<ObjectInfo> listed;
   for (auto it = objects_.lower_bound(std::max(prefix, after));
        it != objects_.end() && it->first.starts_with(prefix); ++it) {

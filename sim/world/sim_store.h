@@ -37,6 +37,8 @@ struct StoreConditions {
   uint64_t bytes_per_second = 300 * kMiB;
   // Creates in Lane::kBulk take this much longer, as when they are paced or queue behind tables.
   Duration bulk_delay{};
+  // Listings take this much longer.
+  Duration list_delay{};
   // The share of requests that draw a fate other than kNormal and kGarble, and the longest hold
   // that they get.
   double fault_rate = 0;

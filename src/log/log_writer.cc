@@ -51,8 +51,16 @@ std::optional<Instant> LogWriter::oldest_attempt() const {
 void LogWriter::Append(const Bytes& batch, Duration lease) {
   lease_setting_ = lease;
   WarnIfTooSlow();
-  Split(batch, pace_.Lease(lease));
+  Split(batch, NextLease());
   SendWaiting();
+}
+
+// Listings may be far slower than creates, but they matter only around a lapse (L8).
+Duration LogWriter::NextLease() const {
+  const Duration lease = pace_.Lease(lease_setting_);
+  const bool looks = Now() >= std::max(leased_until_, longest_lease_) || Now() <= wary_until_;
+  if (!looks || StorePace::IsTooSlow(pace_.least(), lease_setting_)) return lease;
+  return std::clamp(3 * listing_pace_.least() + pace_.least(), lease, kLongestLease);
 }
 
 void LogWriter::WarnIfTooSlow() {
@@ -153,8 +161,10 @@ Task<Status> LogWriter::LookForSuccessor() {
   // That planted bug shows only if this second defence is down too.
   if (PLANTED_BUG("fence_collected")) co_return kOk;
   const LogPosition before_later_epochs{{next_.epoch.number + 1, 0}, {}};
+  const Instant began = Now();
   CO_ASSIGN_OR_RETURN(const auto later,
                       co_await ListLog(store_, RecordName(before_later_epochs), Lane::kLog));
+  listing_pace_.Note(began);
   if (later.empty()) co_return kOk;
   REACHED("log.successor_found");
   co_return Error{ErrorCode::kExists, "a later epoch has begun"};

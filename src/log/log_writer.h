@@ -73,6 +73,7 @@ class LogWriter {
     bool durable = false;
   };
 
+  Duration NextLease() const;
   void WarnIfTooSlow();
   void Split(const Bytes& batch, Duration lease);
   void SendWaiting();
@@ -90,6 +91,7 @@ class LogWriter {
   LogPosition next_;
   Slot confirmed_;
   StorePace pace_;
+  StorePace listing_pace_;
   Duration lease_setting_ = kLongestLease;
   Instant warned_at_ = kLongAgo;
   Instant longest_lease_ = kLongAgo;

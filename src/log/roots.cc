@@ -145,6 +145,8 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
     // Damage to a root that a later one replaces does no harm.
     if (!found.Is(ErrorCode::kCorrupt)) CO_RETURN_IF_ERROR(found);
     last = std::move(found);
+    // On a slow store the caller may give up, and its next search must not start all over.
+    if (last.ok() && last->number > known_.number) known_ = *last;
     present = number;
     if (ending) missing.reset();
     if (!missing) step = std::max(2 * step, number == MilestoneOf(number) ? kRootsToAMilestone : 0);

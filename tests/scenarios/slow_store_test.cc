@@ -77,7 +77,28 @@ TEST_P(SlowStore, IsServedWithTheShortestLease) {
   ExpectSteadyService(cluster_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowStore, testing::Values(300, 600, 700, 750, 950));
+TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  for (size_t round = 0; round < 6; ++round) {
+    const std::string successor = cluster_.follower(round % 2).name();
+    ASSERT_EQ(Outcome(cluster_.leader().StepDown(successor)), "OK");
+    cluster_.RunFor(recovery_);
+  }
+}
+
+TEST_P(SlowStore, IsServedByAnotherNodeIfTheLeaderIsCutOff) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  TestNode& old = cluster_.leader();
+  const int64_t epoch = EpochOf(old);
+  old.Isolate();
+  cluster_.RunFor(recovery_);
+  EXPECT_EQ(EpochOf(old), epoch + 1);
+  EXPECT_FALSE(old.view()->leading);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowStore, testing::Values(300, 420, 600, 700, 750, 950));
 
 TEST(TooSlowStore, IsServedOnceTheLeaseIsRaised) {
   TestCluster cluster;
@@ -104,6 +125,36 @@ TEST(TooSlowStore, DoesNotKeepTheLeadGoingRound) {
   const int64_t epoch = EpochOf(cluster.nodes()[0]);
   cluster.RunFor(120s);
   EXPECT_EQ(EpochOf(cluster.nodes()[0]), epoch);
+}
+
+TEST(ManyRoots, DoNotKeepAFollowerFromTakingOverOnASlowStore) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  for (int i = 0; i < 200; ++i) cluster.Checkpoint();
+  SetLatency(cluster, 900ms);
+  leader.Kill();
+  cluster.RunFor(40s);
+  EXPECT_TRUE(follower.view()->leading);
+}
+
+TEST(SlowListings, DoNotKeepALeaderFromRegainingItsLease) {
+  for (const Duration delay : {700ms, 1300ms, 1500ms, 2500ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    TestCluster cluster({.nodes = 1});
+    TestNode& leader = cluster.leader();
+    cluster.store().conditions().list_delay = delay;
+    leader.Freeze();
+    cluster.RunFor(1200ms);
+    leader.Thaw();
+    cluster.RunFor(8 * delay);
+    const WorldTime began = cluster.world().now();
+    for (int i = 0; i < 10; ++i) {
+      leader.Put("k", "v");
+      ASSERT_EQ(leader.Get("k"), "v");
+    }
+    EXPECT_LT(cluster.world().now() - began, 200ms);
+  }
 }
 
 TEST(StalledStore, DoesNotLengthenTheNextFailover) {

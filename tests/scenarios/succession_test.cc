@@ -2,6 +2,8 @@
 // node leads, and stays (F5).
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/world/random.h"
 #include "tests/scenarios/stories.h"
 
@@ -97,6 +99,19 @@ TEST(Succession, FindsTheOneNodeThatAllReach) {
   partition.ExpectSoundNodeLeadsAndStays();
 }
 
+// Only n1 is reached by most, and one of those is served by the leader, so it does not complain.
+TEST(Succession, GoesBackToAContentFollowerThatHasJustLed) {
+  Partition partition(7);
+  TestCluster& cluster = partition.cluster();
+  for (const size_t node : {1, 2, 3, 4, 5, 6, 0}) cluster.Promote(cluster.nodes()[node]);
+  for (const size_t node : {3, 4, 5, 6}) {
+    for (size_t other = 0; other < 7; ++other) {
+      if (node != 3 || other != 1) partition.Block(node, other);
+    }
+  }
+  partition.ExpectSoundNodeLeadsAndStays();
+}
+
 TEST(Succession, ComesToRestIfNoNodeIsReachedByMost) {
   Partition partition(6);
   for (size_t from = 0; from < 6; ++from) {
@@ -136,6 +151,23 @@ TEST(Succession, ReplacesAnUnreachableLeaderOnASlowStore) {
     partition.Isolate(0);
     partition.ExpectSoundNodeLeadsAndStays(10s + 20 * latency);
   }
+}
+
+TEST(Succession, OpenBugTakesTooLongOverTwoChangesOfLeaderOnASlowStore) {
+  Partition partition(5, 2);
+  TestCluster& cluster = partition.cluster();
+  std::deque<TestNode>& nodes = cluster.nodes();
+  cluster.store().conditions() = {.least_latency = 300ms, .most_latency = 300ms};
+  cluster.RunFor(20s);
+  const WorldTime began = cluster.world().now();
+  nodes[0].Kill();
+  partition.Isolate(1);
+  SimStore::Trap outrun(cluster.store(), Creates("log/", nodes[2]), Fate::kHold);
+  cluster.WaitUntil([&] { return nodes[1].view()->leading; }, "the wrong node to win");
+  outrun.Release();
+  cluster.WaitUntil([&] { return nodes[2].view()->leading; }, "a handover", 20s);
+  const WorldTime unserved = cluster.world().now() - began;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unserved, 10s), "unserved");
 }
 
 TEST(Succession, ReplacesALeaderWhoseOwnWayToTheStoreIsSlow) {

@@ -71,6 +71,14 @@ NodeContext::NodeContext(NodeShared& shared)
                      if (role != nullptr) role->OnLayersChanged();
                    }}) {}
 
+std::vector<Member> NodeContext::OtherFollowers() const {
+  std::vector<Member> peers = shared.recent_members();
+  std::erase_if(peers, [&](const Member& member) {
+    return member.name == shared.self.name || member.name == replica.view().leadership->name;
+  });
+  return peers;
+}
+
 Holds NodeContext::holds() {
   // The second planted bug needs this fault as well as one in FetchPiece.
   const bool holds_none =

@@ -62,12 +62,14 @@ struct NodeContext {
   explicit NodeContext(NodeShared& shared);
 
   Holds holds();
+  // The recent members, but for this node and its leader.
+  std::vector<Member> OtherFollowers() const;
 
   NodeShared& shared;
   Roots roots;
   Forwarder forwarder;
   Replica replica;
-  Scout scout{*shared.environment.transport};
+  Scout scout{*shared.environment.transport, [this] { return OtherFollowers(); }};
   Turns turns;
   Role* role = nullptr;
   // No other node can end the epoch that this node last tried to begin before this.

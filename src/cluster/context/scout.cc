@@ -7,38 +7,60 @@ namespace {
 constexpr Duration kSurveyTime = 100ms;
 constexpr Duration kDialPatience = 2s;
 constexpr Duration kFindingLifetime = 2 * kDialPatience;
+constexpr Duration kAskPatience = 500ms;
 
-// Whether a message came before the link closed or fell silent.
-Task<bool> AwaitMessage(Link& link) {
-  const Promise<bool> heard;
+constexpr std::string_view kHello = "hello";
+constexpr std::string_view kSurveyRequest = "survey";
+
+// Starts the link. Unset if it closes or the time passes first.
+Future<std::optional<Bytes>> FirstMessage(Link& link, Duration patience) {
+  const Promise<std::optional<Bytes>> heard;
   const auto ended = std::make_shared<bool>();
-  const auto end = [heard, ended](bool message) {
-    if (!std::exchange(*ended, true)) heard.Set(message);
+  const auto end = [heard, ended](std::optional<Bytes> message) {
+    if (!std::exchange(*ended, true)) heard.Set(std::move(message));
   };
-  link.Start({.on_message = [end](const Bytes& /*unused*/) { end(true); },
-              .on_close = [end] { end(false); }});
-  link.Send(Bytes(std::string("hello")));
-  co_return co_await heard.future().OrAt(Now() + kDialPatience, false);
+  link.Start({.on_message = end, .on_close = [end] { end(std::nullopt); }});
+  return heard.future().OrAt(Now() + patience, std::nullopt);
 }
 
-Task<> Greet(std::unique_ptr<Link> link) {
-  // Closing at once could lose the greeting.
-  if (co_await AwaitMessage(*link)) co_await Sleep(kDialPatience);
+Task<std::optional<Bytes>> Ask(Transport& transport, std::string address, std::string_view request,
+                               Duration patience) {
+  const std::unique_ptr<Link> link = transport.Dial(address, PeerService::kGreeting);
+  const auto answer = FirstMessage(*link, patience);
+  link->Send(Bytes(std::string(request)));
+  co_return co_await answer;
 }
 
 }  // namespace
 
-Scout::Scout(Transport& transport) : transport_(transport) {
-  transport_.OnAccept(PeerService::kGreeting,
-                      [this](std::unique_ptr<Link> link) { tasks_.Spawn(Greet(std::move(link))); });
+Scout::Scout(Transport& transport, std::function<std::vector<Member>()> peers)
+    : transport_(transport), peers_(std::move(peers)) {
+  transport_.OnAccept(PeerService::kGreeting, [this](std::unique_ptr<Link> link) {
+    tasks_.Spawn(Answer(std::move(link)));
+  });
 }
 
 Scout::~Scout() { transport_.OnAccept(PeerService::kGreeting, nullptr); }
 
-Task<Reach> Scout::Survey(std::vector<Member> peers) {
+Task<> Scout::Answer(std::unique_ptr<Link> link) {
+  const std::optional<Bytes> request = co_await FirstMessage(*link, kDialPatience);
+  if (!request) co_return;
+  Bytes answer = *request;
+  if (request->view() == kSurveyRequest) answer = EncodeReach(co_await Survey());
+  link->Send(std::move(answer));
+  // Closing at once could lose the answer.
+  co_await Sleep(kDialPatience);
+}
+
+Task<Reach> Scout::AskForSurvey(Member peer) {
+  const auto answer = co_await Ask(transport_, peer.peer_address, kSurveyRequest, kAskPatience);
+  co_return answer ? DecodeReach(*answer) : Reach();
+}
+
+Task<Reach> Scout::Survey() {
   const Instant deadline = Now() + kSurveyTime;
   std::vector<Future<Done>> dials;
-  for (Member& peer : peers) {
+  for (Member& peer : peers_()) {
     if (!findings_[peer.name].dialling) dials.push_back(Start(tasks_, Dial(std::move(peer))));
   }
   for (Future<Done>& dial : dials) co_await std::move(dial).OrAt(deadline, {});
@@ -58,9 +80,8 @@ Task<Reach> Scout::Survey(std::vector<Member> peers) {
 
 Task<Done> Scout::Dial(Member peer) {
   findings_[peer.name].dialling = true;
-  const std::unique_ptr<Link> link = transport_.Dial(peer.peer_address, PeerService::kGreeting);
-  const bool reached = co_await AwaitMessage(*link);
-  findings_[peer.name] = {.reached = reached, .at = Now()};
+  const auto answer = co_await Ask(transport_, peer.peer_address, kHello, kDialPatience);
+  findings_[peer.name] = {.reached = answer.has_value(), .at = Now()};
   co_return {};
 }
 

@@ -1,6 +1,7 @@
-// How a node that the leader does not answer finds out which other nodes it can reach (F5).
+// How a node finds out which other nodes it can reach (F5).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,15 +13,18 @@
 
 namespace varve {
 
-// Greets each peer that dials PeerService::kGreeting, and dials them in turn when asked.
+// Answers each peer that dials PeerService::kGreeting, and dials them in turn when asked.
 class Scout {
  public:
-  explicit Scout(Transport& transport);
+  // `peers` gives the nodes that a survey dials.
+  Scout(Transport& transport, std::function<std::vector<Member>()> peers);
   ~Scout();
 
-  // Dials each of `peers` anew, as it would a new leader, and soon gives what is known. A dial that
+  // Dials each peer anew, as it would a new leader, and soon gives what is known. A dial that
   // takes longer counts in the next call.
-  Task<Reach> Survey(std::vector<Member> peers);
+  Task<Reach> Survey();
+  // Has another node make a survey. Empty if it does not answer soon.
+  Task<Reach> AskForSurvey(Member peer);
 
  private:
   struct Finding {
@@ -29,9 +33,11 @@ class Scout {
     Instant at = kLongAgo;
   };
 
+  Task<> Answer(std::unique_ptr<Link> link);
   Task<Done> Dial(Member peer);
 
   Transport& transport_;
+  std::function<std::vector<Member>()> peers_;
   std::map<std::string, Finding> findings_;
   TaskScope tasks_;
 };

@@ -22,6 +22,10 @@ constexpr Duration kHandoverPollInterval = 2ms;
 constexpr Duration kLongestPollInterval = 50ms;
 // A push is late after this many of the usual gaps.
 constexpr int kLateGaps = 8;
+// A look at the tail reads the next slot, and then searches for a newer root.
+constexpr int kRequestsInALook = 3;
+// To find a handover in the store and fence after it takes less than this many looks.
+constexpr int kLooksToTakeOver = 3;
 constexpr Duration kReportInterval = 5s;
 
 }  // namespace
@@ -44,10 +48,10 @@ Task<> Follower::Run() {
     on_light_work(false);
     node_.replica.SetFollowing(false);
   };
+  tasks_.Spawn(WatchReplies());
   const Backoff first_pauses(10ms, 500ms);
   for (Backoff backoff = first_pauses; !elected();) {
     NoteLeadership();
-    WithdrawIfHeard();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
       on_light_work(upstream_->established() && !upstream_->withheld());
       // Look again soon, since quicker pushes make the next one overdue sooner.
@@ -59,6 +63,7 @@ Task<> Follower::Run() {
     const Instant asked_at = Now();
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
+    if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
     if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
       if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
@@ -72,7 +77,6 @@ Task<> Follower::Run() {
     }
     if (at_tail.ok()) {
       backoff = first_pauses;
-      ComplainIfUnheard();
       co_await Yield();
     } else {
       Report(at_tail.error());
@@ -166,15 +170,36 @@ void Follower::Report(const Error& error) {
   spdlog::warn("cannot follow the log in the store: {}", error);
 }
 
+// Not a part of Run, since on a slow store one look at the log can outlast a complaint.
+Task<> Follower::WatchReplies() {
+  for (;; co_await Sleep(kLongestPollInterval)) {
+    // If a new epoch has just begun, it was the previous leader that did not reply.
+    if (!upstream_ || log_moved_) continue;
+    ComplainIfUnheard();
+    WithdrawIfHeard();
+  }
+}
+
+// The store shows it by a slot that was empty and then filled. A node that never gets to the tail
+// has the records' dates, and one that is always pushed them first has the pushes.
+bool Follower::LeaderWritesUnheard() const {
+  const View& view = node_.replica.view();
+  const Instant replied_at = upstream_->replied_at();
+  const Instant grown_by = std::max(tailer_.fresh_at(), view.applied_by);
+  const std::optional<ClusterTime>& told = view.freshness.clock;
+  const bool dated_later = told && view.leader_has_written &&
+                           view.applied_ts() > told->ts +
+                                                   Elapsed(view.freshness.clock_at, replied_at) +
+                                                   kComplaintInterval;
+  if (upstream_->pushed_steadily()) return true;
+  return (tailer_.fresh_at() > replied_at || dated_later) &&
+         Now() < grown_by + kComplaintInterval + 2 * look_time_;
+}
+
 void Follower::ComplainIfUnheard() {
   const Instant now = Now();
-  // If a new epoch has just begun, it was the previous leader that did not reply.
-  if (!upstream_ || log_moved_) return;
   const Instant since = std::max(upstream_->replied_at(), complained_at_);
-  // Complain only of a leader that is still writing the log. Reading the store shows that, unless
-  // pushes always bring the records first, and then the pushes show it.
-  const bool log_has_grown = tailer_.fresh_at() > since || upstream_->pushed_steadily();
-  if (!log_has_grown || now < since + kComplaintInterval) return;
+  if (now < since + kComplaintInterval || !LeaderWritesUnheard()) return;
   REACHED("follower.complained");
   complained_at_ = now;
   may_have_complaints_ = true;
@@ -183,20 +208,17 @@ void Follower::ComplainIfUnheard() {
 
 Task<> Follower::SendComplaint() {
   const Member& self = node_.shared.self;
-  const View& view = node_.replica.view();
-  const Epoch epoch = view.leadership->epoch;
-  std::vector<Member> peers = node_.shared.recent_members();
-  std::erase_if(peers, [&](const Member& member) {
-    return member.name == self.name || member.name == view.leadership->name;
-  });
-  Complaint complaint{.reach = co_await node_.scout.Survey(std::move(peers))};
+  const Epoch epoch = node_.replica.view().leadership->epoch;
+  Complaint complaint{.reach = co_await node_.scout.Survey()};
   const View& later = node_.replica.view();
+  const Duration request =
+      node_.complaint_time > 0s ? node_.complaint_time : look_time_ / kRequestsInALook;
   complaint.may_lead = self.may_lead && !node_.retiring &&
-                       !StorePace::IsTooSlow(node_.complaint_time, later.state->settings.lease);
+                       !StorePace::IsTooSlow(request, later.state->settings.lease);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
-                                        std::move(complaint), epoch, later.applied_ts());
+                                        std::move(complaint), epoch, later.EstimateTime(began).ts);
   if (made.ok()) node_.complaint_time = Elapsed(began, Now());
 }
 
@@ -216,12 +238,17 @@ Instant Follower::ElectionTime() const {
   if (!self.may_lead || node_.retiring) return Instant::max();
   const Tailer::Tail& tail = tailer_.tail();
   if (tail.handover == self.name || fence_unanswered()) return tail.read_at;
-  // A named successor has a lease's time to take over.
-  const Duration wait = tail.handover && !tail.handover->empty()
-                            ? node_.replica.view().state->settings.lease
-                            : tail.lease;
+  const Duration wait = tail.handover && !tail.handover->empty() ? TimeForSuccessor() : tail.lease;
   if (PLANTED_BUG("fenced_within_lease")) return tail.read_at + wait / 2;
   return tail.read_at + wait + wait / kDriftDivisor + stagger_;
+}
+
+// The node that handed over knew of it first, and is the last that should win.
+Duration Follower::TimeForSuccessor() const {
+  const View& view = node_.replica.view();
+  const Duration lease = view.state->settings.lease;
+  const Duration time = std::max(lease, kLooksToTakeOver * look_time_);
+  return view.leadership->name == node_.shared.self.name ? time + lease / 8 + 4 * look_time_ : time;
 }
 
 Task<Status> Follower::Campaign() {

@@ -31,11 +31,17 @@ class Follower : public Role {
   // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);
+  // Complains and withdraws, as replies stop and come again (F5).
+  Task<> WatchReplies();
+  // Whether the leader has written since its last reply, and lately. A dead one needs no complaint.
+  bool LeaderWritesUnheard() const;
   void ComplainIfUnheard();
   Task<> SendComplaint();
   void WithdrawIfHeard();
 
   Instant ElectionTime() const;
+  // How long this node leaves the election to the successor that a handover has named.
+  Duration TimeForSuccessor() const;
   Task<Status> Campaign();
   Task<Status> SendFence();
   // Whether it has read its own fence, but the store has yet to answer that create.
@@ -48,6 +54,8 @@ class Follower : public Role {
   std::optional<Upstream> upstream_;
   bool log_moved_ = false;
   Instant polled_at_ = kLongAgo;
+  // How long it last took to find that the log had ended.
+  Duration look_time_{};
   Instant complained_at_ = kLongAgo;
   // True at first, since this node may have complained before it restarted.
   bool may_have_complaints_ = true;

@@ -32,11 +32,16 @@ struct Candidate {
     if (finding != reach.end()) ++(finding->second ? reached_by : missed_by);
   }
 
+  bool is_sure() const { return reached_by_most && !last_turn; }
+
   // One that has just had a turn comes last, so that no two nodes pass the lead back and forth.
   auto rank() const {
     return std::tuple(last_turn.has_value(), !reached_by_most, last_turn, -reached_by);
   }
 };
+
+// By the name of the node that made each.
+using Surveys = std::map<std::string, Reach>;
 
 class Succession {
  public:
@@ -45,12 +50,21 @@ class Succession {
 
   Task<std::optional<std::string>> Look() {
     const View& view = node_.replica.view();
+    const Instant asked_at = Now();
     const auto complaints = co_await Within(
         Now() + kListPatience,
         ReadComplaints(*node_.shared.environment.storage.store, view.leadership->epoch,
                        view.applied_ts(), std::bind_front(&Succession::AreMany, this)));
-    if (!complaints.ok() || !AreMany(*complaints)) co_return std::nullopt;
-    const std::vector<Candidate> candidates = Candidates(*complaints);
+    if (!complaints.ok() || !AreMany(*complaints)) {
+      all_in_at_.reset();
+      co_return std::nullopt;
+    }
+    // Nodes notice up to a few of the store's requests apart, and each wrong choice costs many.
+    if (!all_in_at_) all_in_at_ = Now() + 2 * Elapsed(asked_at, Now());
+    std::vector<Candidate> candidates = Candidates(*complaints, {});
+    if (std::ranges::none_of(candidates, &Candidate::is_sure)) {
+      candidates = Candidates(*complaints, co_await AskForSurveys(Content(*complaints)));
+    }
     if (candidates.empty()) {
       if (!std::exchange(warned_, true)) {
         spdlog::warn("{} nodes get no reply from this leader, but no other would do better",
@@ -59,6 +73,7 @@ class Succession {
       co_return std::nullopt;
     }
     const auto best = std::ranges::min_element(candidates, {}, &Candidate::rank);
+    if (!best->reached_by_most && asked_at < *all_in_at_) co_return std::nullopt;
     REACHED("leader.yields_to_complaints");
     spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complaints->size(),
                  best->name);
@@ -74,6 +89,17 @@ class Succession {
     return content;
   }
 
+  Task<Surveys> AskForSurveys(std::vector<Member> members) const {
+    TaskScope scope;
+    std::map<std::string, Future<Reach>> asked;
+    for (const Member& member : members) {
+      asked.emplace(member.name, Start(scope, node_.scout.AskForSurvey(member)));
+    }
+    Surveys surveys;
+    for (const auto& [name, survey] : asked) surveys[name] = co_await survey;
+    co_return surveys;
+  }
+
   // By how many the complainers outnumber the nodes that are served. A leader whose records are
   // confirmed too late for a lease does not even serve itself.
   int64_t Excess(const Complaints& complaints) const {
@@ -84,13 +110,13 @@ class Succession {
     return !complaints.empty() && Excess(complaints) >= 0;
   }
 
-  std::vector<Candidate> Candidates(const Complaints& complaints) const {
+  std::vector<Candidate> Candidates(const Complaints& complaints, const Surveys& surveys) const {
     const std::vector<Member> content = Content(complaints);
     std::vector<Candidate> candidates;
     for (const auto& [name, complaint] : complaints) {
       if (!complaint.may_lead) continue;
       Candidate& candidate = candidates.emplace_back(Candidate{.name = name});
-      // Content nodes dial nobody, so presume that a way to one is also a way back.
+      // Presume that a way to a content node is also a way back.
       for (const Member& member : content) candidate.Count(complaint.reach, member.name);
     }
     for (const Member& member : content) {
@@ -103,6 +129,9 @@ class Succession {
     for (Candidate& candidate : candidates) {
       for (const auto& [name, complaint] : complaints) {
         candidate.Count(complaint.reach, candidate.name);
+      }
+      if (!complaints.contains(candidate.name)) {
+        for (const auto& [name, reach] : surveys) candidate.Count(reach, candidate.name);
       }
       candidate.reached_by_most = 2 * candidate.reached_by > nodes;
       candidate.last_turn = node_.turns.Last(candidate.name);
@@ -119,6 +148,8 @@ class Succession {
 
   NodeContext& node_;
   const Downstream& downstream_;
+  // A listing from then on should hold the complaints of all that are not served.
+  std::optional<Instant> all_in_at_;
   bool warned_ = false;
 };
 

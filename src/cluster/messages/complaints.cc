@@ -43,7 +43,14 @@ std::optional<Label> ParseLabel(const std::string& name) {
   return label;
 }
 
-// A line for each peer: its name, after "+" if it was reached, and otherwise "-".
+Task<Status> ReadReach(Store& store, std::string object, Reach& reach) {
+  CO_ASSIGN_OR_RETURN(const Bytes text, co_await store.Get(std::move(object), {}));
+  reach = DecodeReach(text);
+  co_return kOk;
+}
+
+}  // namespace
+
 Bytes EncodeReach(const Reach& reach) {
   std::string lines;
   for (const auto& [name, reached] : reach)
@@ -51,15 +58,13 @@ Bytes EncodeReach(const Reach& reach) {
   return Bytes(std::move(lines));
 }
 
-Task<Status> ReadReach(Store& store, std::string object, Reach& reach) {
-  CO_ASSIGN_OR_RETURN(const Bytes text, co_await store.Get(std::move(object), {}));
+Reach DecodeReach(const Bytes& text) {
   const std::vector<std::string> lines =
       absl::StrSplit(std::string(text.view()), '\n', absl::SkipEmpty());
+  Reach reach;
   for (const std::string& line : lines) reach[line.substr(1)] = line.front() == '+';
-  co_return kOk;
+  return reach;
 }
-
-}  // namespace
 
 Task<Status> Complain(Store& store, std::string name, Complaint complaint, Epoch epoch,
                       Timestamp now) {

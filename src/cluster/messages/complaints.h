@@ -18,6 +18,10 @@ inline constexpr Duration kComplaintInterval = 1s;
 // Whether a node could dial each of its peers, by name. One that it has yet to try is left out.
 using Reach = std::map<std::string, bool>;
 
+// A line for each peer: its name, after "+" if it was reached, and otherwise "-".
+Bytes EncodeReach(const Reach& reach);
+Reach DecodeReach(const Bytes& text);
+
 struct Complaint {
   bool may_lead = false;
   Reach reach;
@@ -26,7 +30,7 @@ struct Complaint {
 // By the name of the node that complains.
 using Complaints = std::map<std::string, Complaint>;
 
-// `now` is the newest timestamp that the complainer has read from the log.
+// `now` is the cluster's clock, as well as the complainer knows it.
 Task<Status> Complain(Store& store, std::string name, Complaint complaint, Epoch epoch,
                       Timestamp now);
 
