@@ -1,5 +1,5 @@
 /* Leases, LATEST reads, followers' acknowledgements and forwarded writes (F1 to F3, F8, F11, L1,
- * W4).
+ * L11, W4).
  *
  * It builds on log.pml: the log is one sequence, to which only the newest epoch can add. Time
  * passes in ticks, at any moment, and all clocks run at one rate. With WRITES there is a forwarded
@@ -41,7 +41,7 @@ typedef Slot {
 Slot log[SLOTS + 2];
 byte tail;      /* The last slot that has landed. */
 byte sent;      /* The last slot that the newest epoch has tried to create. */
-byte confirmed; /* The last slot that a leader or a fence has confirmed. */
+byte confirmed; /* The last slot that any node has confirmed. */
 byte wait;      /* Until a candidate may fence the slot after the tail. */
 
 typedef Node {
@@ -198,6 +198,7 @@ proctype Member(byte id) {
 
 proctype Environment() {
   do
+  :: d_step { wait == 0 -> confirmed = tail } /* L11. Without its wait, this is WITHOUT_L1. */
   :: d_step { tail < sent -> tail++; wait = log[tail].stated; log[tail].stated = 0 }
   :: d_step {
        COUNT_DOWN(wait);
@@ -248,9 +249,15 @@ proctype LatestRead() {
 
 /* The read, or the probe that was sent for it, comes to any node that thinks that it leads. */
 proctype ProvedRead() {
-  byte told, id, epoch, slot;
+  byte told, id, epoch, slot, replied;
   told = APPLICABLE;
   atomic { select (id : 0 .. NODES - 1); me.leads -> epoch = me.leads }
+#ifdef WITHOUT_F11_PROOF_NAMES_SLOT
+  replied = me.applied;
+#define ANSWER replied
+#else
+#define ANSWER me.applied
+#endif
   if
 #ifdef WITHOUT_F11
   :: me.lease > 0
@@ -260,7 +267,7 @@ proctype ProvedRead() {
   :: d_step { me.leads == epoch -> slot = me.tried + 1 }
      me.leads == epoch && me.applied >= slot
   fi;
-  d_step { me.leads == epoch -> assert(me.applied >= told) }
+  d_step { me.leads == epoch -> assert(ANSWER >= told) }
 }
 #endif
 

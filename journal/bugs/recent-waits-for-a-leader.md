@@ -1,15 +1,29 @@
 # RECENT waits for the next leader after a busy one has died
 
-State: open
+State: partly fixed
 
-Cost: none yet
+Cost: a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop
 
 The independent test of [the round trip](frozen-clock-stale-reads.md) found it, and that fix caused it. A follower with
 no trusted clock takes the store as its witness only if it has applied all of the log. A busy leader nearly always dies
-with a last record that nobody has confirmed, so `RECENT` waits for the next fence, and with no candidate gets
+with a last record that nobody has confirmed, so `RECENT` waited for the next fence, and with no candidate got
 `LAGGING`. The documents promise it for 5 s.
 
-The fix stays, since the old bug was a stale answer. No cure has been tried. That record may have been acknowledged, and
-with no clock the follower cannot tell how long ago, so it would have to apply it, which L1 forbids.
+That record may have been acknowledged, and with no clock the follower cannot tell how long ago, so it has to apply it.
+A node that may not lead now does all that a candidate does, short of the fence, and then applies it (L11). So `RECENT` is held for a
+little over a lease, with or without a candidate, and is then served until 5 s.
 
-`UntrustedClock.OpenBugRefusesRecentBehindADeadLeadersLastRecord` shows it.
+Unlike a fence, this does not depose a leader that was only frozen. That one could reply to a probe before it knew of the
+record, and prove the reply later, so a follower behind a relay gave a stale `LATEST`. A proof now names the leader's slot.
+`model/lease.pml` and `OnceShownIsMissedByNoLatestRead` fail without that.
+
+What remains:
+
+- The wait. With a lease of 3 s or more the read runs out of time. Before the lease is over, a leader that trusts its clock may serve `LATEST` without
+  the record, and MinIO may not have synced it. Dating the record by the store's clock was rejected, since one step of that clock would give a stale answer.
+- Ages wait for the next leader. A follower cannot tell a leader that died a second ago from one that died an hour ago, during its own freeze,
+  and `-10s` has different answers in the two.
+
+`UntrustedClock.RecentGoesOnBehindADeadLeadersLastRecord` and `UnconfirmedWrite.*` show the fix.
+
+Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong`.

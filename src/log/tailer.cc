@@ -234,6 +234,15 @@ void Tailer::OnOwnFence(const Record& fence) {
   Deliver();
 }
 
+Task<Status> Tailer::ConfirmUpTo(LogPosition end) {
+  CO_RETURN_IF_ERROR(co_await LookBeyond());
+  if (next_ != end || !ends_unconfirmed()) co_return kOk;
+  REACHED("tailer.confirmed_without_fence");
+  confirmed_ = std::max(confirmed_, end.slot - 1);
+  Deliver();
+  co_return kOk;
+}
+
 Task<Status> Tailer::CheckFences() {
   const LogPosition asked_at = next_;
   const Status checked = co_await varve::CheckFences(store_, cluster_, fences_);

@@ -17,7 +17,7 @@
 namespace varve {
 
 // Follows the log across fences, from pushes and from the store. It delivers each record once, in
-// order, and only when a push, a later record or this node's own fence has confirmed it (L1).
+// order, and only once it is confirmed (L1).
 class Tailer {
  public:
   enum class Found : uint8_t {
@@ -73,6 +73,12 @@ class Tailer {
   // Says that the store has answered this node's create of `fence`. If it is the one in its slot,
   // it is durable, and confirms the records before it.
   void OnOwnFence(const Record& fence);
+
+  // Whether a leader's last records are all that is undelivered.
+  bool ends_unconfirmed() const { return !unconfirmed_.empty() && fences_.empty() && !has_gap(); }
+  // Confirms those, as this node's fence would have, if the log still ends at `end`. The caller has
+  // waited out their lease, and then had a create of its own answered (L11).
+  Task<Status> ConfirmUpTo(LogPosition end);
 
   // Checks the fences that have been read since a leader last confirmed a record (L10). After
   // kCorrupt, nothing more is delivered until a restart.

@@ -101,7 +101,7 @@ TEST(UntrustedClock, RecentGoesOnWithNoLeaderForFiveSeconds) {
   EXPECT_EQ(follower.Get("k", When::Recent()), "LAGGING");
 }
 
-TEST(UntrustedClock, OpenBugRefusesRecentBehindADeadLeadersLastRecord) {
+TEST(UntrustedClock, RecentGoesOnBehindADeadLeadersLastRecord) {
   TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
   TestNode& leader = cluster.leader();
   TestNode& follower = cluster.AddNode({.may_lead = false, .trust_clock = false});
@@ -111,8 +111,61 @@ TEST(UntrustedClock, OpenBugRefusesRecentBehindADeadLeadersLastRecord) {
   WaitUntilCaught(cluster, lost);
   cluster.RunFor(10ms);
   leader.Kill();
-  const std::string answer = follower.Get("k", When::Recent());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "v"), "LAGGING");
+  EXPECT_EQ(follower.Get("k", When::Recent()), "v");
+}
+
+// The leader has written "new" to the store, and has not heard back.
+class UnconfirmedWrite : public testing::Test {
+ protected:
+  void Write(Duration lease = 1s) {
+    cluster_.Set("lease", lease);
+    cluster_.Put("k", "old");
+    cluster_.CatchUp();
+    unanswered_.emplace(cluster_.store(), Creates("log/", leader_), Fate::kHoldReply);
+    leader_.SubmitAsync(sim::Write(OpKind::kPut, "k", "new"));
+    cluster_.RunFor(20ms);
+  }
+
+  TestCluster cluster_{{.nodes = 1, .node = {.tuning = {.fan_out = 1}, .trust_clock = false}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& follower_ = cluster_.AddNode({.may_lead = false, .trust_clock = false});
+  std::optional<SimStore::Trap> unanswered_;
+};
+
+TEST_F(UnconfirmedWrite, IsShownOnlyOnceItsLeaseIsOver) {
+  Write();
+  leader_.Kill();
+  auto read = follower_.GetAsync("k", When::Recent());
+  cluster_.RunFor(1s);
+  EXPECT_FALSE(read.ready());
+  EXPECT_EQ(read.get(), "new");
+  cluster_.RunFor(5s);
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
+}
+
+TEST_F(UnconfirmedWrite, OnceShownIsMissedByNoLatestRead) {
+  TestNode& other = cluster_.AddNode({.may_lead = false, .trust_clock = false});
+  cluster_.RunFor(5s);
+  Write();
+  // It hears from the leader, but not from its relay or the store.
+  cluster_.Block(follower_, other);
+  const SimStore::Trap blind(cluster_.store(), {.process = other.name()}, Fate::kHold);
+  leader_.FreezeWithClock();
+  other.FreezeWithClock();
+  ASSERT_EQ(follower_.Get("k", When::Recent()), "new");
+  auto read = other.GetAsync("k");
+  other.Thaw();
+  leader_.Thaw();
+  cluster_.RunFor(10ms);
+  unanswered_->Release();
+  EXPECT_EQ(read.get(), "new");
+}
+
+TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong) {
+  Write(5s);
+  leader_.Kill();
+  const std::string answer = follower_.Get("k", When::Recent());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, AnyOf("old", "new")), "LAGGING");
 }
 
 TEST(HostClockThatFails, IsNoLongerReliedOn) {

@@ -70,6 +70,10 @@ Task<> Follower::Run() {
         at_tail = stood.error();
       }
       polled_at_ = kLongAgo;
+    } else if (at_tail.ok() && *at_tail && IsLeftWithUnconfirmed()) {
+      if (const Status ended = co_await Within(Now() + kStoreTimeout, ConfirmEnd()); !ended.ok()) {
+        at_tail = ended.error();
+      }
     }
     if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
       node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at,
@@ -249,6 +253,23 @@ Duration Follower::TimeForSuccessor() const {
   const Duration lease = view.state->settings.lease;
   const Duration time = std::max(lease, kLooksToTakeOver * look_time_);
   return view.leadership->name == node_.shared.self.name ? time + lease / 8 + 4 * look_time_ : time;
+}
+
+bool Follower::IsLeftWithUnconfirmed() const {
+  const Tailer::Tail& tail = tailer_.tail();
+  const Duration wait = tail.handover ? TimeForSuccessor() : tail.lease;
+  if (node_.shared.self.may_lead || !tailer_.ends_unconfirmed()) return false;
+  return Now() >= tail.read_at + wait + wait / kDriftDivisor;
+}
+
+Task<Status> Follower::ConfirmEnd() {
+  const LogPosition end = tailer_.next();
+  const Timestamp now = node_.replica.view().EstimateTime(Now()).ts;
+  // A store that shows records before it has synced them has done so once it answers any create.
+  may_have_complaints_ = true;
+  CO_RETURN_IF_ERROR(co_await Complain(*node_.shared.environment.storage.store,
+                                       node_.shared.self.name, {}, end.epoch, now));
+  co_return co_await tailer_.ConfirmUpTo(end);
 }
 
 Task<Status> Follower::Campaign() {

@@ -42,6 +42,9 @@ class Follower : public Role {
   Instant ElectionTime() const;
   // How long this node leaves the election to the successor that a handover has named.
   Duration TimeForSuccessor() const;
+  // Whether this node, which will not fence the log, should confirm its end by itself (L11).
+  bool IsLeftWithUnconfirmed() const;
+  Task<Status> ConfirmEnd();
   Task<Status> Campaign();
   Task<Status> SendFence();
   // Whether it has read its own fence, but the store has yet to answer that create.

@@ -123,6 +123,10 @@ Duration Prober::LeastDelay(ClusterTime said, Instant now) {
 }
 
 void Prober::OnProof(const Proof& proof) {
+  for (Answer& answer : unproved_) {
+    if (answer.id <= proved_id_ || answer.id > proof.id) continue;
+    answer.confirmed = std::max(answer.confirmed, proof.confirmed);
+  }
   proved_id_ = proof.id;
   CreditReplies();
 }

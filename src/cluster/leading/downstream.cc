@@ -78,7 +78,7 @@ void Downstream::SendProofs() {
          queue.pop_front()) {
       id = queue.front().first;
     }
-    if (id) Send(peer, Encode(ToFollower(Proof{*id})));
+    if (id) Send(peer, Encode(ToFollower(Proof{*id, node_.replica.applied_slot()})));
   }
 }
 

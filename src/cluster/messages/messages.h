@@ -94,6 +94,8 @@ struct ProbeReply {
 // The leader still led after its reply to this probe, and to the earlier ones on this link (F11).
 struct Proof {
   uint64_t id = 0;
+  // A leader that was frozen may have replied before it knew of all that others had confirmed.
+  Slot confirmed;
 };
 
 // No node will learn before `end` that any later slot is confirmed (F8).
