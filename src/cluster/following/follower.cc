@@ -65,14 +65,9 @@ Task<> Follower::Run() {
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
     if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
-    if (at_tail.ok() && *at_tail && !elected() && Now() >= ElectionTime()) {
-      if (const Status stood = co_await Within(Now() + kStoreTimeout, Campaign()); !stood.ok()) {
-        at_tail = stood.error();
-      }
-      polled_at_ = kLongAgo;
-    } else if (at_tail.ok() && *at_tail && IsLeftWithUnconfirmed()) {
-      if (const Status ended = co_await Within(Now() + kStoreTimeout, ConfirmEnd()); !ended.ok()) {
-        at_tail = ended.error();
+    if (polled_at_ != kLongAgo) {
+      if (const Status acted = co_await Within(Now() + kStoreTimeout, ActAtTail()); !acted.ok()) {
+        at_tail = acted.error();
       }
     }
     if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
@@ -253,6 +248,13 @@ Duration Follower::TimeForSuccessor() const {
   const Duration lease = view.state->settings.lease;
   const Duration time = std::max(lease, kLooksToTakeOver * look_time_);
   return view.leadership->name == node_.shared.self.name ? time + lease / 8 + 4 * look_time_ : time;
+}
+
+Task<Status> Follower::ActAtTail() {
+  if (IsLeftWithUnconfirmed()) co_return co_await ConfirmEnd();
+  if (elected() || Now() < ElectionTime()) co_return kOk;
+  polled_at_ = kLongAgo;
+  co_return co_await Campaign();
 }
 
 bool Follower::IsLeftWithUnconfirmed() const {

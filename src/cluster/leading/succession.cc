@@ -51,6 +51,7 @@ class Succession {
   Task<std::optional<std::string>> Look() {
     const View& view = node_.replica.view();
     const Instant asked_at = Now();
+    deferring_ = false;
     const auto complaints = co_await Within(
         Now() + kListPatience,
         ReadComplaints(*node_.shared.environment.storage.store, view.leadership->epoch,
@@ -73,12 +74,16 @@ class Succession {
       co_return std::nullopt;
     }
     const auto best = std::ranges::min_element(candidates, {}, &Candidate::rank);
-    if (!best->reached_by_most && asked_at < *all_in_at_) co_return std::nullopt;
+    deferring_ = !best->reached_by_most && asked_at < *all_in_at_;
+    if (deferring_) co_return std::nullopt;
     REACHED("leader.yields_to_complaints");
     spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complaints->size(),
                  best->name);
     co_return best->name;
   }
+
+  // Whether the last look would have chosen, had it been later.
+  bool deferring() const { return deferring_; }
 
  private:
   bool has_lease() const { return Now() < node_.replica.view().freshness.lease_until; }
@@ -150,6 +155,7 @@ class Succession {
   const Downstream& downstream_;
   // A listing from then on should hold the complaints of all that are not served.
   std::optional<Instant> all_in_at_;
+  bool deferring_ = false;
   bool warned_ = false;
 };
 
@@ -162,7 +168,8 @@ Task<std::string> AwaitBetterLeader(NodeContext& node, const Downstream& downstr
   for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
     const size_t before = std::exchange(followers, downstream.live_followers().size());
     if (followers < before) alert_until = Now() + kAlertLength;
-    if (Now() >= alert_until && Now() < listed_at + kCalmListInterval) continue;
+    const bool calm = Now() >= alert_until && !succession.deferring();
+    if (calm && Now() < listed_at + kCalmListInterval) continue;
     listed_at = Now();
     if (auto successor = co_await succession.Look()) co_return *std::move(successor);
   }
