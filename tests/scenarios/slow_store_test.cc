@@ -82,8 +82,14 @@ TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
   cluster_.RunFor(recovery_);
   for (size_t round = 0; round < 6; ++round) {
     const std::string successor = cluster_.follower(round % 2).name();
-    ASSERT_EQ(Outcome(cluster_.leader().StepDown(successor)), "OK");
+    const int64_t epoch = EpochOf(cluster_.leader());
+    const WorldTime began = cluster_.world().now();
+    const std::string outcome = Outcome(cluster_.leader().StepDown(successor));
+    // STEPDOWN waits 15 s to see a successor's record, and on the slowest store that is too short.
+    ASSERT_TRUE(outcome == "OK" || cluster_.world().now() - began >= 15s) << outcome;
     cluster_.RunFor(recovery_);
+    ASSERT_EQ(cluster_.leader().name(), successor);
+    ASSERT_EQ(EpochOf(cluster_.leader()), epoch + 1);
   }
 }
 
@@ -136,6 +142,20 @@ TEST(ManyRoots, DoNotKeepAFollowerFromTakingOverOnASlowStore) {
   leader.Kill();
   cluster.RunFor(40s);
   EXPECT_TRUE(follower.view()->leading);
+}
+
+TEST(ManyRoots, DoNotDelayASuccessor) {
+  TestCluster cluster({.nodes = 2, .settings = kConstantCycles});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  cluster.RunFor(100s);
+  cluster.Set("checkpoint-interval", 1h);
+  cluster.Cycle(4);
+  cluster.RunFor(2s);
+  SetLatency(cluster, 100ms);
+  const WorldTime began = cluster.world().now();
+  ASSERT_EQ(Outcome(leader.StepDown(follower.name())), "OK");
+  EXPECT_LT(cluster.world().now() - began, 2500ms);
 }
 
 TEST(SlowListings, DoNotKeepALeaderFromRegainingItsLease) {

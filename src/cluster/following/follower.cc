@@ -26,6 +26,8 @@ constexpr int kLateGaps = 8;
 constexpr int kRequestsInALook = 3;
 // To find a handover in the store and fence after it takes less than this many looks.
 constexpr int kLooksToTakeOver = 3;
+constexpr Duration kRootCheckInterval = 1s;
+constexpr uint64_t kPickupsBetweenRootSearches = 4;
 constexpr Duration kReportInterval = 5s;
 
 }  // namespace
@@ -49,6 +51,7 @@ Task<> Follower::Run() {
     node_.replica.SetFollowing(false);
   };
   tasks_.Spawn(WatchReplies());
+  tasks_.Spawn(KeepUpWithRoots());
   const Backoff first_pauses(10ms, 500ms);
   for (Backoff backoff = first_pauses; !elected();) {
     NoteLeadership();
@@ -167,6 +170,17 @@ void Follower::Report(const Error& error) {
   if (Now() < reported_at_ + kReportInterval) return;
   reported_at_ = Now();
   spdlog::warn("cannot follow the log in the store: {}", error);
+}
+
+// A node that is pushed the log reads no roots. A look at the tail must search past all that it has
+// missed, and that would hold up its election.
+Task<> Follower::KeepUpWithRoots() {
+  const View& view = node_.replica.view();
+  for (uint64_t pickups = view.pickups;; co_await Sleep(kRootCheckInterval)) {
+    if (view.pickups < pickups + kPickupsBetweenRootSearches) continue;
+    pickups = view.pickups;
+    std::ignore = co_await Within(Now() + kStoreTimeout, node_.roots.Advance());
+  }
 }
 
 // Not a part of Run, since on a slow store one look at the log can outlast a complaint.

@@ -31,6 +31,7 @@ class Follower : public Role {
   // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);
+  Task<> KeepUpWithRoots();
   // Complains and withdraws, as replies stop and come again (F5).
   Task<> WatchReplies();
   // Whether the leader has written since its last reply, and lately. A dead one needs no complaint.
