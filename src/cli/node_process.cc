@@ -34,6 +34,11 @@ Task<> WatchIdentity(OwnedStore& store, Promise<Error> failure) {
   failure.Set(co_await store.AwaitLoss());
 }
 
+Task<> NoteIn(OwnedStore& store, LogPosition position) {
+  store.Note(position);
+  co_return;
+}
+
 // Clients of a node that is slow to start are better off elsewhere. And a write that had waited at
 // the port for minutes could outlast its token (W6).
 Task<> TurnAwayClients(Listener& listener) {
@@ -87,10 +92,13 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
   if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
+  // A refusal is a wrong setting, which a service does not try again, only if the key never worked.
+  if (!identity.ok() && Witness::HasNote(options_.cache.directory)) std::ignore = store_->TakeRefusal();
   CO_RETURN_IF_ERROR(identity);
   CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
   const Status tried = co_await TryOutStore(*store_);
   tried_out_ = tried.ok();
+  std::ignore = store_->TakeRefusal();
   // Only a running node can make room. The store passed a trial when its cluster was made.
   if (tried.Is(ErrorCode::kFull)) {
     spdlog::warn("the store is full, and will be tried out once it has room: {}",
@@ -155,7 +163,10 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   }
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
-  if (witness_) protocol_.Call([this] { node_->Inform(*witness_); });
+  protocol_.Call([this] {
+    node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_)));
+    if (witness_) node_->Inform(std::bind_front(&Witness::Note, &*witness_));
+  });
   co_await AwaitReplay(*node_);
 
   until_serving.Cancel();

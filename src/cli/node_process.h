@@ -9,6 +9,7 @@
 #include "cluster/node.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
+#include "log/witness.h"
 #include "net/event_loop.h"
 #include "net/ride.h"
 #include "net/tcp_transport.h"

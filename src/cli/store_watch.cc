@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "log/identity.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -19,12 +20,24 @@ constexpr Duration kRefusalPatience = 10s;
 constexpr TrialOptions kSmallTrial{.heats = 1, .lane = Lane::kClient, .lists = false};
 constexpr TrialOptions kTrialAfterOutage{.lane = Lane::kClient, .lists = false};
 
+// MinIO refuses the key for every write while its drive is read-only. That is an outage, through
+// which the node can still serve reads.
+Task<bool> IsReadOnly(Store& store) {
+  const std::string probe = fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random());
+  if ((co_await store.Create(probe, {}, Lane::kClient)).ok()) {
+    std::ignore = co_await store.Delete({probe});
+    co_return false;
+  }
+  co_return (co_await store.Get(std::string(kIdentityName), {})).ok();
+}
+
 // Returns once the store takes the key again, or fails.
 Task<Status> OutwaitRefusal(Store& store) {
-  for (const Instant began = Now();; co_await Sleep(kRetryInterval)) {
+  for (Instant began = Now();; co_await Sleep(kRetryInterval)) {
     const Status tried = co_await TryOutStore(store, kSmallTrial);
     if (tried.Is(ErrorCode::kInvalid)) co_return tried;
     if (tried.ok() || store.TakeRefusal() != Refusal::kKey) co_return kOk;
+    if (co_await IsReadOnly(store)) began = Now();
     if (Now() >= began + kRefusalPatience) co_return tried;
     spdlog::warn("{}", tried.error().message);
   }

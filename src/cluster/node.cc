@@ -86,12 +86,12 @@ Task<> Node::Run() {
   }
 }
 
-void Node::Inform(Witness& witness) { tasks_.Spawn(KeepInformed(witness)); }
+void Node::Inform(std::function<Task<>(LogPosition)> note) { tasks_.Spawn(KeepInformed(std::move(note))); }
 
-Task<> Node::KeepInformed(Witness& witness) const {
+Task<> Node::KeepInformed(std::function<Task<>(LogPosition)> note) const {
   for (const Replica& replica = context_->replica;; co_await Sleep(kWitnessInterval)) {
     if (!replica.view().leader_has_written) continue;
-    co_await witness.Note({replica.view().leadership->epoch, replica.applied_slot()});
+    co_await note({replica.view().leadership->epoch, replica.applied_slot()});
   }
 }
 

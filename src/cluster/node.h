@@ -9,7 +9,7 @@
 #include "cluster/replica/environment.h"
 #include "flow/tuning.h"
 #include "layers/view.h"
-#include "log/witness.h"
+#include "log/record.h"
 
 namespace varve {
 
@@ -36,8 +36,9 @@ class Node {
   // On the protocol executor. Cancels all work and closes all links.
   void Stop();
 
-  // On the protocol executor, after Start. Keeps the witness's note current until Stop.
-  void Inform(Witness& witness);
+  // On the protocol executor, after Start. Until Stop, awaits `note` ten times a second with the
+  // last record applied that is not a fence.
+  void Inform(std::function<Task<>(LogPosition)> note);
 
   // Any thread may call these.
   const Member& self() const;
@@ -54,7 +55,7 @@ class Node {
   friend class Gateway;
 
   Task<> Run();
-  Task<> KeepInformed(Witness& witness) const;
+  Task<> KeepInformed(std::function<Task<>(LogPosition)> note) const;
   Task<> WatchHostClock() const;
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);

@@ -1,11 +1,13 @@
 #include "log/owned_store.h"
 
 #include <atomic>
+#include <mutex>
 
 #include "base/async.h"
 #include "base/envelope.h"
 #include "log/identity.h"
 #include "log/roots.h"
+#include "log/witness.h"
 
 namespace varve {
 namespace {
@@ -13,6 +15,9 @@ namespace {
 constexpr Duration kWatchInterval = 1s;
 // A reading of the id that is older than this dates from before a pause or an outage.
 constexpr Duration kStaleAfter = 3s;
+// A request that is this late may have been sent again, to a store that has changed meanwhile.
+constexpr Duration kSuspectDelay = 250ms;
+constexpr Duration kLogCheckInterval = 100ms;
 
 }  // namespace
 
@@ -21,9 +26,19 @@ class OwnedStore::Claim {
   Claim(Store& store, std::string_view id_name, ClusterId id)
       : store_(store), id_name_(id_name), id_(id) {}
 
+  void Note(LogPosition position) {
+    const std::lock_guard lock(mutex_);
+    noted_.newest = position;
+  }
+
   Task<Status> Check(Lane lane) {
-    if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await ReadId(lane));
+    if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await Examine(lane));
     if (owner_ == Owner::kThis) co_return kOk;
+    if (owner_ == Owner::kThisInThePast) {
+      co_return Error{ErrorCode::kCorrupt,
+                      "the store has lost records that this node saw confirmed, or was rolled "
+                      "back. This process has stopped using it"};
+    }
     co_return MakeError(
         ErrorCode::kCorrupt,
         "the store has been {}: its object `{}` {} {:016x}. This process has "
@@ -43,17 +58,29 @@ class OwnedStore::Claim {
     const bool root = name.starts_with(kRootPrefix);
     const bool wait = root || self->lost() || began >= self->read_at_.load() + kStaleAfter;
     if (wait) CO_RETURN_IF_ERROR(co_await self->Check(quick_lane));
+    const bool check_after = root || self->store_.may_misplace();
+    const Instant sent_at = Now();
     const Future<Status> creation = self->store_.Create(name, std::move(bytes), lane);
     Status owned = kOk;
-    if (!wait) owned = co_await self->Check(quick_lane);
+    if (!wait && !check_after) owned = co_await self->Check(quick_lane);
+    const Instant checked_at = Now();
     const Status created = co_await creation;
-    if (owned.ok() && (root || Now() >= began + kStaleAfter)) {
+    const Instant answered_at = Now();
+    if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
       owned = co_await self->Check(quick_lane);
     }
-    if (created.ok() && self->owner_ == Owner::kAnother && root) {
-      std::ignore = co_await self->store_.Delete({std::move(name)});
+    const Owner owner = self->owner_;
+    // In a store that was rolled back, a record would lie beyond a gap, where no node could pass.
+    if (created.ok() && (owner == Owner::kThisInThePast || (owner == Owner::kAnother && root))) {
+      std::ignore = co_await self->store_.Delete({name});
     }
-    co_return owned.ok() ? created : owned;
+    CO_RETURN_IF_ERROR(owned);
+    // A slow reading of the id may have outlasted the absence of a drive.
+    if (created.ok() && self->store_.may_misplace() &&
+        Elapsed(answered_at, Now()) > Elapsed(sent_at, answered_at) + kSuspectDelay) {
+      co_return co_await self->CheckIsThere(std::move(name), quick_lane);
+    }
+    co_return created;
   }
 
   static Task<Status> Delete(std::shared_ptr<Claim> self, std::vector<std::string> names) {
@@ -62,10 +89,60 @@ class OwnedStore::Claim {
   }
 
  private:
-  enum class Owner : uint8_t { kThis, kNobody, kAnother };
+  enum class Owner : uint8_t { kThis, kThisInThePast, kNobody, kAnother };
+
+  struct Noted {
+    LogPosition newest;
+    // Found by the last check. If the newest was written after a rollback, this one still shows it.
+    LogPosition found;
+    Instant found_at = kLongAgo;
+  };
+
+  Task<Status> CheckIsThere(std::string name, Lane lane) {
+    const Result<Bytes> object = co_await store_.Get(name, {.lane = lane, .size = 1});
+    if (object.ok()) co_return kOk;
+    co_return MakeError(ErrorCode::kUnavailable, "{} was created, but cannot be read: {}", name,
+                        object.error().message);
+  }
+
+  Task<Status> Examine(Lane lane) {
+    const Instant asked_at = Now();
+    TaskScope scope;
+    const Future<Result<bool>> behind = Start(scope, IsBehind(lane));
+    CO_RETURN_IF_ERROR(co_await ReadId(lane));
+    if (lost()) co_return kOk;
+    CO_ASSIGN_OR_RETURN(const bool rolled_back, co_await behind);
+    if (rolled_back) owner_ = Owner::kThisInThePast;
+    read_at_ = asked_at;
+    co_return kOk;
+  }
+
+  Task<Result<bool>> IsBehind(Lane lane) {
+    const Instant asked_at = Now();
+    const Noted noted = [this] {
+      const std::lock_guard lock(mutex_);
+      return noted_;
+    }();
+    if (noted.newest.slot == Slot{} || asked_at < noted.found_at + kLogCheckInterval) co_return false;
+    std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> reads;
+    for (const LogPosition position : {noted.newest, noted.found}) {
+      if (position.slot == Slot{} || (!reads.empty() && position == noted.newest)) continue;
+      reads.emplace_back(position, store_.Get(RecordName(position), {.lane = lane, .size = 1}));
+    }
+    for (const auto& [position, read] : reads) {
+      const Result<Bytes> object = co_await read;
+      if (object.Is(ErrorCode::kUnavailable)) co_return object.error();
+      if (!object.Is(ErrorCode::kNotFound)) continue;
+      // A damaged root shows nothing either way.
+      const Result<bool> lost = co_await HasLost(store_, id_, position);
+      if (lost.ok() ? *lost : lost.Is(ErrorCode::kUnavailable)) co_return lost;
+    }
+    const std::lock_guard lock(mutex_);
+    if (asked_at > noted_.found_at) noted_ = {noted_.newest, noted.newest, asked_at};
+    co_return false;
+  }
 
   Task<Status> ReadId(Lane lane) {
-    const Instant asked_at = Now();
     const Result<Bytes> object = co_await store_.Get(id_name_, {.lane = lane});
     if (object.Is(ErrorCode::kNotFound)) {
       owner_ = Owner::kNobody;
@@ -76,7 +153,6 @@ class OwnedStore::Claim {
     // Damage shows nothing either way, and the next reading may be sound.
     if (!id.ok()) co_return Error{ErrorCode::kUnavailable, id.error().message};
     if (*id != id_) owner_ = Owner::kAnother;
-    read_at_ = asked_at;
     co_return kOk;
   }
 
@@ -91,10 +167,14 @@ class OwnedStore::Claim {
   const ClusterId id_;
   std::atomic<Owner> owner_ = Owner::kThis;
   std::atomic<Instant> read_at_ = kLongAgo;
+  std::mutex mutex_;
+  Noted noted_;
 };
 
 OwnedStore::OwnedStore(Store& store, std::string_view id_name, ClusterId id)
     : store_(store), claim_(std::make_shared<Claim>(store, id_name, id)) {}
+
+void OwnedStore::Note(LogPosition position) { claim_->Note(position); }
 
 Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 

@@ -5,21 +5,27 @@
 #include <string_view>
 
 #include "base/task.h"
+#include "log/record.h"
 #include "store/store.h"
 
 namespace varve {
 
 // A store for as long as it is one cluster's, or one chain of backups' (O4). It reads the store's
-// id back for every create and delete. Once that is missing or another, they all fail for good with
-// kCorrupt. Callers must be on an executor.
+// id back for every create and delete. Once that is missing or another, or the store has lost a
+// record that was noted, they all fail for good with kCorrupt. Callers must be on an executor.
 //
-// A create succeeds only if the id was read after the call began. A delete reads it first, which
-// shows that the caller listed the names in its own store. Each holds a nonce or the id, so
-// it is no other store's, however long the delete is held up.
+// A create succeeds only if the id was read after the call began, or after the store's answer if it
+// may misplace an object. A delete reads it first, which shows that the caller listed the names in
+// its own store. Each holds a nonce or the id, so it is no other store's, however long the delete
+// is held up.
 class OwnedStore : public Store {
  public:
   // `id_name` is kIdentityName or kBackupIdName. It must go on naming `id`.
   OwnedStore(Store& store, std::string_view id_name, ClusterId id);
+
+  // Takes a confirmed record that is not a fence. A store that is rolled back keeps its id, so the
+  // record is looked for beside it, up to ten times a second.
+  void Note(LogPosition position);
 
   // Reads the id back now.
   Task<Status> Check();
@@ -42,6 +48,7 @@ class OwnedStore : public Store {
     return store_.List(std::move(prefix), std::move(after), lane);
   }
   bool outage() const override { return store_.outage(); }
+  bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
   Task<Status> CheckServer() override { return store_.CheckServer(); }

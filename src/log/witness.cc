@@ -1,6 +1,7 @@
 #include "log/witness.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "base/async.h"
 #include "base/envelope.h"
@@ -30,6 +31,25 @@ Result<std::string> ReadNote(const std::string& path, ClusterId cluster) {
 
 }  // namespace
 
+Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed) {
+  const Result<bool> held = co_await HoldsRecord(store, cluster, confirmed);
+  // The replay reports a damaged record, if it needs it.
+  if (held.ok() ? *held : held.Is(ErrorCode::kCorrupt)) co_return false;
+  CO_RETURN_IF_ERROR(held);
+  Roots roots(store, cluster);
+  CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
+  if (confirmed.slot > root.cut_slot) co_return true;
+  // If the checkpoint holds it, its epoch went on, to a later record or a fence that stays (L3).
+  const std::string name = RecordName(confirmed);
+  CO_ASSIGN_OR_RETURN(const auto later,
+                      co_await store.List(name.substr(0, name.rfind('/') + 1), name, Lane::kLog));
+  co_return later.empty();
+}
+
+bool Witness::HasNote(const std::string& directory) {
+  return !directory.empty() && access(fmt::format("{}/{}", directory, kFileName).c_str(), F_OK) == 0;
+}
+
 Witness::Witness(std::string directory, ClusterId cluster)
     : directory_(std::move(directory)),
       cluster_(cluster),
@@ -43,13 +63,8 @@ Task<Status> Witness::Check(Store& store) {
   if (!position) co_return kOk;
   noted_ = position->slot;
 
-  const Result<bool> held = co_await HoldsRecord(store, cluster_, *position);
-  // The replay reports a damaged record, if it needs it.
-  if (held.ok() ? *held : held.Is(ErrorCode::kCorrupt)) co_return kOk;
-  CO_RETURN_IF_ERROR(held);
-  Roots roots(store, cluster_);
-  CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
-  if (position->slot <= root.cut_slot) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const bool lost, co_await HasLost(store, cluster_, *position));
+  if (!lost) co_return kOk;
   co_return MakeError(ErrorCode::kCorrupt,
                       "this node saw {} confirmed, but it is missing from the store, which has "
                       "lost records, was rolled back or is an old copy. Put the right store back. "

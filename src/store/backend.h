@@ -50,6 +50,7 @@ class Backend {
                     Reply<std::vector<ObjectInfo>> reply) = 0;
   virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;
   virtual bool outage() const { return false; }
+  virtual bool may_misplace() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
   virtual void CheckServer(Reply<Done> reply) { reply(kOk); }

@@ -57,6 +57,7 @@ class BackedStore : public Store {
   }
 
   bool outage() const override { return backend_->outage(); }
+  bool may_misplace() const override { return backend_->may_misplace(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
   Task<Status> CheckServer() override { co_return co_await Send<Done>(&Backend::CheckServer); }

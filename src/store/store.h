@@ -81,6 +81,10 @@ class Store {
   // starting or too busy. A refusal, as of a wrong key, is no outage.
   virtual bool outage() const { return false; }
 
+  // Whether a create can succeed and yet not be in this store. MinIO writes into the bare mount
+  // point if its drive goes away at the wrong moment.
+  virtual bool may_misplace() const { return false; }
+
   // The date by the store's own clock, up to a second early. Unset until a record or root has been
   // created.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }

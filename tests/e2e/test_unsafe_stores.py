@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -172,6 +173,29 @@ def test_a_node_ends_if_its_key_stays_refused(store, proxy, start_cluster, metho
     proxy.intercept = lambda method, _: answer if method in methods else None
     assert exit_code(node) == 1
     assert cause in node.log().splitlines()[-1]
+
+
+def test_a_node_outlasts_a_store_that_is_read_only(store, proxy, start_cluster):
+    """MinIO says that access is denied if its drive is."""
+    node = start_cluster(1, store=store).leader()
+    ts = node.call("PUT", "key", "value")
+    proxy.intercept = lambda method, _: None if method == "GET" else failure(403, "AccessDenied")
+    # It warns every 2 s, and a refusal of its key would end it after 10.
+    warning = re.compile(r"warning.* the access key needs .*/probes/")
+    wait_until(lambda: len(warning.findall(node.log())) > 7 or node.process.poll(), "warnings")
+    assert node.call("GETAT", ts, "key")[1][0][0] == b"value"
+    proxy.intercept = lambda *_: None
+    wait_until(lambda: node.call("PUT", "key", "later"), "a write")
+
+
+@pytest.mark.parametrize("methods", [("PUT", "POST"), ("GET", "PUT", "POST")], ids=len)
+def test_a_service_tries_again_with_a_key_that_has_worked(store, proxy, start_cluster, methods):
+    node = start_cluster(1, store=store).leader()
+    wait_until((node.cache_dir / "confirmed").exists, "the note")
+    node.kill()
+    proxy.intercept = lambda method, _: failure(403, "AccessDenied") if method in methods else None
+    node.start(wait=False)
+    assert exit_code(node) == 1
 
 
 def test_a_node_outlasts_a_passing_refusal_of_its_key(store, proxy, start_cluster):

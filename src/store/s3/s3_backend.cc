@@ -231,6 +231,7 @@ class S3Backend : public Backend {
   }
 
   bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
+  bool may_misplace() const override { return MayBeMinio(server_kind()); }
   std::optional<Timestamp> date() const override { return log_.clock().Read(); }
   Refusal TakeRefusal() override {
     Refusal gravest = Refusal::kNone;
@@ -238,13 +239,17 @@ class S3Backend : public Backend {
     return gravest;
   }
   void CheckServer(Reply<Done> reply) override {
-    ServerKind kind = ServerKind::kOther;
-    for (const S3Channel* channel : channels_) kind = std::max(kind, channel->server_kind());
-    Run(client_, std::move(reply), CheckServerOf, kind);
+    Run(client_, std::move(reply), CheckServerOf, server_kind());
   }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
  private:
+  ServerKind server_kind() const {
+    ServerKind kind = ServerKind::kOther;
+    for (const S3Channel* channel : channels_) kind = std::max(kind, channel->server_kind());
+    return kind;
+  }
+
   S3Channel& ChannelOf(Lane lane) {
     if (lane == Lane::kLog) return log_;
     return lane == Lane::kClient ? client_ : bulk_;

@@ -1,0 +1,132 @@
+// Stores that keep their id and lose objects: one that is rolled back, and one whose drive vanishes.
+#include <gmock/gmock.h>
+
+#include "base/envelope.h"
+#include "log/identity.h"
+#include "log/owned_store.h"
+#include "log/roots.h"
+#include "log/witness.h"
+#include "sim/world/sandbox.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr ClusterId kCluster{1};
+constexpr Epoch kOld{1, 10};
+
+class LikeMinio : public Store {
+ public:
+  explicit LikeMinio(Store& store) : store_(store) {}
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    return store_.Create(std::move(name), std::move(bytes), lane);
+  }
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    return store_.Get(std::move(name), options);
+  }
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    return store_.List(std::move(prefix), std::move(after), lane);
+  }
+  Future<Status> Delete(std::vector<std::string> names) override {
+    return store_.Delete(std::move(names));
+  }
+  bool may_misplace() const override { return true; }
+
+ private:
+  Store& store_;
+};
+
+class Rollback : public testing::Test {
+ protected:
+  Rollback() {
+    objects_.Write(std::string(kIdentityName), Seal({}, kIdentityName, Identity{kCluster}));
+    Checkpoint(0);
+  }
+  void TearDown() override { box_.Stop(); }
+
+  static std::string Name(int64_t slot) { return RecordName({kOld, {slot}}); }
+  void Write(const Record& record) {
+    objects_.Write(RecordName(record.position), SealRecord(kCluster, record));
+  }
+  void Confirm(int64_t slot) {
+    Write({.position = {kOld, {slot}}});
+    store_.Note({kOld, {slot}});
+    box_.RunFor(200ms);
+  }
+  void Checkpoint(int64_t cut) {
+    ASSERT_TRUE(box_.Run(roots_.Publish({.checkpoint = {{cut}}, .cut_slot = {cut}})).ok());
+  }
+
+  Sandbox box_;
+  SimStore& objects_ = box_.objects();
+  Roots roots_{box_.store(), kCluster};
+  OwnedStore store_{box_.store(), kIdentityName, kCluster};
+};
+
+TEST_F(Rollback, FailsACreateThatWasUnderWayAndTakesItBack) {
+  Confirm(1);
+  ASSERT_TRUE(box_.Run(store_.Check()).ok());
+  SimStore::Trap outage(objects_, {.op = StoreOp::kCreate}, Fate::kHold);
+  Future<Status> created = store_.Create(Name(2), {}, Lane::kLog);
+  box_.RunFor(500ms);
+  objects_.Remove(Name(1));
+  outage.Release();
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
+  EXPECT_FALSE(objects_.Read(Name(2)));
+  EXPECT_TRUE(box_.Run(store_.Delete({RootName(1)})).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Rollback, IsNotHiddenByARecordThatWasConfirmedAfterIt) {
+  Confirm(1);
+  ASSERT_TRUE(box_.Run(store_.Check()).ok());
+  objects_.Remove(Name(1));
+  Confirm(2);
+  EXPECT_TRUE(box_.Run(store_.Check()).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Rollback, IsNotSuspectedOfACollectedRecord) {
+  Confirm(1);
+  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
+  Checkpoint(5);
+  objects_.Remove(Name(1));
+  EXPECT_TRUE(box_.Run(store_.Check()).ok());
+}
+
+TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
+  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
+  Checkpoint(9);
+  for (const int64_t slot : {2, 3}) {
+    EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {slot}})));
+  }
+  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {{2, 21}, {5}})));
+}
+
+class VanishedDrive : public Rollback {
+ protected:
+  VanishedDrive() { EXPECT_TRUE(box_.Run(owned_.Check()).ok()); }
+
+  LikeMinio minio_{box_.store()};
+  OwnedStore owned_{minio_, kIdentityName, kCluster};
+};
+
+TEST_F(VanishedDrive, FailsACreateThatLandedInTheBareMountPoint) {
+  SimStore::Trap slow(objects_, {.op = StoreOp::kCreate}, Fate::kHold);
+  Future<Status> created = owned_.Create(Name(1), {}, Lane::kLog);
+  box_.RunFor(20ms);
+  objects_.Remove(std::string(kIdentityName));
+  slow.Release();
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(VanishedDrive, FailsItEvenIfTheDriveIsBackBeforeTheIdIsRead) {
+  SimStore::Trap away(objects_, {.op = StoreOp::kGet}, Fate::kHold);
+  Future<Status> created = owned_.Create(Name(1), {}, Lane::kLog);
+  box_.RunFor(300ms);
+  objects_.Remove(Name(1));
+  away.Release();
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kUnavailable));
+}
+
+}  // namespace
+}  // namespace varve::sim
