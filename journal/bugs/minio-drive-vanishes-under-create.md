@@ -9,4 +9,6 @@ id was read beside the create, so it could be answered from the real drive just 
 
 On a server that may be MinIO, the id is now read after the create is answered. If that reading is slow, it may have been sent again until the drive was back, so the object is then read too, and created again if it is missing.
 
+A search for roots that met such a moment also remembered for good that the store had no id, and so looked under the wrong names. It now remembers only an id that it has read.
+
 Tests: `VanishedDrive` in `tests/log/rollback_test.cc`.

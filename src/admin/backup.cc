@@ -145,10 +145,10 @@ Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
 }
 
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
-                                        Backups before, size_t keep) {
+                                        Backups before, BackupOptions options) {
   const Checkpoint& last = *before.checkpoint;
   // Another cluster's clock may be behind the last backup, but that is not the cause to give.
-  const Status descends = co_await CheckLineage(client, lineage, last);
+  const Status descends = co_await CheckLineage(client, lineage, last, options.not_a_copy);
   if (ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
     co_return MakeError(ErrorCode::kInvalid,
                         "timestamp {} is not after this store's last backup, which is at {}", ts,
@@ -158,7 +158,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await Sweep(before.checkpoint));
-  const Request request{lineage.id, ts, settings, keep};
+  const Request request{lineage.id, ts, settings, options.keep};
 
   Result<CopyCounts> counts = co_await Attempt(client, request, before);
   if (counts.Is(ErrorCode::kFull)) {
@@ -183,7 +183,7 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
   Result<BackupReport> report =
-      co_await BackupPinned(client, lineage, ts, std::move(before), options.keep);
+      co_await BackupPinned(client, lineage, ts, std::move(before), options);
   std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
   // If the store has been replaced, that is why an object was missing, or why the backup is gone.
   const Status still_owned = co_await owned.Check();

@@ -13,6 +13,8 @@ struct BackupOptions {
   std::string when = "LATEST";
   // How many backups the store is to keep, this one included.
   size_t keep = 7;
+  // The operator's word, for a cluster that has forgotten who led it at the last backup.
+  bool not_a_copy = false;
 };
 
 struct BackupReport {

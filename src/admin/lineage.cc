@@ -203,12 +203,20 @@ Epoch WitnessIn(const client::Info& info, Timestamp ts) {
 }
 
 // A copy of the cluster's store has its id, but from the moment of copying has had other leaders.
-Task<Status> CheckSamePast(client::Client& client, const Checkpoint& backups) {
+Task<Status> CheckSamePast(client::Client& client, const Checkpoint& backups, bool not_a_copy) {
   const Epoch& recorded = backups.manifest().cut.leadership.epoch;
   const Timestamp ts = backups.cut_ts();
   if (recorded.number != ts.value) co_return kOk;
   CO_ASSIGN_OR_RETURN(const Epoch own, co_await WitnessOf(client, ts));
-  if (own == recorded || own == Epoch{}) co_return kOk;
+  if (own == recorded || (own == Epoch{} && not_a_copy)) co_return kOk;
+  if (own == Epoch{}) {
+    co_return MakeError(
+        ErrorCode::kInvalid,
+        "the cluster does not know who led it at {}, the last backup, as after {} changes of "
+        "leader, so it may run on a copy of the store that was backed up. Nothing was changed. If "
+        "it is the original, back it up once with --not-a-copy",
+        ts, kReignsRemembered);
+  }
   co_return Refuse(
       "this one has the same id, but had another leader at {}, the last backup. One of the two "
       "runs on a copy of the other's store, or the store was put back to an earlier state",
@@ -237,11 +245,11 @@ Result<Lineage> ParseLineage(const client::Info& info) {
   return lineage;
 }
 
-Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups) {
+Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups, bool not_a_copy) {
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
-  if (source == lineage.id) co_return co_await CheckSamePast(client, backups);
+  if (source == lineage.id) co_return co_await CheckSamePast(client, backups, not_a_copy);
   if (lineage.origin == Origin{backups.storage().cluster, newest.ts}) co_return kOk;
   // Rows are no proof here, since a cluster shares them with the one that has replaced it.
   if (source) co_return NotTheHeir(lineage, backups, *source);

@@ -48,6 +48,8 @@ Action DefineBackup(CLI::App& command) {
   command.add_option("--keep", options->backup.keep, "How many backups the store keeps")
       ->check(CLI::Range(size_t{1}, kMaxPins))
       ->capture_default_str();
+  command.add_flag("--not-a-copy", options->backup.not_a_copy,
+"Go on if the cluster can no longer show that it made the last backup");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));

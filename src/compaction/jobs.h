@@ -13,6 +13,7 @@
 #include "compaction/tree_edit.h"
 #include "layers/checkpoint.h"
 #include "layers/generation.h"
+#include "log/collect.h"
 
 namespace varve {
 
@@ -52,6 +53,6 @@ bool DrainHasStalled(const Checkpoint& checkpoint);
 // neither it nor any later one can use. A root must already name it, or a later one.
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept);
 // The same, and then CollectLog. Both delete all that they can before they report a failure.
-Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor);
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor, std::shared_ptr<LogMark> mark);
 
 }  // namespace varve

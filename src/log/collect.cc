@@ -1,5 +1,6 @@
 #include "log/collect.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "base/hooks.h"
@@ -7,6 +8,10 @@
 
 namespace varve {
 namespace {
+
+// A listing of the whole log that takes this long is followed by a pause of some times as long.
+constexpr Duration kSlowListing = 1s;
+constexpr int kPauseInListings = 4;
 
 // Takes out of an ended epoch's records, which are in order, all that may be the fence that ended
 // it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
@@ -32,22 +37,44 @@ Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) 
   co_return kOk;
 }
 
-}  // namespace
-
-Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor) {
-  CO_ASSIGN_OR_RETURN(auto epochs, co_await ListLog(store, "", Lane::kBulk));
+Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor,
+                          std::vector<EpochRecords> epochs, LogMark& mark) {
   std::vector<std::string> doomed;
+  std::string last_own = mark.last_deleted;
   for (EpochRecords& records : epochs) {
     if (records.front().epoch.number > own.number) break;
     if (records.front().epoch != own && !PLANTED_BUG("fence_collected")) {
       CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, records));
     }
     for (const LogPosition& position : records) {
-      if (position.slot <= floor) doomed.push_back(RecordName(position));
+      if (position.slot > floor) continue;
+      doomed.push_back(RecordName(position));
+      if (position.epoch == own) last_own = std::max(last_own, doomed.back());
     }
   }
-  if (doomed.empty()) co_return kOk;
-  co_return co_await store.Delete(std::move(doomed));
+  if (!doomed.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(doomed)));
+  mark.last_deleted = last_own;
+  co_return kOk;
+}
+
+}  // namespace
+
+Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark) {
+  Status whole = kOk;
+  if (const Instant began = Now(); began >= mark.list_all_at) {
+    auto epochs = co_await ListLog(store, "", Lane::kBulk);
+    const Duration took = Elapsed(began, Now());
+    if (took >= kSlowListing) mark.list_all_at = Now() + kPauseInListings * took;
+    if (epochs.ok()) {
+      co_return co_await DeleteListed(store, cluster, own, floor, *std::move(epochs), mark);
+    }
+    whole = epochs.error();
+  }
+  CO_ASSIGN_OR_RETURN(
+      auto epochs,
+      co_await ListLog(store, std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
+  CO_RETURN_IF_ERROR(co_await DeleteListed(store, cluster, own, floor, std::move(epochs), mark));
+  co_return whole;
 }
 
 }  // namespace varve

@@ -6,8 +6,16 @@
 
 namespace varve {
 
+// How far one leader's collections have come. A versioned bucket keeps a marker for every deleted
+// record, so listing the whole log takes ever longer, and in the end fails. While it is slow, they
+// mostly list from here, which misses earlier epochs and late creates.
+struct LogMark {
+  std::string last_deleted;  // In its own epoch.
+  Instant list_all_at = kLongAgo;
+};
+
 // Deletes the records at or below `floor`, up to the caller's own epoch, but no fence that ends an
 // epoch (L3). The floor must be in a root, and at most a slot that the caller confirmed or applied.
-Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor);
+Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark);
 
 }  // namespace varve

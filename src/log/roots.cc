@@ -27,17 +27,23 @@ Task<Status> KeepMarkedRoot(Store& store, ClusterId cluster) {
   co_return co_await CreateExactly(store, name, mark, Lane::kBulk, 10s);
 }
 
-}  // namespace
-
-Task<Result<RootOwner>> LoadRootOwner(Store& store, ClusterId cluster) {
+// Fails with kNotFound if the store has no cluster's id.
+Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
   const Result<Bytes> object = co_await store.Get(std::string(kIdentityName), {Lane::kLog});
-  if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(object);
   // The caller has read it whole before, so the next reading may be sound again.
   if (const auto identity = Unseal<Identity>({}, kIdentityName, *object); !identity.ok()) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
   co_return IsMarked(*object) ? RootOwner(cluster) : std::nullopt;
+}
+
+}  // namespace
+
+Task<Result<RootOwner>> LoadRootOwner(Store& store, ClusterId cluster) {
+  const Result<RootOwner> owner = co_await ReadOwner(store, cluster);
+  if (owner.Is(ErrorCode::kNotFound)) co_return std::nullopt;
+  co_return owner;
 }
 
 std::string RootName(int64_t number, RootOwner owner) {
@@ -84,7 +90,10 @@ Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number, Roo
 
 Task<Status> Roots::LearnOwner() {
   if (owner_known_) co_return kOk;
-  CO_ASSIGN_OR_RETURN(owner_, co_await LoadRootOwner(store_, cluster_));
+  const Result<RootOwner> owner = co_await ReadOwner(store_, cluster_);
+  // An id never changes, but it may be missing for a moment, as while a drive is away.
+  if (owner.Is(ErrorCode::kNotFound)) co_return kOk;
+  CO_ASSIGN_OR_RETURN(owner_, owner);
   owner_known_ = true;
   co_return kOk;
 }

@@ -77,6 +77,7 @@ Task<> Collector::SweepLoop() {
   for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
   Instant retry_at = Instant::max();
   Duration pause = kRetryPause;
+  const auto mark = std::make_shared<LogMark>();
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
     const std::pair goal(kept_.front().checkpoint->id(), floor_);
@@ -88,7 +89,7 @@ Task<> Collector::SweepLoop() {
     const int64_t milestone = milestone_;
     const Status done =
         co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
-                                   floor = floor_] { return Collect(oldest, epoch, floor); });
+                                   floor = floor_, mark] { return Collect(oldest, epoch, floor, mark); });
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);

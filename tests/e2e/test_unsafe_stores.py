@@ -230,22 +230,23 @@ def test_a_locked_slot_does_not_hold_up_a_failover(store, proxy, start_cluster):
         unlocked.set()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it lists from the start")
-def test_collection_does_not_list_the_records_that_it_has_deleted(store, proxy, start_cluster):
-    """On a versioned bucket each has left a marker, which such a listing must step over."""
-    node, whole_listings = start_cluster(1, store=store).leader(), []
+def test_collection_goes_on_if_the_whole_log_cannot_be_listed(store, proxy, start_cluster):
+    """On a versioned bucket each deleted record leaves a marker, which that must step over."""
+    starts = set()
+
+    def refuse_whole_listings(_, path):
+        if not path.split("&start-after")[0].endswith("log%2F"):
+            return None
+        if "start-after" not in path:
+            return failure(400, "TooManyMarkers")
+        starts.add(path)
+        return None
+
+    node = start_cluster(1, store=store).leader()
+    proxy.intercept = refuse_whole_listings
     node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
-
-    def note(_, path):
-        if path.endswith("log%2F") and "start-after" not in path:
-            whole_listings.append(path)
-
-    proxy.intercept = note
-    enough = node.info()["varve_checkpoint_id"] + 20
-    wait_until(lambda: node.call("PUT", "key", "value") and node.call("CHECKPOINT") > enough)
-    wait_until(lambda: len(whole_listings) > 2 or node.call("CHECKPOINT") > enough + 200)
-    if len(whole_listings) > 2:
-        pytest.fail("each collection lists the whole log")
+    # Each listing starts at the last record that was deleted.
+    wait_until(lambda: node.call("PUT", "key", "value") and len(starts) > 10, "collections")
 
 
 def serve_empty_fuse_directory(device):

@@ -101,6 +101,17 @@ def test_every_bad_object_is_named(store):
     expect_named(store, flipped + removed)
 
 
+def test_two_leaders_of_one_epoch_are_named(store, start_cluster, tmp_path):
+    twin = shutil.copytree(store, tmp_path / "twin")
+    for each in (store, twin):
+        start_cluster(nodes=1, store=each).leader().stop()
+    varve("verify", "--store", store)
+    (rival,) = twin.glob(f"log/{2:016x}-*")
+    shutil.copytree(rival, store / "log" / rival.name)
+    result = varve("verify", "--store", store, check=False)
+    assert (result.returncode, "two leaders of one epoch" in result.stdout) == (1, True), result
+
+
 def test_store_with_no_cluster_is_a_usage_error(tmp_path):
     result = varve("verify", "--store", tmp_path, check=False)
     assert result.returncode == 2

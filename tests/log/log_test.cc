@@ -185,9 +185,22 @@ TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
   Write(kOld, 3, 0);
   Write(kNew, 3, 2);
   Write(kNew, 4, 3);
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3})).ok());
+  LogMark mark;
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
   EXPECT_THAT(box_.objects().Names("log/"),
               ElementsAre(RecordName({kOld, {2}}), RecordName({kNew, {4}})));
+}
+
+TEST_F(LogTest, CollectionOfItsOwnEpochGoesOnIfTheWholeLogCannotBeListed) {
+  Write(kOld, 1, 0);
+  WriteFence(2);
+  for (const int64_t slot : {3, 4}) Write(kNew, slot, slot - 1);
+  LogMark mark;
+  const SimStore::Trap too_slow(box_.objects(), {.op = StoreOp::kList, .limit = 1}, Fate::kFail);
+  EXPECT_FALSE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  EXPECT_FALSE(box_.objects().Read(RecordName({kNew, {3}})));
+  EXPECT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  EXPECT_FALSE(box_.objects().Read(RecordName({kOld, {1}})));
 }
 
 TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {

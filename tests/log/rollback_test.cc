@@ -119,6 +119,18 @@ TEST_F(VanishedDrive, FailsACreateThatLandedInTheBareMountPoint) {
   EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
 }
 
+TEST_F(VanishedDrive, DoesNotHideTheRootsOnceItIsBack) {
+  const std::string id(kIdentityName);
+  const Bytes marked = Seal({}, id, Identity{kCluster}, kMarkedVersion);
+  const std::string root = RootName(2, kCluster);
+  objects_.Write(root, Seal(kCluster, root, Root{.number = 2}));
+  Roots roots(box_.store(), kCluster);
+  objects_.Remove(id);
+  EXPECT_EQ(box_.Run(roots.Advance())->number, 1);
+  objects_.Write(id, marked);
+  EXPECT_EQ(box_.Run(roots.Advance())->number, 2);
+}
+
 TEST_F(VanishedDrive, FailsItEvenIfTheDriveIsBackBeforeTheIdIsRead) {
   SimStore::Trap away(objects_, {.op = StoreOp::kGet}, Fate::kHold);
   Future<Status> created = owned_.Create(Name(1), {}, Lane::kLog);

@@ -1,0 +1,40 @@
+"""A copy of a cluster's store has its id, and in time forgets the leaders that told them apart."""
+
+import shutil
+
+from backups import back_up
+from harness import varve, wait_until
+
+
+def change_leaders(cluster):
+    for _ in range(33):
+        wait_until(lambda: cluster.leader().call("STEPDOWN"), "a change of leader")
+        wait_until(lambda: cluster.leader().call("PUT", "other", "value"), "a write")
+
+
+def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_path):
+    store, backups = tmp_path / "store", tmp_path / "backups"
+    varve("init", "--store", store)
+    original = start_cluster(1, store=store).leader()
+    original.call("PUT", "key", "value")
+    original.stop()
+    shutil.copytree(store, tmp_path / "copy")
+    original.start()
+    back_up(original, backups)
+    original.stop()
+
+    copy = start_cluster(2, store=tmp_path / "copy")
+    vouched = ("backup", "--node", copy.leader().address, "--to", backups, "--not-a-copy")
+    assert "a copy of" in varve(*vouched, check=False).stderr
+    change_leaders(copy)
+    result = back_up(copy.leader(), backups, check=False)
+    assert (result.returncode, "a copy of" in result.stderr) == (2, True), result
+
+
+def test_the_original_needs_the_operators_word_once(start_cluster, tmp_path):
+    cluster, backups = start_cluster(2), tmp_path / "backups"
+    back_up(cluster.leader(), backups)
+    change_leaders(cluster)
+    assert "--not-a-copy" in back_up(cluster.leader(), backups, check=False).stderr
+    varve("backup", "--node", cluster.leader().address, "--to", backups, "--not-a-copy")
+    back_up(cluster.leader(), backups)
