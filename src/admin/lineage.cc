@@ -245,7 +245,8 @@ Result<Lineage> ParseLineage(const client::Info& info) {
   return lineage;
 }
 
-Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups, bool not_a_copy) {
+Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                          bool not_a_copy) {
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());

@@ -49,7 +49,7 @@ Action DefineBackup(CLI::App& command) {
       ->check(CLI::Range(size_t{1}, kMaxPins))
       ->capture_default_str();
   command.add_flag("--not-a-copy", options->backup.not_a_copy,
-"Go on if the cluster can no longer show that it made the last backup");
+                   "Go on if the cluster can no longer show that it made the last backup");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));

@@ -93,7 +93,8 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
   // A refusal is a wrong setting, which a service does not try again, only if the key never worked.
-  if (!identity.ok() && Witness::HasNote(options_.cache.directory)) std::ignore = store_->TakeRefusal();
+  if (!identity.ok() && Witness::HasNote(options_.cache.directory))
+    std::ignore = store_->TakeRefusal();
   CO_RETURN_IF_ERROR(identity);
   CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
   const Status tried = co_await TryOutStore(*store_);

@@ -86,7 +86,9 @@ Task<> Node::Run() {
   }
 }
 
-void Node::Inform(std::function<Task<>(LogPosition)> note) { tasks_.Spawn(KeepInformed(std::move(note))); }
+void Node::Inform(std::function<Task<>(LogPosition)> note) {
+  tasks_.Spawn(KeepInformed(std::move(note)));
+}
 
 Task<> Node::KeepInformed(std::function<Task<>(LogPosition)> note) const {
   for (const Replica& replica = context_->replica;; co_await Sleep(kWitnessInterval)) {

@@ -137,7 +137,8 @@ Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept) {
   co_return objects_deleted;
 }
 
-Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor, std::shared_ptr<LogMark> mark) {
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor,
+                     std::shared_ptr<LogMark> mark) {
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
   const Status swept = co_await Sweep(oldest_kept);

@@ -123,7 +123,8 @@ class OwnedStore::Claim {
       const std::lock_guard lock(mutex_);
       return noted_;
     }();
-    if (noted.newest.slot == Slot{} || asked_at < noted.found_at + kLogCheckInterval) co_return false;
+    if (noted.newest.slot == Slot{} || asked_at < noted.found_at + kLogCheckInterval)
+      co_return false;
     std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> reads;
     for (const LogPosition position : {noted.newest, noted.found}) {
       if (position.slot == Slot{} || (!reads.empty() && position == noted.newest)) continue;

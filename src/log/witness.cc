@@ -43,11 +43,13 @@ Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirme
   const std::string name = RecordName(confirmed);
   CO_ASSIGN_OR_RETURN(const auto later,
                       co_await store.List(name.substr(0, name.rfind('/') + 1), name, Lane::kLog));
-  co_return later.empty();
+  const bool ends_before_it = later.empty();
+  co_return ends_before_it;
 }
 
 bool Witness::HasNote(const std::string& directory) {
-  return !directory.empty() && access(fmt::format("{}/{}", directory, kFileName).c_str(), F_OK) == 0;
+  return !directory.empty() &&
+         access(fmt::format("{}/{}", directory, kFileName).c_str(), F_OK) == 0;
 }
 
 Witness::Witness(std::string directory, ClusterId cluster)

@@ -87,9 +87,10 @@ Task<> Collector::SweepLoop() {
       continue;
     }
     const int64_t milestone = milestone_;
-    const Status done =
-        co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_,
-                                   floor = floor_, mark] { return Collect(oldest, epoch, floor, mark); });
+    const Status done = co_await RunOn(
+        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, floor = floor_, mark] {
+          return Collect(oldest, epoch, floor, mark);
+        });
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);

@@ -1,4 +1,5 @@
-// Stores that keep their id and lose objects: one that is rolled back, and one whose drive vanishes.
+// Stores that keep their id and lose objects: one that is rolled back, and one whose drive
+// vanishes.
 #include <gmock/gmock.h>
 
 #include "base/envelope.h"

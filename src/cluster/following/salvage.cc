@@ -35,8 +35,9 @@ Task<Status> Salvage::CollectGarbage() {
   // Another node has been elected meanwhile.
   if (root.cut_slot > node_.replica.applied_slot()) co_return kOk;
   const auto collect = [&](Slot floor) {
-    return RunOn(*environment.flush,
-                 [checkpoint, epoch, floor] { return Collect(checkpoint, epoch, floor, std::make_shared<LogMark>()); });
+    return RunOn(*environment.flush, [checkpoint, epoch, floor] {
+      return Collect(checkpoint, epoch, floor, std::make_shared<LogMark>());
+    });
   };
 
   // The rest of the log before the cut can go only once a root says so, which may need this room.

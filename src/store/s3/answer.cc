@@ -61,7 +61,8 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   // MinIO blames the body for any write that fails. A full disk gives a 507 to a later attempt.
   if (code == "IncompleteBody") return "the upload was cut short, or the store's disk failed it";
   if (code == "AccessDenied") {
-    return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, or the store's drive is read-only";
+    return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, or "
+           "the store's drive is read-only";
   }
   if (AsksToSlowDown(answer)) return "the store is throttling requests";
   if (answer.spoils_connection()) return "the store gave up waiting for the request";
