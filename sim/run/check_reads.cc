@@ -57,6 +57,8 @@ class ReadChecker {
       in_time = clock >= truth_.NewestAnswer(fresh - WithDrift(since + kLongestLook)) + since;
     }
     Expect(in_time, "a read by age is at most 5 s older than that");
+    Expect(clock - age >= truth_.Floor(fresh - WithDrift(age)),
+           "a read by age is at most 5 s older than that, in true time");
   }
 
   // No leader's clock had passed this at `when`, even if its successors lost time. A step may have

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/limits.h"
+
 namespace varve::sim {
 namespace {
 
@@ -22,6 +24,7 @@ Nemesis::Nemesis(Stage& stage)
                             &Nemesis::TrapRequests, &Nemesis::TrapRequests, &Nemesis::GarbleReads,
                             &Nemesis::CutPower, &Nemesis::FillStore})) {
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
+  NoteClockErrors();
   if (striking_) scope_.Spawn(Run());
 }
 
@@ -56,6 +59,21 @@ Duration Nemesis::AtPausePoint(Process& process) {
   return random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
 }
 
+// The cluster's clock follows the nodes' wall clocks, and loses what their monotonic ones lose.
+void Nemesis::NoteClockErrors() {
+  int64_t drift_ppm = 0;
+  for (Machine& machine : stage_.machines) {
+    const ClockError& error = machine.options().clock;
+    worst_wall_error_ = std::max(worst_wall_error_, std::chrono::abs(error.wall_offset));
+    drift_ppm = std::max(drift_ppm, std::abs(error.drift_ppm));
+  }
+  const Duration spare = kClockTolerance / 2 - worst_wall_error_ - frozen_time_;
+  const WorldTime drifted = drift_ppm == 0 ? kForever : spare * 1'000'000 / drift_ppm;
+  const WorldTime now = stage_.world().now();
+  const WorldTime from = spare <= 0s ? now : std::max(now, std::min(drifted, kForever));
+  stage_.history.troubles.push_back({Harm::kTimeInDoubt, "", "", from, kForever});
+}
+
 Task<> Nemesis::Kill(Machine& victim, Duration length) {
   Announce("kill", victim, length);
   victim.Kill();
@@ -72,6 +90,8 @@ Task<> Nemesis::Terminate(Machine& victim, Duration length) {
 }
 
 Task<> Nemesis::Freeze(Machine& victim, Duration length) {
+  // The longest outlast a token.
+  if (stage_.plan.longest_fault >= kTokenLifetime) length = length * 3 / 2;
   Announce("freeze", victim, length);
   Process& process = victim.process();
   if (victim.running()) stage_.Note(Harm::kFrozen, victim.name(), kForever);
@@ -97,6 +117,8 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   const WorldTime now = stage_.world().now();
   stage_.Note(Harm::kFrozen, victim.name(), kForever);
   stage_.history.stopped_clocks.push_back({victim.name(), now, kForever, victim.view()->leading});
+  frozen_time_ += length;
+  NoteClockErrors();
   process.PauseWithClock();
   co_await Sleep(length);
   Thaw(victim, process);
@@ -167,6 +189,7 @@ Task<> Nemesis::StepClocks(Machine& victim, Duration length) {
     for (Machine& machine : stage_.machines) {
       if (everywhere || &machine == &victim) machine.StepWallClock(amount);
     }
+    NoteClockErrors();
   };
   step_by(step);
   co_await Sleep(length);

@@ -23,6 +23,8 @@ class Nemesis {
   void Strike(Machine& victim);
   // Now and then holds the task, or strikes its node just there.
   Duration AtPausePoint(Process& process);
+  // Notes from when the faults so far can excuse a cluster that doubts its clock.
+  void NoteClockErrors();
   Task<> Partition(std::vector<std::pair<std::string, std::string>> blocks, Duration length);
 
   Task<> Kill(Machine& victim, Duration length);
@@ -47,6 +49,8 @@ class Nemesis {
   Random& random_;
   std::vector<Fault> kinds_;
   uint64_t faults_ = 0;
+  Duration worst_wall_error_{};
+  Duration frozen_time_{};  // In all, of machines with their clocks.
   bool striking_ = !stage_.plan.calm;
   TaskScope scope_;
 };

@@ -12,6 +12,18 @@ bool HasSmallWindow(const Plan& plan) {
   });
 }
 
+bool DoubtsTime(std::string_view branch) {
+  return branch == "clock.majority_step" || branch == "clock.disputed" ||
+         branch == "clock.found_ahead" || branch == "clock.downtime_unknown" ||
+         branch == "clock.stood_still";
+}
+
+bool MayDoubtTime(const History& history, WorldTime now) {
+  return std::ranges::any_of(history.troubles, [now](const Trouble& trouble) {
+    return trouble.harm == Harm::kTimeInDoubt && trouble.from <= now;
+  });
+}
+
 }  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
@@ -25,9 +37,8 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-    if (branch == "clock.majority_step" || branch == "clock.disputed" ||
-        branch == "clock.downtime_unknown") {
-      Note(Harm::kTimeInDoubt, "", kForever);
+    if (DoubtsTime(branch) && !MayDoubtTime(history, world().now())) {
+      history.Violate("{} was reached at {} ns with no faulty clock", branch, world().now().count());
     }
     // A small window may let only one commit go in each round trip.
     if (const Duration latency = network().conditions().most_latency;

@@ -29,7 +29,7 @@ enum class Harm : uint8_t {
   kOutdated,     // No fault: some node has a newer checkpoint.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
-  kTimeInDoubt,  // As leader, it found the cluster's clock at odds with the wall clocks.
+  kTimeInDoubt,  // Wrong, drifting or frozen clocks can have put the cluster's at odds with others.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.
   // The subject of these is an object's name.

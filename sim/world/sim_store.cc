@@ -27,10 +27,11 @@ Bytes Flipped(const Bytes& bytes, size_t offset) {
 
 class SimStore::Client : public Store {
  public:
-  Client(SimStore& store, Process& process) : store_(store), process_(process) {}
+  Client(SimStore& store, Process& process) : store_(store), process_(process) { LearnDate(); }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     store_.world_.Note(Checksum(bytes.view()));
+    LearnDate();
     return store_.Submit<Done>(store_.Admit(process_, StoreOp::kCreate, {name}),
                                [&store = store_, name, bytes, lane](Request& request) {
                                  return store.Create(request, name, bytes, lane);
@@ -38,6 +39,7 @@ class SimStore::Client : public Store {
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    if (options.dated) LearnDate();
     return store_.Submit<Bytes>(
         store_.Admit(process_, StoreOp::kGet, {name}),
         [&store = store_, name, options](Request&) { return store.Get(name, options); });
@@ -59,11 +61,16 @@ class SimStore::Client : public Store {
                                [&store = store_, names](Request&) { return store.Delete(names); });
   }
 
-  std::optional<Timestamp> date() const override { return store_.process_.WallTime(); }
+  std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
+  // Like a real store's, the date is carried forward on the client's monotonic clock.
+  void LearnDate() { date_at_zero_ = store_.process_.WallTime() - Uptime(); }
+  Duration Uptime() const { return Elapsed({}, process_.Now()); }
+
   SimStore& store_;
   Process& process_;
+  Timestamp date_at_zero_;
 };
 
 SimStore::Trap::Trap(SimStore& store, StoreFilter filter, Fate fate)

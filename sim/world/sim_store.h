@@ -91,6 +91,7 @@ class SimStore {
 
   // A process's way in. Its requests may still land after it has crashed.
   std::unique_ptr<Store> Connect(Process& client);
+  void StepWallClock(Duration step) { process_.StepWallClock(step); }
 
   StoreConditions& conditions() { return conditions_; }
   // A create fails with kFull if it would bring UsedBytes over this.

@@ -73,8 +73,8 @@ struct AddedState {
   TimeSpan doubtful_dates;
   // The leader takes no write that adds a row.
   bool store_full = false;
-  // If set, half of the wall clocks have since been ahead of the cluster's. Later dates are in
-  // doubt until most clocks show who is right.
+  // If set, half of the wall clocks have since been ahead of the cluster's, or the store's has been
+  // off it. Later dates are in doubt until most clocks, and the store's, show who is right.
   std::optional<Timestamp> disputed_since;
   // The spans that `doubtful_dates` held before, oldest first.
   std::vector<TimeSpan> earlier_doubts;
@@ -89,6 +89,8 @@ struct AddedState {
   std::vector<TimeSpan> made_up;
   // A restored cluster's clock starts no earlier than this: the date of its restore (G3).
   Timestamp restored_on;
+  // About how far the cluster's clock is behind most wall clocks, up to kClockTolerance.
+  Duration clock_lag{};
 };
 
 struct ClusterState {

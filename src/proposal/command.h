@@ -49,6 +49,9 @@ struct Commit {
 };
 
 struct AddPin {
+  // As `ts`, this stands for the command's own timestamp, which no delay can make too old.
+  static constexpr Timestamp kNow = Timestamp::Max();
+
   Timestamp ts;
   Duration lifetime{};
   // Copies with the same id share one pin. Zero lets the leader choose.

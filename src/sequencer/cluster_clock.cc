@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -15,8 +16,13 @@ namespace {
 
 // The clock runs at most one part in this many fast or slow.
 constexpr int kSlewDivisor = 200;
+// A smaller change in how far it is behind is not worth a new state in the log.
+constexpr Duration kLagResolution = 10ms;
 // A follower that is in touch asks the time several times in this.
 constexpr Duration kLatelyHeard = 500ms;
+// The store's dates may be too coarse for each one to show that the clock is off, so an objection
+// stands for this long.
+constexpr Duration kObjectionLife = 3s;
 
 // How far the wall clocks are ahead of the cluster's.
 struct Votes {
@@ -80,8 +86,8 @@ Timestamp LastLeadersTime(const View& view) {
 
 // Not from the View's estimate: that may follow an earlier leader's clock, which later epochs fell
 // behind, and jumping to it would age pins and history.
-ClusterClock::ClusterClock(const View& view)
-    : origin_(view.applied),
+ClusterClock::ClusterClock(const Store& store, const View& view)
+    : store_(store), watch_(store, view.applied_by), origin_(view.applied),
       origin_at_(view.applied_by),
       followed_at_(Now()),
       last_(view.applied_ts()) {}
@@ -95,12 +101,14 @@ ClusterTime ClusterClock::Next() {
   return {last_, origin_.gained};
 }
 
-void ClusterClock::Resume(const Store& store, const View& view, ClusterState& state) {
+void ClusterClock::Resume(const View& view, ClusterState& state) {
   // A node that never heard a leader is starting cold. Otherwise the last leader's clock must be
   // one of the two, since this machine and the store may share a wrong one.
   const bool cold = !view.freshness.clock;
-  const Timestamp later = LaterDate(store);
-  Timestamp reached = EarlierDate(store);
+  const Timestamp later = LaterDate(store_);
+  // The clock stays as far behind as it was, or ages past the step would be too young by that.
+  Timestamp reached = EarlierDate(store_);
+  if (!state.added->disputed_since) reached = reached - state.added->clock_lag;
   if (!cold) {
     // Its last word may have waited through a pause, which both wall clocks then show.
     const Timestamp told = view.EstimateTime(Now()).ts;
@@ -110,11 +118,11 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
     // The cluster that was backed up may have used any timestamp up to the true date, and none may
     // be used again. So this once, the clock goes by the latest of its witnesses.
     reached = std::max(later, state.added->restored_on);
-    if (reached > EarlierDate(store) + kClockTolerance) {
+    if (reached > EarlierDate(store_) + kClockTolerance) {
       spdlog::warn(
           "the clocks of this node, the store and the restore differ by {} ms, and the "
           "cluster's starts from the latest",
-          (reached - EarlierDate(store)) / 1ms);
+          (reached - EarlierDate(store_)) / 1ms);
       state.added->doubtful_dates = lost;
     }
   }
@@ -138,6 +146,7 @@ void ClusterClock::Resume(const Store& store, const View& view, ClusterState& st
     Adjust(lost);
   }
   in_time_ts_ = Read().ts;
+  if (state.added->disputed_since) store_objected_at_ = Now();
   if (in_doubt && (cold || behind > kClockTolerance)) {
     REACHED("clock.downtime_unknown");
     state.added->ages_from = in_time_ts_;
@@ -149,26 +158,33 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   const Duration most_slew = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
   auto& disputed_since = state.added->disputed_since;
   TimeSpan& doubtful = state.added->doubtful_dates;
+  Duration& lag = state.added->clock_lag;
   if (may_step && votes.most_at_least > kClockTolerance) {
     REACHED("clock.majority_step");
     Adjust(votes.most_at_least);
     state.last_step_ts = Read().ts;
     DoubtUntilStep(disputed_since.value_or(in_time_ts_), state);
     in_time_ts_ = state.last_step_ts;
+    lag = {};
+    store_objected_at_ = kLongAgo;
+    if (StoreObjects()) Dispute("the store's clock", state);
     return true;
   }
   const Duration error = std::clamp({}, votes.most_at_least, votes.most_at_most);
   Adjust(std::clamp(error, -most_slew, most_slew));
 
-  const std::pair before(disputed_since, doubtful);
-  if (votes.most_at_most <= kClockTolerance) {
-    in_time_ts_ = Read().ts;
+  const std::tuple before(disputed_since, doubtful, lag);
+  if (const Duration now_behind = std::clamp(error, {}, kClockTolerance);
+      std::chrono::abs(now_behind - lag) > kLagResolution) {
+    lag = now_behind;
+  }
+  if (votes.half_at_least > kClockTolerance) {
+    Dispute("half of the nodes' and store's clocks", state);
+  } else if (StoreObjects()) {
+    Dispute("the store's clock", state);
+  } else if (votes.most_at_most <= kClockTolerance) {
+    in_time_ts_ = std::max(in_time_ts_, store_heard_ts_);
     disputed_since.reset();
-  } else if (votes.half_at_least > kClockTolerance && !disputed_since) {
-    REACHED("clock.disputed");
-    disputed_since = in_time_ts_;
-    spdlog::warn("the cluster's clock is {} ms behind half of the nodes' and store's clocks",
-                 votes.half_at_least / 1ms);
   }
 
   if (votes.most_at_most < -kClockTolerance && doubtful.until != Timestamp::Max()) {
@@ -181,7 +197,39 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   } else if (doubtful.until == Timestamp::Max() && votes.most_at_least > -kClockTolerance / 2) {
     doubtful.until = Read().ts;
   }
-  return std::pair(disputed_since, doubtful) != before;
+  return std::tuple(disputed_since, doubtful, lag) != before;
+}
+
+void ClusterClock::OnConfirmed(Timestamp closed, Instant began) {
+  watch_.OnReply(began);
+  if (!has_loss()) store_heard_ts_ = closed;
+}
+
+bool ClusterClock::NoteLoss(ClusterState& state) {
+  if (!has_loss()) return false;
+  REACHED("clock.stood_still");
+  spdlog::warn("the cluster's clock may have stood still, so no age is counted past now");
+  frozen_ = false;
+  watch_.ForgetLoss();
+  state.added->ages_from = Read().ts;
+  return true;
+}
+
+// The store cannot move the clock against the nodes, but they may all be wrong together.
+bool ClusterClock::StoreObjects() {
+  const std::optional<ClockLead> lead = watch_.Lead(Read().ts);
+  if (lead && (lead->least > kClockTolerance || lead->most < -kClockTolerance)) {
+    store_objected_at_ = Now();
+  }
+  return Now() < store_objected_at_ + kObjectionLife;
+}
+
+void ClusterClock::Dispute(std::string_view witness, ClusterState& state) const {
+  if (state.added->disputed_since) return;
+  REACHED("clock.disputed");
+  state.added->disputed_since = in_time_ts_;
+  spdlog::warn("the cluster's clock is over {} ms off {}, so new dates are refused",
+               kClockTolerance / 1ms, witness);
 }
 
 void ClusterClock::Adjust(Duration change) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "layers/view.h"
 #include "sequencer/census.h"
+#include "sequencer/store_watch.h"
 #include "store/store.h"
 
 namespace varve {
@@ -12,7 +14,8 @@ namespace varve {
 // follows wall time only slowly or by steps that it owns up to in ClusterTime::gained.
 class ClusterClock {
  public:
-  explicit ClusterClock(const View& view);
+  // This node must have just written its fence.
+  ClusterClock(const Store& store, const View& view);
 
   ClusterTime Read() const;
   // Later than every timestamp given before, in this epoch or an earlier one.
@@ -20,21 +23,38 @@ class ClusterClock {
 
   // Makes up, before the epoch's first timestamp, for time in which the log stood still. A step
   // goes no further than two clocks have come.
-  void Resume(const Store& store, const View& view, ClusterState& state);
+  void Resume(const View& view, ClusterState& state);
 
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
   // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.
   bool Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state);
 
+  // The store has confirmed a batch that was closed at `closed`, and first sent at `began`.
+  void OnConfirmed(Timestamp closed, Instant began);
+  // The machine is known to have been frozen for long.
+  void OnFrozen() { frozen_ = true; }
+  // Whether the clock may have stood still, and NoteLoss has yet to say so.
+  bool has_loss() const { return frozen_ || watch_.ShowsLoss(); }
+  // Has ages stop here if it has a loss (F9). True if so.
+  bool NoteLoss(ClusterState& state);
+
  private:
   void Adjust(Duration change);
+  bool StoreObjects();
+  void Dispute(std::string_view witness, ClusterState& state) const;
 
+  const Store& store_;
+  StoreWatch watch_;
   ClusterTime origin_;
   Instant origin_at_;
   Instant followed_at_;
   Timestamp last_;
-  // When most wall clocks last showed that it was not behind.
+  // When most wall clocks, and the store's, last showed that it was not behind.
   Timestamp in_time_ts_;
+  // The store has given its date since this.
+  Timestamp store_heard_ts_;
+  Instant store_objected_at_ = kLongAgo;
+  bool frozen_ = false;
 };
 
 }  // namespace varve

@@ -26,13 +26,14 @@ Timestamp Aged(ClusterTime now, Duration age, const ClusterState& state) {
 }  // namespace
 
 Status Apply(const AddPin& command, ClusterTime now, ClusterState& state) {
-  if (const Status retained = CheckRetained(command.ts, state); !retained.ok()) {
+  const Timestamp ts = command.ts == AddPin::kNow ? now.ts : command.ts;
+  if (const Status retained = CheckRetained(ts, state); !retained.ok()) {
     REACHED("pins.too_old");
     return retained.error();
   }
-  if (command.ts > now.ts + kMaxFuture) return TooNew(command.ts, now.ts);
+  if (ts > now.ts + kMaxFuture) return TooNew(ts, now.ts);
   DropExpired(now, state);
-  Pin pin{command.id != 0 ? command.id : now.ts.value, command.ts, now.steady() + command.lifetime};
+  Pin pin{command.id != 0 ? command.id : now.ts.value, ts, now.steady() + command.lifetime};
   // Its client may have the reply to either copy, so the pin must keep what each was promised.
   if (const auto copy = std::ranges::find(state.pins, pin.id, &Pin::id); copy != state.pins.end()) {
     pin.ts = std::min(pin.ts, copy->ts);

@@ -40,7 +40,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       tuning_(tuning),
       epoch_(first.epoch),
       handlers_(std::move(handlers)),
-      clock_(*views.Load()),
+      clock_(store_, *views.Load()),
       state_(*views.Load()->state),
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
@@ -68,7 +68,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                  Wake();
                }}) {
   const ViewPtr view = views.Load();
-  clock_.Resume(store_, *view, state_);
+  clock_.Resume(*view, state_);
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_changed_ = true;
 }
@@ -267,6 +267,11 @@ void Sequencer::Seal() {
 }
 
 void Sequencer::FollowWallClocks() {
+  if (clock_.NoteLoss(state_)) {
+    state_changed_ = true;
+    followed_at_ = kLongAgo;
+    loss_ts_ = clock_.Next().ts;
+  }
   // A dispute ends with the first batch after another node has joined.
   if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since) return;
   followed_at_ = sealed_at_;
@@ -317,8 +322,11 @@ bool Sequencer::IsWorthCutting(const View& view) const {
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
   const auto& [batch, closed_at] = in_flight_.front();
-  handlers_.on_confirmed(confirmation, batch.closed, closed_at);
   const auto& part = std::get<BatchPart>(confirmation.record.body);
+  clock_.OnConfirmed(batch.closed.ts, confirmation.began);
+  if (part.last && loss_ts_ && batch.closed.ts > *loss_ts_) loss_ts_.reset();
+  handlers_.on_confirmed(confirmation, batch.closed, closed_at);
+  record_wanted_ |= clock_.has_loss();
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
   reserve_.SetLastSlot(confirmation.record.position.slot);

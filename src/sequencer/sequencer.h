@@ -55,6 +55,11 @@ class Sequencer {
   void Release();
   // Whether no verdict awaits its confirmation.
   bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
+  // Whether the clock may have stood still, and the log does not yet say so. An age could then be
+  // counted past that, so the leader must vouch for nothing (F9).
+  bool hides_lost_time() const { return loss_ts_ || clock_.has_loss(); }
+  // The machine is known to have been frozen for long.
+  void OnFrozen() { clock_.OnFrozen(); }
   // Call after a pickup, which may have made room in ingest, and when the reserve changes.
   void OnLayersChanged();
 
@@ -85,6 +90,8 @@ class Sequencer {
   ClusterClock clock_;
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
+  // When the clock last noted a loss, until a batch that tells of it is confirmed.
+  std::optional<Timestamp> loss_ts_;
   Judge judge_;
   Throttle throttle_;
 

@@ -9,6 +9,9 @@
 namespace varve {
 namespace {
 
+// A leader that is in touch tells a follower the time several times in this.
+constexpr Duration kLongestSilence = 1s;
+
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
   if (view.damage) return *view.damage;
@@ -29,7 +32,7 @@ Status CheckDate(Timestamp date, const AddedState& state) {
     return kOk;
   }
   const char* why = "was off the machines' clocks at that date";
-  if (disputed) why = "is behind half of the clocks, among the nodes' and the store's";
+  if (disputed) why = "is off the store's, or behind half of the machines' clocks";
   if (state.doubtful_dates.until == Timestamp::Max()) why = "is ahead of the machines' clocks";
   return MakeError(ErrorCode::kInvalid,
                    "the cluster's clock {}, so timestamp {} may not be the state at that date. "
@@ -46,7 +49,7 @@ Status CheckAge(Timestamp ts, const View& view) {
       ErrorCode::kInvalid,
       "the cluster's clock {} at timestamp {}, so no age can be counted past that. "
       "Give a shorter age, or a timestamp",
-      from == state.ages_from ? "stepped or lost time" : "fell behind half of the clocks", from);
+      from == state.ages_from ? "stepped or lost time" : "fell out with the other clocks", from);
 }
 
 // What a View is known to be, for one request.
@@ -67,10 +70,12 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
             .recent = in_touch && (witnessed || Elapsed(freshness.witnessed_at, now) <= kMaxLag),
             .timed = true};
   }
-  // The end of a log that stands still says nothing of the time.
+  // The end of a log that stands still says nothing of the time. Nor do the first records of a
+  // leader that has thawed, so the proof of one that answers is waited for.
+  const bool leader_answers = Elapsed(freshness.clock_at, now) < kLongestSilence;
   return {.latest = proved,
           .recent = in_touch && witnessed,
-          .timed = witnessed && arrived < freshness.fresh_at};
+          .timed = witnessed && arrived < freshness.fresh_at && (proved || !leader_answers)};
 }
 
 // Until a leader has told this node the time, promptly and since any freeze or step, only a log

@@ -32,6 +32,8 @@ struct GetOptions {
   // For an object found by looking, whose writer may have died before syncing it: make sure that
   // it will survive a power cut before returning it.
   bool durable = false;
+  // For Lane::kLog: also bring the store's date up to date, even if the object is not found.
+  bool dated = false;
 };
 
 // What a store has found wrong with the settings that a request was made with.

@@ -35,12 +35,34 @@ static void Add(struct timespec* time, int64_t us) {
   *time = (struct timespec){ns / 1000000000, ns % 1000000000};
 }
 
+// A node's timers are all on CLOCK_BOOTTIME, and each thread has one.
+static __thread struct {
+  int timer;
+  struct itimerspec setting;
+  int64_t behind_us;
+} last_set = {.timer = -1};
+
+int timerfd_settime(int timer, int flags, const struct itimerspec* setting,
+                    struct itimerspec* old) {
+  struct itimerspec moved = *setting;
+  if (flags & TFD_TIMER_ABSTIME) {
+    last_set = (typeof(last_set)){timer, *setting, errors->boottime_behind_us};
+    Add(&moved.it_value, last_set.behind_us);
+  }
+  return (int)syscall(SYS_timerfd_settime, timer, flags, &moved, old);
+}
+
 int clock_gettime(clockid_t clock, struct timespec* now) {
   // The allocator asks before Load has run.
   if (real_clock == NULL) return (int)syscall(SYS_clock_gettime, clock, now);
   const int result = real_clock(clock, now);
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) Add(now, errors->wall_ahead_us);
   if (clock == CLOCK_BOOTTIME) Add(now, -errors->boottime_behind_us);
+  // A frozen machine's timer waits for its clock, but this one has gone off during the pause.
+  if (last_set.timer >= 0 && last_set.behind_us != errors->boottime_behind_us) {
+    const struct itimerspec setting = last_set.setting;
+    timerfd_settime(last_set.timer, TFD_TIMER_ABSTIME, &setting, NULL);
+  }
   return result;
 }
 
@@ -49,12 +71,4 @@ time_t time(time_t* result) {
   clock_gettime(CLOCK_REALTIME, &now);
   if (result != NULL) *result = now.tv_sec;
   return now.tv_sec;
-}
-
-// A node's timers are all on CLOCK_BOOTTIME.
-int timerfd_settime(int timer, int flags, const struct itimerspec* setting,
-                    struct itimerspec* old) {
-  struct itimerspec moved = *setting;
-  if (flags & TFD_TIMER_ABSTIME) Add(&moved.it_value, errors->boottime_behind_us);
-  return (int)syscall(SYS_timerfd_settime, timer, flags, &moved, old);
 }

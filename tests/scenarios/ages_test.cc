@@ -16,6 +16,7 @@ class Ages : public testing::Test {
   Duration ClockError() { return std::chrono::abs(cluster_.leader().Now() - TrueDate().ts); }
   void StepAllClocks(Duration step) {
     for (TestNode& node : cluster_.nodes()) node.StepWallClock(step);
+    cluster_.store().StepWallClock(step);
     cluster_.RunFor(3s);
   }
 
@@ -56,6 +57,20 @@ TEST_F(Ages, ReachPastAColdStartWithRightClocks) {
   RestartAll(cluster_);
   EXPECT_EQ(cluster_.follower().Get("k", When::Ago(30s)), "new");
   EXPECT_EQ(cluster_.follower().Get("k", When::Ago(66s)), "old");
+}
+
+TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
+  StepAllClocks(500ms);
+  cluster_.Put("k", "old");
+  cluster_.RunFor(1s);
+  cluster_.Put("k", "new");
+  const WorldTime written = cluster_.world().now();
+  cluster_.CutPower();
+  cluster_.RunFor(2s);
+  RestartAll(cluster_);
+  const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
+  EXPECT_EQ(cluster_.leader().Get("k", When::Ago(since + 100ms)), "old");
+  EXPECT_EQ(cluster_.leader().Get("k", When::Ago(since - 100ms)), "new");
 }
 
 TEST_F(Ages, AreRightOrRefusedAfterAColdStartWithASlowClock) {

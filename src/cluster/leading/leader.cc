@@ -65,8 +65,16 @@ void Leader::OnRetire() {
   sequencer_.HandOver(successor.ok() ? *successor : "");
 }
 
-void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
+void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
+  Freezes& freezes = node_.shared.freezes;
+  freezes.CheckHostClock();
+  const Instant frozen_at = freezes.long_noticed_at();
+  if (std::exchange(frozen_at_, frozen_at) < frozen_at) sequencer_.OnFrozen();
   Freshness& freshness = node_.replica.freshness();
+  if (sequencer_.hides_lost_time()) {
+    freshness.lease_until = kLongAgo;
+    return;
+  }
   freshness.fresh_at = freshness.vouched_at = confirmation.began;
   freshness.Prove(confirmation.began);
   freshness.clock = closed;
@@ -75,6 +83,10 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freshness.clock_unsure = false;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
+}
+
+void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
+  Vouch(confirmation, closed, closed_at);
   node_.forwarder.gate().SetPushDelay(downstream_.PushDelay());
   // Fetching large values from peers would lengthen the queue that followers' writes and probes are
   // in.
@@ -85,6 +97,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   node_.shared.freezes.SetReference(closed, closed_at);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
+    frozen_at_ = node_.shared.freezes.long_noticed_at();
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
                             WriteGate::Route::kLocal);
   }

@@ -29,6 +29,8 @@ class Leader : public Role {
 
  private:
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
+  // Takes the freshness and the lease that a confirmed record gives.
+  void Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
   Task<> YieldToComplaints();
@@ -36,6 +38,8 @@ class Leader : public Role {
   NodeContext& node_;
   const Epoch epoch_;
   bool established_ = false;
+  // The last long freeze that is accounted for. ClusterClock::Resume sees to those before the epoch.
+  Instant frozen_at_ = Instant::max();
   // For each process that forwards commands, the last sequence taken, so that repeats are dropped
   // (W4).
   std::map<uint64_t, uint64_t> sequences_;

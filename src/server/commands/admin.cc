@@ -49,12 +49,15 @@ Task<Status> RunPin(Call call) {
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
   CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request));
   const Instant deadline = Now() + kAnswerTimeout;
-  CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await session.Resolve(when));
+  Timestamp ts = AddPin::kNow;
+  if (when != When::Latest() && when != When::Recent()) {
+    CO_ASSIGN_OR_RETURN(ts, co_await session.Resolve(when));
+  }
   CO_ASSIGN_OR_RETURN(const Receipt receipt,
                       co_await SubmitBy(deadline, session, AddPin{ts, lifetime, id}));
   call.reply.Array(2);
   call.reply.Integer(receipt.number);
-  call.reply.Integer(ts);
+  call.reply.Integer(ts == AddPin::kNow ? receipt.ts : ts);
   co_return kOk;
 }
 

@@ -96,9 +96,7 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
 
   for (int attempt = 1;; ++attempt) {
     ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
-    if (const Result<struct stat> made = temporary.file.Stat(); made.ok()) {
-      clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(made->st_mtim))});
-    }
+    SetClock(temporary.file.Stat());
     Status placed = WriteDurably(temporary.file, bytes, lane);
     if (placed.ok()) placed = Publish(temporary.name, name);
     if (placed.ok()) {
@@ -109,6 +107,10 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
     unlinkat(root_.fd(), temporary.name.c_str(), 0);
     if (!swept || attempt == kMaxWrites) return placed;
   }
+}
+
+void Directory::SetClock(const Result<struct stat>& touched) {
+  if (touched.ok()) clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(touched->st_mtim))});
 }
 
 Status Directory::Publish(const std::string& temporary, const std::string& name) const {
@@ -180,6 +182,7 @@ Status Directory::MakeDurable(const std::string& name, const File& object) {
 }
 
 Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options) {
+  if (options.dated) SetClock(staging_.Touch());
   ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenObject(name));
   if (options.durable && !PLANTED_BUG("trust_unsynced_object")) {
     RETURN_IF_ERROR(MakeDurable(name, *file));

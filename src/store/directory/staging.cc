@@ -49,6 +49,12 @@ Result<Staging::Temporary> Staging::Create() {
   return Temporary{std::move(name), std::move(file)};
 }
 
+Result<struct stat> Staging::Touch() const {
+  ASSIGN_OR_RETURN(const File top, root_.Open(kTop, O_RDONLY | O_DIRECTORY));
+  if (futimens(top.fd(), nullptr) != 0) return SystemError("touch", top.path());
+  return top.Stat();
+}
+
 Status Staging::MakeFolder(const std::string& folder) const {
   RETURN_IF_ERROR(root_.MakeDirectory(kTop));
   if (const Result<File> top = root_.Open(kTop, O_RDONLY | O_DIRECTORY); top.ok()) {

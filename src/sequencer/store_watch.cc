@@ -1,0 +1,50 @@
+#include "sequencer/store_watch.h"
+
+#include <algorithm>
+
+#include "base/executor.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+// S3 gives whole seconds.
+constexpr Duration kDateResolution = 1s;
+// The store's clock may gain one part in this many on the machine's.
+constexpr int kStoreDriftDivisor = 50;
+
+}  // namespace
+
+StoreWatch::StoreWatch(const Store& store, Instant asked_at) : store_(store) { OnReply(asked_at); }
+
+void StoreWatch::OnReply(Instant asked_at) {
+  const std::optional<Timestamp> date = store_.date();
+  if (!date) return;
+  const Instant now = Now();
+  latest_ = std::min(Latest(), *date + kDateResolution + Elapsed(asked_at, now));
+  latest_at_ = now;
+}
+
+bool StoreWatch::ShowsLoss() const {
+  return latest_ && store_.date().value_or(Timestamp{}) > Latest() + kClockTolerance;
+}
+
+void StoreWatch::ForgetLoss() {
+  if (!ShowsLoss()) return;
+  latest_ = *store_.date() + kDateResolution;
+  latest_at_ = Now();
+}
+
+std::optional<ClockLead> StoreWatch::Lead(Timestamp now) const {
+  const std::optional<Timestamp> date = store_.date();
+  if (!date || !latest_) return std::nullopt;
+  return ClockLead{*date - now, std::max(*date, Latest()) - now};
+}
+
+Timestamp StoreWatch::Latest() const {
+  if (!latest_) return Timestamp::Max();
+  const Duration passed = Elapsed(latest_at_, Now());
+  return *latest_ + passed + passed / kStoreDriftDivisor;
+}
+
+}  // namespace varve

@@ -1,0 +1,160 @@
+// Reads by date and by age, when the nodes' own clocks do not show that they are wrong (F9).
+#include <gtest/gtest-spi.h>
+
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::AnyOf;
+
+// The parameter is how far the wrong clocks are ahead.
+class StoreClockAndDates : public testing::TestWithParam<Duration> {
+ protected:
+  When TrueDate() { return When::Date(cluster_.outside().WallTime()); }
+  void StepNodes(Duration step) {
+    for (TestNode& node : cluster_.nodes()) node.StepWallClock(step);
+  }
+  // Gives the true date between "old" and "new". A date is exact only to within 1 s.
+  When WriteAroundADate() {
+    cluster_.RunFor(10s);
+    cluster_.Put("k", "older");
+    cluster_.RunFor(10s);
+    cluster_.Put("k", "old");
+    cluster_.RunFor(1100ms);
+    const When date = TrueDate();
+    cluster_.RunFor(1100ms);
+    cluster_.Put("k", "new");
+    cluster_.RunFor(10s);
+    return date;
+  }
+
+  TestCluster cluster_;
+};
+
+TEST_P(StoreClockAndDates, AreRefusedWhileEveryNodeIsWrong) {
+  cluster_.Put("k", "before");
+  const When before = TrueDate();
+  cluster_.RunFor(2s);
+  cluster_.CutPower();
+  cluster_.RunFor(10s);
+  StepNodes(GetParam());
+  RestartAll(cluster_);
+  const When date = WriteAroundADate();
+  for (int i = 0; i < 3; ++i, cluster_.Promote(cluster_.follower())) {
+    for (TestNode& node : cluster_.nodes()) {
+      EXPECT_EQ(node.Get("k", date), "ERR");
+      EXPECT_EQ(node.Get("k", before), "before");
+      EXPECT_EQ(node.Get("k", When::Ago(1s)), "new");
+    }
+  }
+  StepNodes(-GetParam());
+  cluster_.RunFor(20min);
+  EXPECT_EQ(cluster_.follower().Get("k", date), "ERR");
+  EXPECT_EQ(cluster_.follower().Get("k", TrueDate()), "new");
+}
+
+TEST_P(StoreClockAndDates, AreServedAgainOnceAWrongStoreIsSetRight) {
+  cluster_.RunFor(3s);
+  cluster_.store().StepWallClock(GetParam());
+  const When date = WriteAroundADate();
+  EXPECT_EQ(cluster_.follower().Get("k", date), "ERR");
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(11s)), "old");
+  EXPECT_LT(std::chrono::abs(cluster_.leader().Now() - TrueDate().ts), kClockTolerance);
+
+  cluster_.store().StepWallClock(-GetParam());
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.follower().Get("k", date), "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, StoreClockAndDates, testing::Values(-3s, 3s));
+
+// See journal/bugs/all-clocks-wrong-together.md.
+TEST_F(StoreClockAndDates, OpenBugMisreadsThemWhileTheStoreIsAsWrongAsEveryNode) {
+  cluster_.CutPower();
+  StepNodes(3s);
+  cluster_.store().StepWallClock(3s);
+  RestartAll(cluster_);
+  const std::string found = cluster_.leader().Get("k", WriteAroundADate());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), R"(Actual: "older")");
+}
+
+enum class Frozen : uint8_t { kOnlyNode, kEveryNode, kOnlyNodeThatMayLead };
+
+// The other parameter is whether the machines have a host's clock.
+class FreezeWithNoTakeover : public testing::TestWithParam<std::tuple<Frozen, bool>> {
+ protected:
+  // Past the age, and the 5 s by which it may be older.
+  static constexpr Duration kFreeze = 6500ms;
+
+  FreezeWithNoTakeover() {
+    if (frozen() == Frozen::kOnlyNode) return;
+    for (int i = 0; i < 2; ++i) {
+      cluster_.AddNode(Options(frozen() == Frozen::kEveryNode));
+    }
+  }
+
+  static Frozen frozen() { return std::get<Frozen>(GetParam()); }
+  static NodeOptions Options(bool may_lead) {
+    return {.may_lead = may_lead, .host_clock = std::get<bool>(GetParam()), .trust_clock = false};
+  }
+
+  // Writes "old" and "new", and freezes the machines with their wall clocks too.
+  void WriteAndFreeze(Duration phase) {
+    cluster_.Put("k", "old");
+    cluster_.RunFor(1500ms);
+    cluster_.Put("k", "new");
+    cluster_.RunFor(phase);
+    for (TestNode& node : cluster_.nodes()) {
+      if (node.options().may_lead) node.FreezeWithClock();
+      if (node.options().may_lead) node.StepWallClock(-kFreeze);
+    }
+    cluster_.RunFor(kFreeze);
+  }
+  // Reads by age on every node, from just before the thaw until well after it.
+  std::vector<std::string> ThawAndRead() {
+    std::vector<Pending<std::string>> reads;
+    for (Duration gap = 100us; gap < 2s; gap = gap * 3 / 2) {
+      for (TestNode& node : cluster_.nodes()) {
+        reads.push_back(node.GetAsync("k", When::Ago(1s)));
+        node.Thaw();
+      }
+      cluster_.RunFor(gap);
+    }
+    std::vector<std::string> found;
+    std::ranges::transform(reads, std::back_inserter(found), &Pending<std::string>::get);
+    return found;
+  }
+
+  TestCluster cluster_{{.nodes = 1, .node = Options(/*may_lead=*/true)}};
+};
+
+TEST_P(FreezeWithNoTakeover, IsLeftOutOfNoAge) {
+  // The freeze comes at each point between two records, and the clock is in doubt after the first.
+  for (Duration phase = 0ms; phase < 300ms; phase += 20ms) {
+    WriteAndFreeze(phase);
+    EXPECT_THAT(ThawAndRead(), testing::Each(AnyOf("new", "ERR", "LAGGING"))) << phase / 1ms;
+    for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k", When::Ago(1s)), "new");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, FreezeWithNoTakeover,
+                         testing::Combine(testing::Values(Frozen::kOnlyNode, Frozen::kEveryNode,
+                                                          Frozen::kOnlyNodeThatMayLead),
+                                          testing::Bool()));
+
+class FreezeOfTheStoreToo : public FreezeWithNoTakeover {};
+
+TEST_P(FreezeOfTheStoreToo, IsShownByTheHostsClock) {
+  WriteAndFreeze(0ms);
+  cluster_.store().StepWallClock(-kFreeze);
+  EXPECT_THAT(ThawAndRead(), testing::Each(AnyOf("new", "ERR", "LAGGING")));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, FreezeOfTheStoreToo,
+                         testing::Values(std::tuple(Frozen::kOnlyNode, true),
+                                         std::tuple(Frozen::kEveryNode, true)));
+
+}  // namespace
+}  // namespace varve::sim
