@@ -1,18 +1,28 @@
-# An age leaves out a freeze that no running clock saw
+# An age left out a freeze of the leader that nobody took over from
 
-State: open
+State: fixed
 
-Cost: none
+Cost: In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps
+forward by over 2 s stops ages there. A follower that has just lost its leader waits up to 1 s before it takes an age from the log.
 
 **Found by** its developer, while fixing [stale reads after a freeze](frozen-clock-stale-reads.md).
 
-**How it shows.** A lone node is frozen with all of its clocks. After the thaw, `GETAT -1s` gives the state of 1 s before
-the freeze. `LATEST` and `RECENT` are right, since nobody wrote meanwhile.
+**How it showed.** A lone node was frozen with all of its clocks. After the thaw, `GETAT -1s` gave the state of 1 s before
+the freeze.
 
-**Cause.** An age counts on the cluster's clock, which is the leader's. If nobody takes over, it stands still with the
-leader. Once wall clocks show the loss, ages that reach back past it are refused, but the leader looks at them only
-with its next record, up to 0.5 s later. If no wall clock ran on, as with a directory on the frozen machine, nothing can show it.
+**Cause.** The leader proved its lead at once, but compared clocks only with its next record. With three nodes it did not ask
+the store's clock at all, and during a dispute it missed a second freeze.
 
-**Not tried.** The first window could be closed by having each age wait for a record that is sealed after it arrived.
+**Fix.** Each proof brings the store's date. If that has outrun the monotonic clock, or the host's clock shows a long freeze,
+the leader vouches for nothing until a confirmed batch says that ages stop there. A follower whose leader answers waits for that proof.
 
-**Test.** `UnknowableTime.OpenBugLeavesAFreezeOfTheOnlyNodeOutOfAnAge` is expected to fail.
+**Rejected.** Making each age wait for a later record would cost up to two heartbeats, since the store's date comes with the reply.
+
+**What is left,** from reading the code. If the store is frozen too and there is no host clock, nothing
+[can show it](all-clocks-wrong-together.md) at once. And for the one round trip to the store after the thaw, a follower can still count
+from the old clock if it hears only the log, or if it has a host clock or `--trust-clock` and its leader has neither.
+
+**Tests.** `FreezeWithNoTakeover`, `FreezeOfTheStoreToo` and `tests/e2e/test_frozen_cluster.py`. The simulator now checks ages in true time.
+
+**A flaky test.** The expected failure once passed in CI. The tests' clock shim let a timer go off during the pause, so the leader's
+loop lost its timers, and every read got `LAGGING`. The shim now sets the timer again.

@@ -1,20 +1,21 @@
-# Dates are wrong while most clocks are wrong together
+# Dates are wrong while every clock is wrong together
 
-State: open
+State: open, for a store whose clock is as wrong as the nodes'
 
-Cost: none
+Cost: New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong.
 
 **Found by** the work on wrong clocks.
 
-**How it shows.** If most wall clocks are 5 minutes fast, the cluster's clock follows them, and a read by a true date
-gives the state of 5 minutes earlier. Dates are refused only from when the clocks are corrected.
+**How it shows.** If the clocks are 5 minutes fast, a read by a true date gives the state of 5 minutes earlier.
 
-**Why no fix is possible.** A node's only evidence of the date is the wall clocks of the nodes and the store. Take a run
+**What was fixed.** The argument below was applied too widely. With a right store, the runs can be told apart, but the store had
+no vote among three nodes, and lost it among two. Nodes often share a source of time. So the store now has a veto: it cannot move
+the cluster's clock, but while it shows that to be over 1 s off, new dates are refused. S3's whole seconds can hide 1 s more.
+
+**Why no more is possible.** A node's only evidence of the date is the wall clocks of the nodes and the store. Take a run
 in which they are all right, and the same run 5 minutes earlier with all of them 5 minutes fast. Every node sees the same
 readings and messages in both, so it gives the same answer to a read by date. That answer cannot be right in both, and
-a refusal in both would refuse every date on every healthy cluster. So the promise is relative to most clocks.
+a refusal in both would refuse every date on every healthy cluster. The same holds for an age across a freeze of them all, and for
+a restore while they are all slow.
 
-The same argument covers a lone node whose clock differs from the store's. It cannot tell which of the two is right, so
-it refuses new dates until a third clock joins.
-
-**Test.** `UnknowableTime.OpenBugMisreadsATrueDateWhenEveryNodeIsFast` is expected to fail.
+**Tests.** `StoreClockAndDates`. Its `OpenBugMisreadsThemWhileTheStoreIsAsWrongAsEveryNode` is expected to fail.

@@ -19,7 +19,11 @@ that start, dates are refused until most clocks agree with the cluster's.
 **Rejected.** A longer span with the clock left behind would hold the new cluster's own timestamps. A vote fails when the
 restore and the first node share one slow machine, which is the usual way to restore.
 
+**A bug in the first fix,** found by the review of the core's fixes. A cluster that one fast clock had put ahead was backed up
+and restored again, with right clocks, and its lost timestamps were reused. A backup now records how far the cluster's clock is
+ahead, and a restore adds that. It also warns when its witnesses differ.
+
 **What no clock shows.** All five may be [slow together](all-clocks-wrong-together.md), or the old cluster's clock may have
-been ahead of them all.
+stepped ahead of them after its last backup.
 
 **Test.** `tests/e2e/test_restore_clocks.py`

@@ -38,7 +38,8 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
     if (DoubtsTime(branch) && !MayDoubtTime(history, world().now())) {
-      history.Violate("{} was reached at {} ns with no faulty clock", branch, world().now().count());
+      history.Violate("{} was reached at {} ns with no faulty clock", branch,
+                      world().now().count());
     }
     // A small window may let only one commit go in each round trip.
     if (const Duration latency = network().conditions().most_latency;

@@ -8,6 +8,7 @@
 #include "compaction/jobs.h"
 #include "log/owned_store.h"
 #include "log/roots.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -44,11 +45,13 @@ struct Request {
   Timestamp ts;
   Settings settings;
   size_t keep = 0;
+  // How far the cluster's clock is ahead of the date. A restore must skip that much more (G3).
+  Duration lead{};
 };
 
 Manifest WithBackup(Manifest manifest, const Request& request) {
-  const auto& [source, ts, settings, keep] = request;
-  manifest.cut.time = {ts};
+  const auto& [source, ts, settings, keep, lead] = request;
+  manifest.cut.time = {ts, lead};
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
   state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
@@ -158,7 +161,9 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await Sweep(before.checkpoint));
-  const Request request{lineage.id, ts, settings, options.keep};
+  CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
+  const Duration lead = Timestamp{now} - EarlierDate(*last.storage().store);
+  const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
 
   Result<CopyCounts> counts = co_await Attempt(client, request, before);
   if (counts.Is(ErrorCode::kFull)) {

@@ -6,12 +6,14 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/backup_store.h"
 #include "admin/claim.h"
 #include "admin/offline_tree.h"
 #include "admin/overlap.h"
 #include "admin/tree_writer.h"
+#include "base/limits.h"
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
 #include "log/owned_store.h"
@@ -174,9 +176,18 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& sto
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
   CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
-  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
-      owned, identity.id, source.checkpoint->manifest().cut.state.settings, at, at,
-      restored->manifest().tree, std::max(LaterDate(store), LaterDate(backups))));
+  const Cut& newest = source.checkpoint->manifest().cut;
+  // The clock of the cluster that was backed up may have come this far.
+  const Timestamp reached = std::max(LaterDate(store), LaterDate(backups)) + newest.time.gained;
+  if (const Duration lead = reached - EarlierDate(store); lead > 2 * kClockTolerance) {
+    spdlog::warn(
+        "the clocks of this machine, the stores and the old cluster differ by {} ms. The new "
+        "cluster starts from the latest, and refuses reads by date while it is ahead. If a clock "
+        "is wrong, set it and restore again",
+        lead / 1ms);
+  }
+  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
+                                             restored->manifest().tree, reached));
   co_return RestoreReport{at, rows};
 }
 

@@ -47,8 +47,10 @@ bool IsSound(const ClusterState& state) {
          std::ranges::all_of(state.added->earlier_doubts, sound_span) &&
          state.added->made_up.size() <= kMostMadeUpSpans &&
          std::ranges::all_of(state.added->made_up, sound_span) &&
-         IsSound(state.added->restored_on) && state.added->clock_lag >= 0s && state.added->clock_lag <= kClockTolerance && state.added->reigns.size() <= kReignsRemembered &&
-         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
+         IsSound(state.added->restored_on) && state.added->clock_lag >= 0s &&
+         state.added->clock_lag <= kClockTolerance &&
+         state.added->reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
+         std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

@@ -87,7 +87,9 @@ Timestamp LastLeadersTime(const View& view) {
 // Not from the View's estimate: that may follow an earlier leader's clock, which later epochs fell
 // behind, and jumping to it would age pins and history.
 ClusterClock::ClusterClock(const Store& store, const View& view)
-    : store_(store), watch_(store, view.applied_by), origin_(view.applied),
+    : store_(store),
+      watch_(store, view.applied_by),
+      origin_(view.applied),
       origin_at_(view.applied_by),
       followed_at_(Now()),
       last_(view.applied_ts()) {}

@@ -42,3 +42,26 @@ def test_a_cluster_restored_under_a_wrong_clock_refuses_what_it_lacks(
     time.sleep(1.1)  # A date is exact only to within 1 s.
     by_date = db("GETAT", datetime.datetime.now(datetime.UTC).isoformat(), "stock")
     assert isinstance(by_date, Failure) or by_date[1][0][0] == b"11"
+
+
+def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
+    start_cluster, new_store, connect
+):
+    ahead = start_cluster(nodes=0)
+    clock = Clock(ahead.directory / "clock")
+    clock.set_wall_error(3600)
+    node, *_ = [ahead.add_node(prefix=clock.prefix) for _ in range(2)]
+    wait_until(lambda: node.call("NOW") / 1e6 > time.time() + 3000, "a step")
+    backups, store = new_store(), new_store()
+    wait_until(lambda: node.call("PUT", "stock", 10), "a write")
+    varve("backup", "--node", node.address, "--to", backups)
+    time.sleep(3)
+    lost = wait_until(lambda: node.call("PUT", "stock", 50), "a write")
+    time.sleep(1.1)  # The backup measures the lead only so well.
+    assert "refuses reads by date" in varve("restore", "--from", backups, "--store", store).stderr
+
+    [first] = start_cluster(nodes=1, store=store).nodes
+    wait_until(lambda: first.call("NOW") > lost, "its clock to pass the lost write")
+    refusal = connect(first)("GETAT", lost, "stock")
+    assert isinstance(refusal, Failure)
+    assert refusal.text.startswith("TOOOLD")

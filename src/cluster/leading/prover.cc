@@ -32,7 +32,8 @@ Task<> Prover::Run() {
       co_await demand.signal().WaitUntil(Instant::max());
     } else if (now <= arrived) {
       co_await SleepUntil(arrived + 1ns);
-    } else if (now < freshness.lease_until && sequencer_.idle() && co_await FindNextSlotEmpty() && !sequencer_.hides_lost_time()) {
+    } else if (now < freshness.lease_until && sequencer_.idle() && co_await FindNextSlotEmpty() &&
+               !sequencer_.hides_lost_time()) {
       REACHED("prover.next_slot_empty");
       node_.replica.freshness().Prove(now);
       node_.replica.Publish();
@@ -48,9 +49,10 @@ Task<> Prover::Run() {
 Task<bool> Prover::FindNextSlotEmpty() const {
   lead_checks.Add();
   const LogPosition next{node_.replica.view().leadership->epoch, node_.replica.applied_slot() + 1};
-  const Result<Bytes> found = co_await node_.shared.environment.storage.store
-                                  ->Get(RecordName(next), {.lane = Lane::kLog, .size = 1, .dated = true})
-                                  .OrAt(Now() + kGetPatience, TimedOut());
+  const Result<Bytes> found =
+      co_await node_.shared.environment.storage.store
+          ->Get(RecordName(next), {.lane = Lane::kLog, .size = 1, .dated = true})
+          .OrAt(Now() + kGetPatience, TimedOut());
   co_return found.Is(ErrorCode::kNotFound) || PLANTED_BUG("fence_taken_for_proof");
 }
 
