@@ -17,7 +17,8 @@ def test_a_pin_that_waits_past_the_retention_is_not_too_old(start_cluster, when)
         try:
             return follower.call("PIN", when, 600)
         except redis.ResponseError as error:
-            assert "horizon" not in str(error)
+            if "TOOOLD" in str(error):
+                pytest.fail(str(error))
             raise
 
     pin_id, ts = wait_until(pin, "a pin")
