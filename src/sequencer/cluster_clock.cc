@@ -75,11 +75,11 @@ void NoteMadeUp(TimeSpan span, ClusterState& state) {
 }
 
 // How far the last leader's clock has come at the least, if it was heard to its end, and so is the
-// clock that stamped the last batch.
-Timestamp LastLeadersTime(const View& view) {
+// clock that stamped the last batch. Otherwise only the wall clocks can say.
+Timestamp LastLeadersTime(const View& view, Timestamp by_dates) {
   const std::optional<ClusterTime>& told = view.freshness.clock;
   const bool heard = told && told->ts + kLatelyHeard >= view.applied_ts();
-  return heard ? view.EstimateTime(Now()).ts : view.applied_ts();
+  return heard ? view.EstimateTime(Now()).ts : by_dates;
 }
 
 }  // namespace
@@ -109,8 +109,9 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   const bool cold = !view.freshness.clock;
   const Timestamp later = LaterDate(store_);
   // The clock stays as far behind as it was, or ages past the step would be too young by that.
-  Timestamp reached = EarlierDate(store_);
-  if (!state.added->disputed_since) reached = reached - state.added->clock_lag;
+  const Timestamp dated =
+      EarlierDate(store_) - (state.added->disputed_since ? 0s : state.added->clock_lag);
+  Timestamp reached = dated;
   if (!cold) {
     // Its last word may have waited through a pause, which both wall clocks then show.
     const Timestamp told = view.EstimateTime(Now()).ts;
@@ -140,7 +141,7 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
       state.last_step_ts = Read().ts;
       if (const auto since = state.added->disputed_since) DoubtUntilStep(*since, state);
     }
-  } else if (const Duration lost = LastLeadersTime(view) - Read().ts;
+  } else if (const Duration lost = LastLeadersTime(view, std::min(reached, dated)) - Read().ts;
              lost > 0s && lost <= kClockTolerance) {
     // The last batch took this long to get here. Such losses would add up to a step.
     REACHED("clock.handover_made_up");
