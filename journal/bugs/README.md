@@ -5,25 +5,25 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first request after a missed probe waits 0.25 s |
-| [An age leaves out a freeze that no running clock saw](age-after-whole-cluster-freeze.md) | open | none |
-| [Dates are wrong while most clocks are wrong together](all-clocks-wrong-together.md) | open | none |
-| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | partly fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. |
+| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
+| [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
-| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys |
-| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more |
-| [A create whose connection was reset was acknowledged before MinIO had synced](minio-unsynced-own-bytes.md) | partly fixed | On MinIO, a create that finds its name taken costs one more create and a delete. |
-| [A follower stays behind a new leader on a narrow link](narrow-new-leader.md) | open | none yet |
+| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
+| [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
+| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
-| [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | open | none yet |
+| [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
-| [Collection of the log slows down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | open | none |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
 | [After a cold start with a slow clock, ages were wrong by the downtime](age-after-cold-start.md) | fixed | such ages get `ERR` with the cause, where the docs used to say that ages always work. |
+| [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. A follower that has just lost its leader waits up to 1 s before it takes an age from the log. |
+| [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
 | [Changes of leader made reads by age too young](age-too-young.md) | fixed | an age that reaches back past a step by the majority of clocks gets `ERR`. The cluster's state has one more added field. |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
 | [Backups built on a blob that was cut short](backup-onto-truncated-object.md) | fixed | none |
@@ -39,9 +39,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
+| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
+| [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed, unless the writes since a new checkpoint's cut already exceed 64 MiB when the follower has loaded it | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s. |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
+| [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
 | [An empty certificate option turned TLS off](empty-tls-cert-turns-tls-off.md) | fixed | an empty `VARVE_TLS_CERT`, `VARVE_TLS_KEY`, `VARVE_TLS_CA` or `VARVE_NODE` is now an error |
@@ -56,16 +59,18 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
-| [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | in a process that has forked, a closed snapshot's pin lasts up to 60 s more; a pin of over 60 s is renewed every 10 s |
+| [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
 | [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
+| [A write that was given up held up its node's other writes](given-up-write-holds-the-window.md) | fixed | none |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
 | [A store with room stayed full while a job hung](hung-job-keeps-store-full.md) | fixed | a job that shows no progress for 20 s in a full store may lose its room and start again. The wait doubles each time. |
 | [The Python client gave up beside healthy nodes](idle-client-forgets-healthy-nodes.md) | fixed | none |
+| [Idle connections on all three ports took the store's descriptors](idle-connections-starve-store.md) | fixed | under a hard limit of 6,144 open files, fewer links may await their proof at once |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
@@ -82,18 +87,24 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
 | [A large value just after a pause got UNAVAILABLE from a sound store](large-value-after-pause.md) | fixed | on a node that has lost its leader, an upload starts up to 2 s later |
 | [A transaction had no time for its large values](large-values-outlast-a-transaction.md) | fixed | none |
+| [The wrong node kept the lead while a partition lasted](lasting-partitions.md) | fixed | a greeting takes a request and an answer. A leader in doubt waits up to 0.5 s for surveys, and four of the store's requests for late complaints. |
 | [After a transaction got UNKNOWN, the next read took over 6 s](late-read-after-unknown.md) | fixed | none |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
+| [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
+| [Records that MinIO had shown, but not yet synced, were acknowledged or read](minio-unsynced-own-bytes.md) | fixed | On MinIO, a create that finds its name taken costs one more create and a delete. On every store, followers learn of a new leader one record later, and a candidate reads its unconfirmed records twice. |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
+| [A follower stayed behind a new leader on a narrow link](narrow-new-leader.md) | fixed | a fifth peer service. A follower that has not been current for 0.75 s holds a second connection to its leader, asks on it up to 20 times a second, and reads the log from the store. Writers are treated as before. |
+| [A node's note stopped showing a rollback once another node had checkpointed](note-passes-after-new-checkpoint.md) | fixed | One listing when a node starts after its noted record was collected. |
 | [A number with a leading zero was read as octal](octal-number-options.md) | fixed | hexadecimal and negative numbers are refused in options |
 | [A replaced cluster took its backup store back](old-cluster-taken-back.md) | fixed | A cluster that release 0.1.0 restored is refused by a store whose newest backup names another cluster. |
+| [On a slow store, an unreachable leader won its own handover again and again](old-leader-wins-its-handover.md) | fixed | if a named successor fails on a slow store, the others wait nine requests' time, not a lease. The old leader waits an eighth of a lease and twelve requests more. |
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
 | [An older build hung on a newer store, or went on to harm it](old-release-hangs-on-new-store.md) | fixed | format: version 2 in `cluster`, records and roots, so there is no way back but a backup |
 | [A paused process could name a root of the store that replaced its own](old-root-names.md) | fixed | format: a new cluster's roots have its id in their names; one more get when a process first looks for a root |
@@ -106,6 +117,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
+| [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
@@ -125,6 +137,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The Python client's tls_ca also trusted the system's authorities](python-tls-ca-trusts-system.md) | fixed | a program that relied on both must put them in one file |
 | [The Python client gave up a large write that was moving](python-write-on-narrow-link.md) | fixed | a system call for each 128 KiB of a request |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
+| [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
@@ -138,11 +151,17 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |
 | [A cluster restored under a slow clock answered for a past that it never had](restored-under-slow-clock.md) | fixed | The cluster's state gains a field. A fast clock at the restore, or on the first leader, now moves the new cluster's clock. Reads by date are then refused until it is right again, or until the backup is restored again. |
+| [A pin that was sent again left a second pin](retried-pin-leaves-second-pin.md) | fixed | `PIN` takes a `TOKEN`, and the command between nodes has one more field |
+| [Running nodes acknowledged writes in a store that had been rolled back](rollback-under-running-nodes.md) | fixed | Up to 20 more one-byte gets a second on the leader, and 2 on a follower. A create that is answered 250 ms after the id is followed by another reading. A node exits if its newest record alone is lost, where a checkpoint might have covered it. |
+| [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
+| [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
+| [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
 | [Pipelined reads with a write behind them got LAGGING if the client read late](slow-reader-gets-lagging.md) | fixed | a pipelined write waits until the `LATEST`, `RECENT` and age reads before it have been fetched, unless they lie between two writes. |
+| [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
 | [The status page said Healthy with nodes dead or the store stalled](status-page-says-healthy.md) | fixed | a node that is removed on purpose shows as a problem for 10 minutes |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
@@ -150,6 +169,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
+| [A TLS client past `--max-connections` was not told why](tls-client-past-the-limit.md) | fixed | up to 32 descriptors beyond the limit, and a handshake for each refusal |
 | [A client that shut TLS down waited for ever](tls-close-hangs.md) | fixed | none |
 | [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | fixed | over TLS, a clock reading for each read and send, and up to 64 KiB more of a connection's input is read ahead |
 | [An idle TLS connection kept a buffer as large as its largest read](tls-idle-connections-keep-buffers.md) | fixed | a small allocation for each read and large write over TLS; not measured |
@@ -165,6 +185,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
+| [Collection of the log slowed down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | fixed | While the whole log cannot be listed, what earlier leaders left uncollected stays. |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
