@@ -45,7 +45,10 @@ class Verifier {
     CO_RETURN_IF_ERROR(co_await CheckLog(*root, cut->leadership.epoch));
     CO_RETURN_IF_ERROR(co_await CheckNoEpochIsForked());
     if (committed_ && committed_->id > root->checkpoint.id) {
+      // Each of its values is in the older checkpoint or the log, though perhaps in another blob.
+      const uint64_t large_values = report_.large_values;
       CO_RETURN_IF_ERROR(co_await CheckCheckpoint(*committed_));
+      report_.large_values = large_values;
     }
     co_return report_;
   }

@@ -9,7 +9,7 @@ import uuid
 from urllib.parse import urlsplit
 
 import pytest
-from harness import varve, wait_until
+from harness import varve
 from rig.delay import delayed
 from rig.ports import LOOPBACK
 
@@ -102,8 +102,6 @@ def test_verify_does_not_visit_blobs_one_by_one(start_cluster, minio):
     for key in range(150):
         node.call("PUT", key, os.urandom(5000))
     node.call("CHECKPOINT")
-    # Until the root is written, the values are counted in the log too.
-    wait_until(lambda: "150 large values" in varve("verify", "--store", store, check=False).stdout)
     node.kill()
     with distant_s3(0.1) as holder:
         assert "150 large values" in varve("verify", "--store", store).stdout

@@ -2,10 +2,12 @@
 
 import random
 import shutil
+import uuid
 
 import pytest
 from conftest import cluster_starter
 from harness import varve, wait_until
+from s3_proxy import failure, running_proxy
 
 
 @pytest.fixture(scope="module")
@@ -89,6 +91,24 @@ def test_a_value_that_only_the_last_record_names_is_checked(store):
     blob = objects(store, "blobs")[-1]
     blob.unlink()
     expect_named(store, [blob])
+
+
+def test_a_value_is_counted_once_if_its_checkpoint_has_no_root_yet(start_cluster, minio):
+    def refuse_roots(method, path):
+        return failure(503, "SlowDown") if method == "PUT" and "/roots/" in path else None
+
+    store = f"{minio}/{uuid.uuid4().hex}"
+    varve("init", "--store", store)
+    with running_proxy() as proxy:
+        node = start_cluster(nodes=1, store=store).leader()
+        wait_until(lambda: "2 roots" in varve("verify", "--store", store, check=False).stdout)
+        proxy.intercept = refuse_roots
+        node.call("PUT", "key", bytes(5000))
+        node.call("CHECKPOINT")
+        node.kill()
+    report = varve("verify", "--store", store).stdout
+    assert "2 roots" in report
+    assert "1 tables of 1 rows, and 1 large values" in report
 
 
 def test_every_bad_object_is_named(store):
