@@ -308,6 +308,8 @@ LIES = [
       for word in ("UNAVAILABLE", "LAGGING", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL")),
     *(case(f"{word} for a read", "errors", fault("fill-store", 40, 50), failed_read(41, word))
       for word in ("UNAVAILABLE", "NOLEADER", "OVERLOADED", "UNKNOWN", "FULL", "CONFLICT")),
+    case("a filling node waits for a paused peer", "errors", fault("pause", 40, 45, "b"),
+         Outage("a", 38 * SECOND, 39 * SECOND, True), failed_read(41, "UNAVAILABLE")),
     case("read trips over collection in a stall", "errors", STALL,
          failed_read(40, "UNAVAILABLE", message=MISSING)),
     case("an upload's file is swept in a stall", "errors", STALL,
@@ -429,8 +431,6 @@ TRUTHS = [
     case("paused in the middle of a fetch", None, fault("pause-follower-long", 40, 51),
          Outage("a", 40 * SECOND, 51 * SECOND, False),
          failed_read(39.9, "UNAVAILABLE", takes=11.2)),
-    case("a filling node waits for a paused peer", None, fault("pause", 40, 45, "b"),
-         Outage("a", 38 * SECOND, 39 * SECOND, True), failed_read(41, "UNAVAILABLE")),
     case("the leader is cut off", None, leads("b", 39), fault("split", 40, 43, "b"),
          failed_write(40, "UNKNOWN")),
     case("TCP is slow to notice the end of a cut", None, fault("lose-store", 40, 44),
