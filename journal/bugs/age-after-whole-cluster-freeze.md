@@ -3,7 +3,7 @@
 State: fixed
 
 Cost: In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps
-forward by over 2 s stops ages there. A follower that has just lost its leader waits up to 1 s before it takes an age from the log.
+forward by over 2 s stops ages there.
 
 **Found by** its developer, while fixing [stale reads after a freeze](frozen-clock-stale-reads.md).
 
@@ -16,11 +16,10 @@ the store's clock at all, and during a dispute it missed a second freeze.
 **Fix.** Each proof brings the store's date. If that has outrun the monotonic clock, or the host's clock shows a long freeze,
 the leader vouches for nothing until a confirmed batch says that ages stop there. A follower whose leader answers waits for that proof.
 
-**Rejected.** Making each age wait for a later record would cost up to two heartbeats, since the store's date comes with the reply.
+**Rejected.** Making every node's ages wait for a later record would cost up to two heartbeats, since the store's date comes with the reply.
 
 **What is left,** from reading the code. If the store is frozen too and there is no host clock, nothing
-[can show it](all-clocks-wrong-together.md) at once. And for the one round trip to the store after the thaw, a follower can still count
-from the old clock if it hears only the log, or if it has a host clock or `--trust-clock` and its leader has neither.
+[can show it](all-clocks-wrong-together.md) at once. [Followers that take the time from the log](age-from-a-thawed-leaders-log.md) had a bug of their own.
 
 **Tests.** `FreezeWithNoTakeover`, `FreezeOfTheStoreToo` and `tests/e2e/test_frozen_cluster.py`. The simulator now checks ages in true time.
 

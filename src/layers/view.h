@@ -22,6 +22,7 @@ struct Freshness {
   void Prove(Instant moment) {
     proved_at = std::max(proved_at, moment);
     witnessed_at = std::max(witnessed_at, moment);
+    timed_at = std::max(timed_at, moment);
   }
 
   // The View has every write acknowledged before this, under a live leader. Lag runs from here.
@@ -33,6 +34,8 @@ struct Freshness {
   Instant proved_at = kLongAgo;
   // The same, on that word or on the store's, which needs no leader.
   Instant witnessed_at = kLongAgo;
+  // The same, and the View tells of any time that the cluster's clock lost before this (F9).
+  Instant timed_at = kLongAgo;
   // The leader has promised to confirm nothing more until then.
   Instant lull_until = kLongAgo;
   // This node leads, and no other node can commit before this.

@@ -14,7 +14,7 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   freshness.lease_until = freshness.lull_until = kLongAgo;
   freshness.clock_unsure = true;
   for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at,
-                          &freshness.witnessed_at}) {
+                          &freshness.witnessed_at, &freshness.timed_at}) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
     *moment = std::max(*moment - lost, kLongAgo);

@@ -37,7 +37,7 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
 // Nothing behind an overdue record can be confirmed before it is. But each record that landed would
 // start the candidates' wait again (F2), for a leader that may never hear from the store.
 bool LogWriter::has_room() const {
-  if (!waiting_.empty() || in_flight_.size() >= options_.records_in_flight) return false;
+  if (!waiting_.empty() || in_flight_.size() >= most_in_flight()) return false;
   const auto oldest = std::ranges::find(in_flight_, false, &Attempt::durable);
   const Duration patience = std::max(lease_setting_ / 16, 2 * pace_.most());
   return oldest == in_flight_.end() || Now() < oldest->confirmation.began + patience;
@@ -96,8 +96,7 @@ void LogWriter::Split(const Bytes& batch, Duration lease) {
 }
 
 void LogWriter::SendWaiting() {
-  const size_t most = options_.check_fences ? 1 : options_.records_in_flight;
-  while (!waiting_.empty() && in_flight_.size() < most && !deposed_) {
+  while (!waiting_.empty() && in_flight_.size() < most_in_flight() && !deposed_) {
     Record record = std::move(waiting_.front());
     waiting_.pop_front();
     const Instant now = Now();

@@ -76,6 +76,8 @@ class LogWriter {
   Duration NextLease() const;
   void WarnIfTooSlow();
   void Split(const Bytes& batch, Duration lease);
+  // An epoch's first record goes alone (L10).
+  size_t most_in_flight() const { return options_.check_fences ? 1 : options_.records_in_flight; }
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;

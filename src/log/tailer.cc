@@ -36,6 +36,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   unconfirmed_.clear();
   fences_.clear();
   absences_.clear();
+  trail_ = {};
   behind_.reset();
   failure_.reset();
 }
@@ -175,6 +176,7 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
   } else {
     if (!absences_.empty() && absences_.back().slot == position.slot) absences_.pop_back();
     absences_.push_back({position.slot, asked_at});
+    trail_.OnUnwritten(position.slot, asked_at);
   }
   Deliver();
   co_return position == next_ && !has_gap() ? Found::kTail : Found::kMore;
@@ -279,6 +281,7 @@ void Tailer::Deliver() {
       failure_ = delivered.error();
       return;
     }
+    trail_.OnApplied(record);
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

@@ -9,9 +9,6 @@
 namespace varve {
 namespace {
 
-// A leader that is in touch tells a follower the time several times in this.
-constexpr Duration kLongestSilence = 1s;
-
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
   if (view.damage) return *view.damage;
@@ -70,25 +67,23 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
             .recent = in_touch && (witnessed || Elapsed(freshness.witnessed_at, now) <= kMaxLag),
             .timed = true};
   }
-  // The end of a log that stands still says nothing of the time. Nor do the first records of a
-  // leader that has thawed, so the proof of one that answers is waited for.
-  const bool leader_answers = Elapsed(freshness.clock_at, now) < kLongestSilence;
-  return {.latest = proved,
-          .recent = in_touch && witnessed,
-          .timed = witnessed && arrived < freshness.fresh_at && (proved || !leader_answers)};
+  return {.latest = proved, .recent = in_touch && witnessed, .timed = arrived < freshness.timed_at};
 }
 
 // Until a leader has told this node the time, promptly and since any freeze or step, only a log
-// that is growing tells it. A fence alone does not: the batch before it is as old as the failover
-// was long.
-std::optional<Timestamp> ClockAt(Instant moment, const View& view, Currency currency) {
+// that is growing tells it. The first records of a leader that has thawed do not. Nor does a fence
+// alone: the batch before it is as old as the failover was long.
+std::optional<Timestamp> ClockAt(Instant moment, const View& view, Currency currency, Instant now) {
   if (!currency.timed) return std::nullopt;
   if (const std::optional<ClusterTime>& told = view.freshness.clock;
-      told && !view.freshness.clock_unsure &&
+      told && !view.freshness.clock_unsure && told->ts >= view.state->added.fields.ages_from &&
       std::chrono::abs(view.applied.gained - told->gained) <= kClockTolerance) {
     return view.EstimateTime(std::max(moment, view.freshness.clock_at)).ts;
   }
-  if (!currency.recent || !view.leader_has_written) return std::nullopt;
+  if (!currency.recent || Elapsed(view.freshness.timed_at, now) > kMaxLag ||
+      !view.leader_has_written) {
+    return std::nullopt;
+  }
   return view.applied_ts() + Elapsed(view.applied_by, std::max(moment, view.applied_by));
 }
 
@@ -107,7 +102,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (currency.recent || PLANTED_BUG("lag_ignored")) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo:
-      if (const std::optional<Timestamp> clock = ClockAt(request.turn_at, view, currency)) {
+      if (const std::optional<Timestamp> clock = ClockAt(request.turn_at, view, currency, now)) {
         // A clock that has moved on by more than the read has waited shows that the earlier one was
         // behind, as after a freeze.
         const Timestamp aged = *clock - request.when.ago;

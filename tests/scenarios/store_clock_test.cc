@@ -156,5 +156,79 @@ INSTANTIATE_TEST_SUITE_P(All, FreezeOfTheStoreToo,
                          testing::Values(std::tuple(Frozen::kOnlyNode, true),
                                          std::tuple(Frozen::kEveryNode, true)));
 
+struct Onlooker {
+  bool hears_leader = false;
+  bool host_clock = false;
+  bool frozen = false;
+};
+
+// The leader has no host's clock, so only the store's shows it the freeze, a round trip late.
+class OnlookerOfAFreeze : public testing::TestWithParam<Onlooker> {
+ protected:
+  OnlookerOfAFreeze() {
+    cluster_.store().SetDelay(leader_.name(), 40ms);
+    if (!GetParam().hears_leader) onlooker_.Isolate();
+    onlooker_.Restart();
+  }
+
+  // If `busy`, a write waits for the thaw, so that the leader's first record comes at once.
+  void Freeze(Duration time, bool busy) {
+    std::vector<TestNode*> frozen = {&leader_};
+    if (GetParam().frozen) frozen.push_back(&onlooker_);
+    for (TestNode* node : frozen) node->FreezeWithClock();
+    for (TestNode* node : frozen) node->StepWallClock(-time);
+    if (busy) leader_.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+    cluster_.RunFor(time);
+    for (TestNode* node : frozen) node->Thaw();
+  }
+
+  TestCluster cluster_{{.nodes = 1, .node = {.trust_clock = false}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& onlooker_ = cluster_.AddNode(
+      {.may_lead = false, .host_clock = GetParam().host_clock, .trust_clock = false});
+};
+
+TEST_P(OnlookerOfAFreeze, LeavesItOutOfNoAge) {
+  for (Duration phase = 0ms; phase < 300ms; phase += 7ms) {
+    leader_.Put("k", "old");
+    cluster_.RunFor(1500ms);
+    leader_.Put("k", "new");
+    cluster_.RunFor(phase);
+    Freeze(6500ms, /*busy=*/phase / 1ms % 2 == 1);
+    std::vector<Pending<std::string>> reads;
+    for (int i = 0; i < 100; ++i, cluster_.RunFor(10ms)) {
+      reads.push_back(onlooker_.GetAsync("k", When::Ago(1s)));
+    }
+    for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("new", "ERR", "LAGGING")) << phase / 1ms;
+    cluster_.RunFor(2s);
+    ASSERT_EQ(onlooker_.Get("k", When::Ago(1s)), "new");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, OnlookerOfAFreeze,
+                         testing::Values(Onlooker{}, Onlooker{.frozen = true},
+                                         Onlooker{.host_clock = true},
+                                         Onlooker{.host_clock = true, .frozen = true},
+                                         Onlooker{.hears_leader = true, .host_clock = true},
+                                         Onlooker{true, true, true}));
+
+TEST(FollowerThatWasCutOffBeforeAFreeze, DoesNotCountOnFromWhatTheLeaderLastTold) {
+  TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.AddNode({.may_lead = false});
+  cluster.RunFor(1s);
+  follower.Isolate();
+  leader.FreezeWithClock();
+  leader.StepWallClock(-10s);
+  cluster.RunFor(10s);
+  leader.Thaw();
+  cluster.RunFor(5s);
+  leader.Put("k", "old");
+  cluster.RunFor(20s);
+  leader.Put("k", "new");
+  cluster.RunFor(10s);
+  EXPECT_EQ(follower.Get("k", When::Ago(15s)), "old");
+}
+
 }  // namespace
 }  // namespace varve::sim

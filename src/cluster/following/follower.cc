@@ -158,7 +158,9 @@ Task<Result<bool>> Follower::ReadStore() {
   const Instant witnessed_at = has_all ? asked_at : tailer_.fresh_at();
   Freshness& freshness = replica.freshness();
   if (tailer_.fresh_at() > freshness.fresh_at) REACHED("follower.fresh_from_store");
-  if (tailer_.fresh_at() > freshness.fresh_at || witnessed_at > freshness.witnessed_at) {
+  if (tailer_.fresh_at() > freshness.fresh_at || witnessed_at > freshness.witnessed_at ||
+      tailer_.timed_at() > freshness.timed_at) {
+    freshness.timed_at = std::max(freshness.timed_at, tailer_.timed_at());
     freshness.fresh_at = std::max(freshness.fresh_at, tailer_.fresh_at());
     freshness.witnessed_at = std::max(freshness.witnessed_at, witnessed_at);
     replica.Publish();
