@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "base/limits.h"
+#include "net/tcp_state.h"
 
 namespace varve {
 namespace {
@@ -23,6 +25,9 @@ Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
   ASSIGN_OR_RETURN(Endpoint endpoint, Resolve(address));
   Descriptor port(
       socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Connections inherit this, so the kernel probes them while they wait to be accepted. If it did
+  // not, a long wait would look as if the other machine had been silent.
+  if (port.valid()) ResetWhenSilent(port.number(), kLongSilence);
   const int on = 1;
   if (!port.valid() || setsockopt(port.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0 ||
       setsockopt(port.number(), IPPROTO_TCP, TCP_SYNCNT, &kHandshakeRetries, sizeof(int)) != 0 ||

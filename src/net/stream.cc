@@ -81,6 +81,7 @@ void Stream::Adopt(Descriptor socket, uint32_t events) {
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 9);
   Attach(std::move(socket), events);
 }
 

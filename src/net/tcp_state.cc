@@ -35,6 +35,8 @@ void ResetWhenSilent(int socket, Duration patience) {
   constexpr int kIdleSeconds = 1;
   constexpr int kIntervalSeconds = 1;
   const int probes = static_cast<int>(patience / 1s) - kIdleSeconds;
+  const int on = 1;
+  setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof(on));
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &kIntervalSeconds, sizeof(int));
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof(int));

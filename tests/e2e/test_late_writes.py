@@ -37,6 +37,12 @@ def heal(wire):
     wire.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
+def is_established(port, wire):
+    """Whether the kernel still has the node's end of this connection, accepted or not."""
+    ends = f"0100007F:{port:04X} 0100007F:{wire.socket.getsockname()[1]:04X} 01 "
+    return ends in Path("/proc/net/tcp").read_text()
+
+
 def wait_for_clients(node, count, **options):
     wait_until(lambda: node.info()["connected_clients"] == count, f"{count} clients", **options)
 
@@ -156,6 +162,27 @@ def test_a_client_that_only_rests_keeps_its_connection(lone, connect):
     time.sleep(9)  # Longer than the silence that ends a connection.
     assert unread.read() == value
     assert [wire("SET", "k", 1) for wire in (idle, unread)] == ["OK", "OK"]
+
+
+def test_a_wait_to_be_accepted_is_not_taken_for_the_clients_silence(lone, connect):
+    lone.pause()
+    wire = connect(lone)
+    time.sleep(7)  # Longer than the silence that ends a connection.
+    deafen(wire)  # So that the node looks before any answer from after the pause has come.
+    lone.resume()
+    wait_until(lambda: lone.info()["varve_client_cuts"] > 0)
+    heal(wire)
+    assert wire("PING") == "PONG"
+
+
+def test_a_client_that_is_cut_off_before_it_is_accepted_is_reset(lone, connect):
+    lone.pause()
+    wire = connect(lone)
+    deafen(wire)
+    wait_until(lambda: not is_established(lone.port, wire), "the reset", timeout=30)
+    heal(wire)
+    wire.send(frame("SET", "k", "late"))
+    assert wire.rest() == b""
 
 
 def test_a_long_pipeline_that_is_half_closed_is_applied_whole(lone, connect):
