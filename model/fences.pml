@@ -1,4 +1,4 @@
-/* Elections in a store that may let any create replace a fence (L8, L10).
+/* Elections in a store that may let any create replace a fence or a record (L8, L10, L12).
  *
  * The first leader has one record under way, and each candidate stands once. Whoever
  * acknowledges a record relies on all that it read on the way there, and no two may disagree. Each
@@ -14,6 +14,7 @@
 #define AT(d, s) ((d) * SLOTS + (s))
 
 byte object[(CANDIDATES + 1) * SLOTS];
+bool twin[(CANDIDATES + 1) * SLOTS];
 byte number[CANDIDATES + 1]; /* Of each directory's epoch. */
 bool lapsed[CANDIDATES + 1]; /* Its lease has run out. Until then its leader looks for no other. */
 byte history[SLOTS];         /* For checking only: what each slot was relied on to be. */
@@ -24,9 +25,17 @@ byte i;                      /* Scratch, and 0 between steps. */
 #define SUCCEEDED(own) (LATER(1, own) || LATER(2, own) || LATER(3, own))
 #define RIVAL(d, own) ((d) != (own) && USED(d) && number[d] == number[own])
 #define HAS_RIVAL(own) (RIVAL(1, own) || RIVAL(2, own) || RIVAL(3, own))
+#ifdef WITHOUT_L12_TWIN_OUTRANKS
+#define READ(name) object[name]
+#else
+#define READ(name) (object[name] != MISSING && twin[name] -> RECORD : object[name])
+#endif
 
-inline create(name, content) {
-  if :: object[name] != RECORD -> object[name] = content fi
+inline append(d, s) {
+  object[AT(d, s)] = RECORD;
+#ifndef WITHOUT_L12_TWIN
+  if :: lapsed[d] -> twin[AT(d, s)] = true :: else fi
+#endif
 }
 
 inline rely_on(slot, content) {
@@ -35,7 +44,7 @@ inline rely_on(slot, content) {
 }
 
 active proctype FirstLeader() {
-  d_step { create(AT(0, 0), RECORD) }
+  append(0, 0);
 #ifndef WITHOUT_L8_LEADER_LOOKS
   !(lapsed[0] && SUCCEEDED(0));
 #endif
@@ -51,22 +60,22 @@ active [CANDIDATES] proctype Candidate() {
   :: d_step {
        slot < SLOTS - 2 && object[AT(directory, slot)] != MISSING ->
        name[slot] = AT(directory, slot);
-       seen[slot] = object[name[slot]];
+       seen[slot] = READ(name[slot]);
        if :: seen[slot] != RECORD -> directory = seen[slot] :: else fi;
        slot++
      }
-  :: object[AT(directory, slot)] == MISSING -> break
+  :: d_step { object[AT(directory, slot)] == MISSING -> lapsed[directory] = true };
+     break
   od;
   atomic {
-    create(AT(directory, slot), own);
-    lapsed[directory] = true;
+    object[AT(directory, slot)] = own;
     name[slot] = AT(directory, slot);
     seen[slot] = own;
     number[own] = number[directory] + 1
   }
-  object[name[slot]] == own;
+  READ(name[slot]) == own;
 #ifndef WITHOUT_L10_RECORD_FIRST
-  d_step { create(AT(own, slot + 1), RECORD) }
+  append(own, slot + 1);
 #endif
   !(lapsed[own] && SUCCEEDED(own));
 
@@ -75,7 +84,7 @@ active [CANDIDATES] proctype Candidate() {
     :: seen[k] == RECORD
     :: else ->
 #ifndef WITHOUT_L10_REREAD
-       if :: object[name[k]] != seen[k] -> goto withdraw :: else fi;
+       if :: READ(name[k]) != seen[k] -> goto withdraw :: else fi;
 #endif
 #ifndef WITHOUT_L10_RIVALS
        if :: HAS_RIVAL(seen[k]) -> goto withdraw :: else fi;
@@ -84,7 +93,7 @@ active [CANDIDATES] proctype Candidate() {
     fi
   }
 #ifdef WITHOUT_L10_RECORD_FIRST
-  atomic { create(AT(own, slot + 1), RECORD) }
+  append(own, slot + 1);
 #endif
   atomic {
     for (i : 0 .. slot) { rely_on(i, seen[i]) }
@@ -94,5 +103,6 @@ active [CANDIDATES] proctype Candidate() {
   false;
 
 withdraw:
-  object[AT(own, slot + 1)] = MISSING
+  object[AT(own, slot + 1)] = MISSING;
+  twin[AT(own, slot + 1)] = false
 }

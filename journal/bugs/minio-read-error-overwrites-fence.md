@@ -1,9 +1,10 @@
 # One read error in MinIO let a deposed leader overwrite its fence
 
-State: partly fixed
+State: fixed
 
 Cost: a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first
-record waits for one more round trip to the store, and is the only one in flight
+record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written
+twice, which takes one more round trip, and each reading of a fence takes one more get, beside others
 
 Found by the independent review of disks. MinIO skips `If-None-Match` when it cannot read the existing object. A paused
 leader came back just then, replaced its fence, and both nodes led for good. Half of the acknowledged keys were lost, and
@@ -24,17 +25,25 @@ proof of a lost fence for ever, and says `CORRUPT` until the other's checkpoint.
 the node may have fenced an epoch whose own fence has been replaced. So it checks every fence since the last confirmed record.
 `model/fences.pml` has this, and fails without any one part.
 
-One case is left: a candidate's fence replaces a record that landed, and was acknowledged, while the fence was on its way.
-The winner's check finds that if the old leader has written once more. If it has died first, the store has destroyed the only
-trace, and no check afterwards can tell that slot from one that was empty. To prevent it, a candidate would have to announce
-itself before its last look at the slot, and a leader with a lapsed lease would have to stop for good at any such note, since
-the fence may be held up for any time. Every lost candidacy would then depose a leader, and a slow store would have none. So
-that was not built. Varve still needs a store that never lets a create replace a record.
+The last case was a candidate's fence that replaces a record which landed, and was acknowledged, while the fence was on its way.
+If the old leader then died, the store had destroyed the only trace, and the write was lost in silence. This entry once said that only
+an announcement by each candidate could prevent that, which would depose a leader at every lost candidacy. It need not be prevented,
+only survived. A fence can be on its way only to a slot whose record lands after the lease before it has run out, and the leader knows
+when that is. It then writes a twin of the record, under a name that no candidate writes, before its look for a successor. Whoever reads
+a fence asks for a twin, beside the search for roots that it makes anyway, and takes that instead (L12). To the other rules a twin is
+a record that replaces a fence, which they already survive. In the model any create may now replace anything.
+
+Two variants were rejected. A twin that is sent beside its record would be quicker, but would outrank a fence that had won fairly.
+And a candidate could write twins of the records that it adopts, for a leader that died before it wrote its own. But MinIO shows records
+before it syncs them, so after a plain power cut such a twin could outrank a fair fence too. So if the store destroys an adopted record,
+that is a lost object like any other: nodes that need it say `CORRUPT` until the successor's first checkpoint, which it begins at once.
+
+With the twin, a store that takes 950 ms over a request was not served in time. The lease around a lapse now allows for the extra create,
+and takes a listing to be no quicker than a create, since a new leader has yet to time one.
 
 A wrong guess: the first scenario expected `CORRUPT` and got the right value, since a new leader checkpoints at once. And with the
 check sent after the look for a successor, and not beside it, a store that takes 1.1 s over a request had no leader.
 
-Tests: `tests/scenarios/overwritten_fence_test.cc`, `RecordInThePlaceOfAFenceIsNeverDelivered` and
+Tests: `tests/scenarios/overwritten_fence_test.cc`, `tests/scenarios/overwritten_record_test.cc`,
+`RecordInThePlaceOfAFenceIsNeverDelivered` and
 `FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt`.
-
-Expected to fail: `OpenBugLastRecordOfADeadLeaderIsLostUnderAFence` in `tests/scenarios/open_gaps_test.cc`.

@@ -112,13 +112,12 @@ class Verifier {
       if (followed.ok()) break;
 
       assembler_.reset();
-      CO_ASSIGN_OR_RETURN(const auto later,
-                          co_await store_.List(std::string(kLogPrefix), RecordName(bad), {}));
-      const auto next = later.empty() ? std::nullopt : ParseRecordName(later.front().name);
-      if (!next) break;
-      epoch = next->epoch;
-      root.cut_slot = next->slot - 1;
-      if (epoch == bad.epoch) NoteMissing(bad, std::min(next->slot, bad.slot + kMostMissing));
+      CO_ASSIGN_OR_RETURN(const auto later, co_await ListLog(store_, RecordName(bad), {}));
+      if (later.empty()) break;
+      const LogPosition next = later.front().front();
+      epoch = next.epoch;
+      root.cut_slot = next.slot - 1;
+      if (epoch == bad.epoch) NoteMissing(bad, std::min(next.slot, bad.slot + kMostMissing));
     }
     co_return co_await trees_.CheckQueuedValues(true);
   }

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "log/listing.h"
+#include "log/twin.h"
 
 namespace varve {
 namespace {
@@ -38,10 +39,10 @@ Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) 
 }
 
 Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor,
-                          std::vector<EpochRecords> epochs, LogMark& mark) {
+                          std::vector<ObjectInfo> listed, LogMark& mark) {
   std::vector<std::string> doomed;
   std::string last_own = mark.last_deleted;
-  for (EpochRecords& records : epochs) {
+  for (EpochRecords& records : RecordsAmong(listed)) {
     if (records.front().epoch.number > own.number) break;
     if (records.front().epoch != own && !PLANTED_BUG("fence_collected")) {
       CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, records));
@@ -50,6 +51,12 @@ Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor
       if (position.slot > floor) continue;
       doomed.push_back(RecordName(position));
       if (position.epoch == own) last_own = std::max(last_own, doomed.back());
+    }
+  }
+  for (ObjectInfo& object : listed) {
+    const std::optional<LogPosition> twin = ParseTwinName(object.name);
+    if (twin && twin->epoch.number <= own.number && twin->slot <= floor) {
+      doomed.push_back(std::move(object.name));
     }
   }
   if (!doomed.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(doomed)));
@@ -62,18 +69,19 @@ Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor
 Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark) {
   Status whole = kOk;
   if (const Instant began = Now(); began >= mark.list_all_at) {
-    auto epochs = co_await ListLog(store, "", Lane::kBulk);
+    auto listed = co_await store.List(std::string(kLogPrefix), "", Lane::kBulk);
     const Duration took = Elapsed(began, Now());
     if (took >= kSlowListing) mark.list_all_at = Now() + kPauseInListings * took;
-    if (epochs.ok()) {
-      co_return co_await DeleteListed(store, cluster, own, floor, *std::move(epochs), mark);
+    if (listed.ok()) {
+      co_return co_await DeleteListed(store, cluster, own, floor, *std::move(listed), mark);
     }
-    whole = epochs.error();
+    whole = listed.error();
   }
   CO_ASSIGN_OR_RETURN(
-      auto epochs,
-      co_await ListLog(store, std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
-  CO_RETURN_IF_ERROR(co_await DeleteListed(store, cluster, own, floor, std::move(epochs), mark));
+      auto listed,
+      co_await store.List(std::string(kLogPrefix),
+                          std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
+  CO_RETURN_IF_ERROR(co_await DeleteListed(store, cluster, own, floor, std::move(listed), mark));
   co_return whole;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/async.h"
 #include "log/listing.h"
+#include "log/twin.h"
 
 namespace varve {
 namespace {
@@ -34,21 +35,34 @@ Task<Status> CheckNoRival(Store& store, ClusterId cluster, std::vector<Record> f
   co_return kOk;
 }
 
+// A slot can hold its leader's one record or a fence, and each leads to a different place.
+Task<Result<bool>> StillStands(Store& store, ClusterId cluster, const Record& record) {
+  const auto read = store.Get(RecordName(record.position), {.lane = Lane::kLog});
+  if (record.fence() != nullptr) {
+    CO_ASSIGN_OR_RETURN(const bool outranked, co_await HasTwin(store, record.position));
+    if (outranked) co_return false;
+  }
+  const Result<Bytes> object = co_await read;
+  if (object.Is(ErrorCode::kNotFound)) co_return false;
+  CO_RETURN_IF_ERROR(object);
+  const Result<Record> found = UnsealRecord(cluster, record.position, *object);
+  if (!found.ok() || found->next() == record.next()) co_return true;
+  if (record.fence() != nullptr) co_return false;
+  co_return co_await HasTwin(store, record.position);
+}
+
 }  // namespace
 
 Task<Result<size_t>> FirstReplaced(Store& store, ClusterId cluster, std::vector<Record> records) {
-  std::vector<Future<Result<Bytes>>> reads;
-  reads.reserve(records.size());
+  TaskScope scope;
+  std::vector<Future<Result<bool>>> checks;
+  checks.reserve(records.size());
   for (const Record& record : records) {
-    reads.push_back(store.Get(RecordName(record.position), {.lane = Lane::kLog}));
+    checks.push_back(Start(scope, StillStands(store, cluster, record)));
   }
   for (size_t i = 0; i < records.size(); ++i) {
-    const Result<Bytes> object = co_await reads[i];
-    if (object.Is(ErrorCode::kNotFound)) co_return i;
-    CO_RETURN_IF_ERROR(object);
-    // A slot can hold its leader's one record or a fence, and each leads to a different place.
-    const Result<Record> found = UnsealRecord(cluster, records[i].position, *object);
-    if (found.ok() && found->next() != records[i].next()) co_return i;
+    CO_ASSIGN_OR_RETURN(const bool stands, co_await checks[i]);
+    if (!stands) co_return i;
   }
   co_return records.size();
 }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "log/twin.h"
+
 namespace varve {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr size_t kWitnesses = 4;
 Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after, Lane lane) {
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kLogPrefix), std::move(after), lane));
+  co_return RecordsAmong(objects);
+}
+
+std::vector<EpochRecords> RecordsAmong(const std::vector<ObjectInfo>& objects) {
   std::vector<EpochRecords> epochs;
   for (const ObjectInfo& object : objects) {
     const std::optional<LogPosition> position = ParseRecordName(object.name);
@@ -20,7 +26,7 @@ Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after,
     if (epochs.empty() || epochs.back().front().epoch != position->epoch) epochs.emplace_back();
     epochs.back().push_back(*position);
   }
-  co_return epochs;
+  return epochs;
 }
 
 Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId cluster,
@@ -44,7 +50,8 @@ Task<Result<bool>> HoldsRecord(Store& store, ClusterId cluster, LogPosition posi
   if (object.Is(ErrorCode::kNotFound)) co_return false;
   CO_RETURN_IF_ERROR(object);
   CO_ASSIGN_OR_RETURN(const Record record, UnsealRecord(cluster, position, *object));
-  co_return record.fence() == nullptr;
+  if (record.fence() == nullptr) co_return true;
+  co_return co_await HasTwin(store, position);
 }
 
 }  // namespace varve

@@ -16,6 +16,8 @@ using EpochRecords = std::vector<LogPosition>;
 
 // The records whose names sort after `after`, by epoch and in order.
 Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after, Lane lane);
+// The same, from a listing that the caller has made.
+std::vector<EpochRecords> RecordsAmong(const std::vector<ObjectInfo>& objects);
 
 // The last of the records that is sound. Unset if the last few are damaged, or are another
 // cluster's, left by a node that outlived its store.

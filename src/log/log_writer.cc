@@ -9,6 +9,7 @@
 #include "base/hooks.h"
 #include "base/quantities.h"
 #include "log/listing.h"
+#include "log/twin.h"
 #include "store/create.h"
 
 namespace varve {
@@ -55,12 +56,14 @@ void LogWriter::Append(const Bytes& batch, Duration lease) {
   SendWaiting();
 }
 
-// Listings may be far slower than creates, but they matter only around a lapse (L8).
+// Listings may be far slower than creates, but they matter only around a lapse (L8). A record that
+// is to end one takes two of each to confirm, and its lease must then last through the next record.
 Duration LogWriter::NextLease() const {
   const Duration lease = pace_.Lease(lease_setting_);
   const bool looks = Now() >= std::max(leased_until_, longest_lease_) || Now() <= wary_until_;
   if (!looks || StorePace::IsTooSlow(pace_.least(), lease_setting_)) return lease;
-  return std::clamp(3 * listing_pace_.least() + pace_.least(), lease, kLongestLease);
+  const Duration listing = std::max(listing_pace_.least(), pace_.least());
+  return std::clamp(3 * listing + 2 * pace_.least(), lease, kLongestLease);
 }
 
 void LogWriter::WarnIfTooSlow() {
@@ -131,6 +134,7 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
 
 // Once the lease has lapsed there may be a fence, and a store with a failing drive can let a create
 // replace it. Looking first spares the fence, and looking afterwards spares the clients (L8).
+// A fence that is still on its way may replace the record, which its twin then survives (L12).
 Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
                               Instant unfenced_until) {
   const auto may_be_fenced = [&] { return Now() >= std::max(leased_until_, unfenced_until); };
@@ -140,6 +144,10 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
     const Instant began = Now();
     if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
     if (created.ok()) pace_.Note(began);
+    if (created.ok() && may_be_fenced()) {
+      REACHED("log.twin_written");
+      created = co_await CreateExactly(store_, TwinName(name), object, Lane::kLog, 0s);
+    }
     if (may_be_fenced()) wary_until_ = Now() + lease;
     if (created.ok() && options_.check_fences) {
       created = co_await CheckFirstRecord(name);
@@ -177,7 +185,7 @@ Task<Status> LogWriter::CheckFirstRecord(std::string name) {
   const Status checked = co_await check;
   if (checked.ok()) options_.check_fences = nullptr;
   // If it stayed, the other branch of the log would take it for proof of a lost fence (L6).
-  if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({std::move(name)});
+  if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({name, TwinName(name)});
   co_return checked;
 }
 

@@ -28,8 +28,7 @@ class StorePace {
   Duration least() const { return std::min(previous_, last_); }
   Duration most() const { return std::max(previous_, last_); }
 
-  // The lease for a record. One that is to end a lapse takes three requests to confirm (L8), and
-  // its lease must then last through the next record's create.
+  // The lease for a record. Around a lapse, LogWriter makes it longer still.
   Duration Lease(Duration setting) const {
     if (IsTooSlow(least(), setting)) return setting;
     return std::clamp(4 * least(), setting, kLongestLease);

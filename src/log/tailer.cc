@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "log/fence_check.h"
 #include "log/listing.h"
+#include "log/twin.h"
 
 namespace varve {
 namespace {
@@ -157,6 +158,9 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
   }
 
   if ((!record || record->fence() != nullptr) && !PLANTED_BUG("floor_check_skipped")) {
+    TaskScope scope;
+    std::optional<Future<Result<std::optional<Record>>>> twin;
+    if (record) twin = Start(scope, FindTwin(store_, cluster_, position));
     // L5: a collected slot looks unwritten, and a paused candidate may have fenced it.
     // Nobody acts on an unwritten slot without looking past it (L6), so the cheap search will do.
     CO_ASSIGN_OR_RETURN(const Root root, co_await (record ? roots_.Newest() : roots_.Advance()));
@@ -166,6 +170,11 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
       co_return Found::kCollected;
     }
     reached_ = std::max(reached_, root.confirmed);
+    if (twin) {
+      CO_ASSIGN_OR_RETURN(std::optional<Record> replaced, co_await *twin);
+      if (position != next_) co_return Found::kMore;
+      if (replaced) record = std::move(replaced);
+    }
   }
 
   if (record) {

@@ -32,7 +32,8 @@ def store(sound_store, tmp_path):
 
 
 def objects(store, folder):
-    return sorted(path for path in (store / folder).rglob("[0-9a-f]*") if path.is_file())
+    paths = (store / folder).rglob("[0-9a-f]*")
+    return sorted(path for path in paths if path.is_file() and path.suffix != ".twin")
 
 
 def flip(path):
