@@ -27,7 +27,8 @@ struct NodeOptions {
   bool host_clock = false;
   // As --trust-clock. Stories can then count on leases and lulls. Drawn plans turn it off.
   bool trust_clock = true;
-  // Whether it reads the store's id each second, as a real process does.
+  // Whether it checks each second that the store has its id and its records, as a real process
+  // does. No simulated store loses either, so a node that thinks so fails the run.
   bool watches_store = false;
   // What its connections share, of which reads get a quarter.
   size_t buffer_bytes = SIZE_MAX;
@@ -36,13 +37,15 @@ struct NodeOptions {
 // A store whose clients can each be given a go-between.
 class TappedStore : public SimStore {
  public:
-  using Tap = std::function<std::unique_ptr<Store>(const Process&, std::unique_ptr<Store>)>;
+  // Whose requests a connection carries: the node's, or those of its watch on the store.
+  enum class User : uint8_t { kNode, kWatch };
+  using Tap = std::function<std::unique_ptr<Store>(const Process&, User, std::unique_ptr<Store>)>;
   using SimStore::SimStore;
 
   // For the clients that connect from now on.
   void SetTap(Tap tap) { tap_ = std::move(tap); }
-  std::unique_ptr<Store> Connect(Process& client) {
-    return tap_ ? tap_(client, SimStore::Connect(client)) : SimStore::Connect(client);
+  std::unique_ptr<Store> Connect(Process& client, User user = User::kNode) {
+    return tap_ ? tap_(client, user, SimStore::Connect(client)) : SimStore::Connect(client);
   }
 
  private:

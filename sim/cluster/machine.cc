@@ -8,6 +8,19 @@
 #include "table/read_ahead_pool.h"
 
 namespace varve::sim {
+namespace {
+
+Task<> ExpectNoLoss(OwnedStore& store) {
+  const Error loss = co_await store.AwaitLoss();
+  INVARIANT(false, loss.message);
+}
+
+Task<> NoteIn(OwnedStore& store, LogPosition position) {
+  store.Note(position);
+  co_return;
+}
+
+}  // namespace
 
 // What one process owns.
 struct Machine::Run {
@@ -17,6 +30,7 @@ struct Machine::Run {
   ReadBudget reads{buffers};
   Executor* serving = nullptr;
   std::unique_ptr<Store> store;
+  std::unique_ptr<Store> watched_store;
   std::unique_ptr<OwnedStore> watch;
   std::unique_ptr<Transport> transport;
   std::shared_ptr<SimDisk> disk;
@@ -58,9 +72,9 @@ void Machine::Start() {
   Run& run = *run_;
   run.serving = thread();
   run.store = deployment_.store().Connect(*process_);
-  run.watch = std::make_unique<OwnedStore>(*run.store, kIdentityName, cluster);
-  if (options_.watches_store)
-    std::ignore = varve::Start(run.protocol_tasks, run.watch->AwaitLoss());
+  run.watched_store = deployment_.store().Connect(*process_, TappedStore::User::kWatch);
+  run.watch = std::make_unique<OwnedStore>(*run.watched_store, kIdentityName, cluster);
+  if (options_.watches_store) run.protocol_tasks.Spawn(ExpectNoLoss(*run.watch));
   run.transport = deployment_.network().Listen(*process_);
   if (options_.disk_bytes > 0) run.disk = std::make_shared<SimDisk>(options_.disk_bytes);
   run.cache = Cache::Over(*run.store, cluster,
@@ -103,6 +117,7 @@ Task<> Machine::Boot(Run& run) {
     ExitSoon(/*start_again=*/true);
     co_return;
   }
+  if (options_.watches_store) run.node->Inform(std::bind_front(NoteIn, std::ref(*run.watch)));
   run.serving->Post([&run] { run.gateway = std::make_unique<Gateway>(*run.node); });
 }
 

@@ -19,6 +19,13 @@ bool IsVerdict(const Operation& operation) {
          operation.Is(ErrorCode::kNoPin) || operation.Unplaced(ErrorCode::kTooOld);
 }
 
+// ERR says that the lead is where it was, so only UNKNOWN may say that it went elsewhere.
+bool IsFailedHandover(const Operation& operation) {
+  const bool moved = operation.error->message.ends_with("leads instead");
+  return operation.As<StepDownCall>() != nullptr &&
+         operation.Is(moved ? ErrorCode::kUnknown : ErrorCode::kInvalid);
+}
+
 bool Is(Asker asker, const Operation& operation) {
   if (asker == Asker::kCommitter) return operation.As<CommitCall>() != nullptr;
   return asker != (operation.writes() ? Asker::kReader : Asker::kWriter);
@@ -38,11 +45,7 @@ class ErrorChecker {
   void Check(const Operation& operation) {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
-    if (operation.As<StepDownCall>() != nullptr &&
-        (operation.Is(ErrorCode::kInvalid) ||
-         operation.error->message.ends_with("leads instead"))) {
-      return CheckHandover(operation);
-    }
+    if (IsFailedHandover(operation)) return CheckHandover(operation);
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
     const ErrorRule* closest = nullptr;
     for (const ErrorRule& rule : rules_) {
@@ -173,7 +176,7 @@ class ErrorChecker {
     for (size_t i = 0; i < plan_.nodes.size(); ++i) {
       const Spans unfit = excuses_.During(NodeName(i),
                                           {kDown, kFrozen, kCutOff, kLinksNarrow, kIngestFull,
-                                           kLogFaulty, kCatchingUp, kLeaderUnfit},
+                                           kStoreLost, kLogFaulty, kCatchingUp, kLeaderUnfit},
                                           from, operation.answered);
       const bool asked_for = successor.empty() || successor == NodeName(i);
       if (!asked_for || !plan_.nodes[i].may_lead) continue;

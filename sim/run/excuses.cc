@@ -177,6 +177,9 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
       return add(kHungUp, 1ms);
     case Harm::kStoreFull:
       return add(kStoreFull);
+    case Harm::kWatchFailed:
+      // It says so until its next reading is answered, a second later.
+      return add(kStoreLost, 1s + usual_time_);
     case Harm::kStoreSlow:
       return add(IsData(subject) ? kDataSlow : kLogFaulty);
     case Harm::kStoreFailed:

@@ -51,6 +51,7 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
     node.clock = DrawClockError(random);
     node.host_clock = random.Chance(0.5);
     node.trust_clock = false;
+    node.watches_store = true;
   }
   return nodes;
 }

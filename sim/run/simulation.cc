@@ -59,6 +59,13 @@ ErrorTally Check(History& history, const Plan& plan) {
   return CheckErrors(history, plan, truth, excuses);
 }
 
+void LogTroubles(const History& history) {
+  for (const auto& [harm, node, subject, from, to] : history.troubles) {
+    spdlog::debug("trouble {} of '{}' from {} to {} us: {}", static_cast<int>(harm), node,
+                  from / 1us, to / 1us, subject);
+  }
+}
+
 Totals Count(Stage& stage, const Nemesis& nemesis) {
   const History& history = stage.history;
   const ViewPtr view = stage.Leader().view();
@@ -97,6 +104,7 @@ RunReport Simulate(uint64_t seed, size_t nodes) {
       history.Violate("no recovery: {}", recovered.error().message);
     }
   }
+  if (!history.violations.empty()) LogTroubles(history);
   const Totals totals = history.violations.empty() ? Count(stage, nemesis) : Totals{};
   if (history.violations.empty() && nodes == 0) CheckLastingPartitions(stage, client);
   return {history.violations, stage.world().trace(), totals, stage.hooks().branches(), errors};

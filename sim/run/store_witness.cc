@@ -59,7 +59,48 @@ class StoreWitness::Tap : public Store {
   std::unique_ptr<Store> store_;
 };
 
-std::unique_ptr<Store> StoreWitness::Watch(const Process& process, std::unique_ptr<Store> store) {
+// No client waits for a watch's requests, so their faults are kept apart from the node's.
+class StoreWitness::WatchTap : public Store {
+ public:
+  WatchTap(StoreWitness& witness, std::string node, std::unique_ptr<Store> store)
+      : witness_(witness), node_(std::move(node)), store_(std::move(store)) {}
+
+  Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    return Follow({node_, name, witness_.now(), witness_.deployment_.store().Read(name), options},
+                  store_->Get(name, options));
+  }
+
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    return Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));
+  }
+
+  Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    return store_->Create(std::move(name), std::move(bytes), lane);
+  }
+
+  Future<Status> Delete(std::vector<std::string> names) override {
+    return store_->Delete(std::move(names));
+  }
+
+ private:
+  template <typename T>
+  Future<Result<T>> Follow(Request request, Future<Result<T>> answer) {
+    const Executor::Enter enter(witness_.deployment_.outside().executor());
+    return Start(witness_.requests_,
+                 witness_.NoteWatchAnswer(std::move(request), std::move(answer)));
+  }
+
+  StoreWitness& witness_;
+  std::string node_;
+  std::unique_ptr<Store> store_;
+};
+
+std::unique_ptr<Store> StoreWitness::Watch(const Process& process, TappedStore::User user,
+                                           std::unique_ptr<Store> store) {
+  if (user == TappedStore::User::kWatch) {
+    return std::make_unique<WatchTap>(*this, process.name(), std::move(store));
+  }
   return std::make_unique<Tap>(*this, process.name(), std::move(store));
 }
 
@@ -86,7 +127,7 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
                                              {Harm::kStoreSlow, node, name, sent, kForever});
   Result<T> result = co_await answer;
   slow->to = now();
-  if (now() - sent <= plan_.store.most_latency + kTransferSlack) history_.troubles.erase(slow);
+  if (!WasSlow(request)) history_.troubles.erase(slow);
   if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
     Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
   }
@@ -103,13 +144,35 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
   co_return result;
 }
 
+template <typename T>
+Task<Result<T>> StoreWitness::NoteWatchAnswer(Request request, Future<Result<T>> answer) {
+  const auto trouble = history_.troubles.insert(
+      history_.troubles.end(), {Harm::kWatchFailed, request.node, "", request.sent, kForever});
+  Result<T> result = co_await answer;
+  trouble->to = now();
+  bool sound = !WasSlow(request) && (result.ok() || result.Is(ErrorCode::kNotFound));
+  if constexpr (std::is_same_v<T, Bytes>) {
+    if (result.ok() && IsGarbled(request, *result)) sound = false;
+  }
+  if (sound) history_.troubles.erase(trouble);
+  co_return result;
+}
+
+bool StoreWitness::WasSlow(const Request& request) const {
+  return now() - request.sent > plan_.store.most_latency + kTransferSlack;
+}
+
+bool StoreWitness::IsGarbled(const Request& get, const Bytes& bytes) const {
+  const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
+  return object &&
+         bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size);
+}
+
 void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
   if (get.options.lane == Lane::kLog || get.options.lane == Lane::kClient) {
     history_.troubles.push_back({Harm::kFetching, get.node, get.name, get.sent, now()});
   }
-  const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
-  if (object &&
-      bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size)) {
+  if (IsGarbled(get, bytes)) {
     Open({Harm::kGarbled, get.node, get.name, get.sent, now() + kLongestRetryPause});
     // A follower reads a damaged root again at once, but the log only after its pause.
     if (get.name.starts_with("roots/")) open_.erase({get.node, get.name});

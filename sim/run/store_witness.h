@@ -18,13 +18,15 @@ class StoreWitness {
   StoreWitness(Deployment& deployment, const Plan& plan, History& history)
       : deployment_(deployment), plan_(plan), history_(history) {}
 
-  // The process counts as running for as long as the result lives.
-  std::unique_ptr<Store> Watch(const Process& process, std::unique_ptr<Store> store);
+  // The process counts as running for as long as its node's connection lives.
+  std::unique_ptr<Store> Watch(const Process& process, TappedStore::User user,
+                               std::unique_ptr<Store> store);
   // Whether the node has sent the store a request within the time that a sound one takes to answer.
   bool IsAsking(const std::string& node) const;
 
  private:
   class Tap;
+  class WatchTap;
 
   struct Request {
     std::string node;
@@ -41,6 +43,10 @@ class StoreWitness {
   Future<Result<T>> Follow(Request request, Future<Result<T>> answer);
   template <typename T>
   Task<Result<T>> NoteAnswer(Request request, Future<Result<T>> answer);
+  template <typename T>
+  Task<Result<T>> NoteWatchAnswer(Request request, Future<Result<T>> answer);
+  bool WasSlow(const Request& request) const;
+  bool IsGarbled(const Request& get, const Bytes& bytes) const;
   void NoteBytes(const Request& get, const Bytes& bytes);
   // Null unless the object is a record.
   Candidacy* NoteRecord(const std::string& node, const std::string& name, const Bytes& object);

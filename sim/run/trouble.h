@@ -32,6 +32,7 @@ enum class Harm : uint8_t {
   kTimeInDoubt,  // Wrong, drifting or frozen clocks can have put the cluster's at odds with others.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.
+  kWatchFailed,  // A request of its watch on the store was slow, failed or was garbled.
   // The subject of these is an object's name.
   kStoreSlow,    // A request took longer than a sound store takes.
   kStoreFailed,  // A request failed. It lasts until the node's next try.

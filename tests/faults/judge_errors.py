@@ -51,8 +51,8 @@ _VERDICTS = {
     "TOOOLD": (Read, Page, Pin, Write, Digest, Listing),
     "NOPIN": (Repin,),
 }
-_NO_SUCCESSOR = "may lead|no other node took over"
-_OTHER_LEADS = "did not take over"
+# What a handover that failed says with each word. ERR promises that the lead is where it was.
+_FAILED_HANDOVER = {"ERR": "may lead|no other node took over", "UNKNOWN": "did not take over"}
 
 
 class ErrorJudge:
@@ -135,11 +135,13 @@ class ErrorJudge:
     def _has_cause(self, event: Exchange, given_from: int) -> bool:
         """The node gave the error no sooner than `given_from`."""
         call = event.call
-        if isinstance(event, Stepdown) and (call.error == "ERR" or _OTHER_LEADS in call.message):
+        if isinstance(event, Stepdown) and (
+            call.error == "ERR" or _FAILED_HANDOVER["UNKNOWN"] in call.message
+        ):
             # The successor may be any node.
             others = (t for t in self._during(call.sent, call.done) if not _is_own(event, t))
-            words = _NO_SUCCESSOR if call.error == "ERR" else _OTHER_LEADS
-            return bool(re.search(words, call.message)) and any(others)
+            words = _FAILED_HANDOVER.get(call.error)
+            return bool(words and re.search(words, call.message)) and any(others)
         return any(
             trouble.node == call.node and self._causes(trouble, event)
             for trouble in self._during(given_from, call.done)

@@ -160,8 +160,14 @@ TEST(Freeze, CountsOnceThoughBothTheLeaderAndTheHostShowIt) {
   EXPECT_EQ(frozen.node().freezes().long_noticed_at(), kLongAgo);
 }
 
-TEST(Freeze, IsNotReportedByANodeThatStartedWhileTheLogStoodStill) {
-  TestCluster cluster({.nodes = 2, .node = {.trust_clock = false}});
+// The parameter says whether the nodes have a host clock.
+class StartWhileTheLogStandsStill : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HostClock, StartWhileTheLogStandsStill, testing::Bool());
+
+TEST_P(StartWhileTheLogStandsStill, IsNotReportedAsAFreeze) {
+  const bool host_clock = GetParam();
+  TestCluster cluster({.nodes = 2, .node = {.host_clock = host_clock, .trust_clock = false}});
   TestNode& leader = cluster.leader();
   TestNode& starter = cluster.follower();
   const Counter& noticed = **std::ranges::find(Counter::All(), "freezes_noticed", &Counter::name);
@@ -175,7 +181,8 @@ TEST(Freeze, IsNotReportedByANodeThatStartedWhileTheLogStoodStill) {
   leader.Thaw();
   cluster.CatchUp();
 
-  ASSERT_GT(cluster.times_reached("freezes.shown_by_stamp"), 0);
+  // Only a node with no host clock has to allow for one.
+  EXPECT_EQ(cluster.times_reached("freezes.shown_by_stamp") > 0, !host_clock);
   EXPECT_EQ(noticed.total(), before);
 }
 
