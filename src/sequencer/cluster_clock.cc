@@ -74,12 +74,14 @@ void NoteMadeUp(TimeSpan span, ClusterState& state) {
   spans.push_back(span);
 }
 
-// How far the last leader's clock has come at the least, if it was heard to its end, and so is the
-// clock that stamped the last batch. Otherwise only the wall clocks can say.
-Timestamp LastLeadersTime(const View& view, Timestamp by_dates) {
+// How long the last batch took to get here, which has left the clock at `now`. The last leader's
+// clock says so if it was heard to its end, and otherwise only the wall clocks can. One clock alone
+// is not believed beyond the tolerance: then it is as far as two have `agreed`.
+Duration LostTime(const View& view, Timestamp now, Timestamp by_dates, Timestamp agreed) {
   const std::optional<ClusterTime>& told = view.freshness.clock;
   const bool heard = told && told->ts + kLatelyHeard >= view.applied_ts();
-  return heard ? view.EstimateTime(Now()).ts : by_dates;
+  const Duration lost = (heard ? view.EstimateTime(Now()).ts : by_dates) - now;
+  return lost <= kClockTolerance ? lost : agreed - now;
 }
 
 }  // namespace
@@ -141,9 +143,10 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
       state.last_step_ts = Read().ts;
       if (const auto since = state.added->disputed_since) DoubtUntilStep(*since, state);
     }
-  } else if (const Duration lost = LastLeadersTime(view, std::min(reached, dated)) - Read().ts;
-             lost > 0s && lost <= kClockTolerance) {
-    // The last batch took this long to get here. Such losses would add up to a step.
+  } else if (const Duration lost =
+                 LostTime(view, Read().ts, std::min(reached, dated), /*agreed=*/reached);
+             lost > 0s) {
+    // Such losses would add up to a step.
     REACHED("clock.handover_made_up");
     NoteMadeUp({Read().ts, Read().ts + lost}, state);
     Adjust(lost);

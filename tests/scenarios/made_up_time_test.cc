@@ -51,5 +51,22 @@ TEST_F(MadeUpTime, DelaysNoLaterHistoryHoweverOftenTheLeaderChanges) {
   EXPECT_LE(TimeUntilTooOld(later), kRetention + 300ms);
 }
 
+// The last batch is about a second late: a little more by the heir's fast clock than by the date.
+TEST(LateLastBatch, CostsTheClockNoTime) {
+  for (Duration pause = 950ms; pause <= 1050ms; pause += 5ms) {
+    TestCluster cluster({.nodes = 1});
+    TestNode& leader = cluster.leader();
+    TestNode& heir = cluster.AddNode({.clock = {.drift_ppm = 10'000}});
+    cluster.CatchUp();
+    heir.Freeze();
+    leader.Put("k", "v");
+    leader.Kill();
+    cluster.RunFor(pause);
+    heir.Thaw();
+    const Timestamp ts = heir.Put("k", "v");
+    EXPECT_LT((cluster.outside().WallTime() - ts) / 1ms, 100) << pause / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace varve::sim
