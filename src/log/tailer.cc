@@ -159,22 +159,17 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
 
   if ((!record || record->fence() != nullptr) && !PLANTED_BUG("floor_check_skipped")) {
     TaskScope scope;
-    std::optional<Future<Result<std::optional<Record>>>> twin;
-    if (record) twin = Start(scope, FindTwin(store_, cluster_, position));
+    const auto preferred = Start(scope, PreferTwin(store_, cluster_, record));
     // L5: a collected slot looks unwritten, and a paused candidate may have fenced it.
     // Nobody acts on an unwritten slot without looking past it (L6), so the cheap search will do.
     CO_ASSIGN_OR_RETURN(const Root root, co_await (record ? roots_.Newest() : roots_.Advance()));
+    CO_ASSIGN_OR_RETURN(record, co_await preferred);
     if (position != next_) co_return Found::kMore;
     if (position.slot <= root.floor) {
       REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
       co_return Found::kCollected;
     }
     reached_ = std::max(reached_, root.confirmed);
-    if (twin) {
-      CO_ASSIGN_OR_RETURN(std::optional<Record> replaced, co_await *twin);
-      if (position != next_) co_return Found::kMore;
-      if (replaced) record = std::move(replaced);
-    }
   }
 
   if (record) {

@@ -28,12 +28,13 @@ Task<Result<bool>> HasTwin(Store& store, LogPosition position) {
   co_return true;
 }
 
-Task<Result<std::optional<Record>>> FindTwin(Store& store, ClusterId cluster,
-                                             LogPosition position) {
-  const Result<Bytes> object = co_await GetTwin(store, position);
-  if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
+Task<Result<std::optional<Record>>> PreferTwin(Store& store, ClusterId cluster,
+                                               std::optional<Record> fence) {
+  if (!fence) co_return fence;
+  const Result<Bytes> object = co_await GetTwin(store, fence->position);
+  if (object.Is(ErrorCode::kNotFound)) co_return fence;
   CO_RETURN_IF_ERROR(object);
-  CO_ASSIGN_OR_RETURN(Record record, UnsealRecord(cluster, position, *object));
+  CO_ASSIGN_OR_RETURN(Record record, UnsealRecord(cluster, fence->position, *object));
   co_return record;
 }
 

@@ -18,7 +18,9 @@ std::string TwinName(std::string_view record_name);
 std::optional<LogPosition> ParseTwinName(std::string_view name);
 
 Task<Result<bool>> HasTwin(Store& store, LogPosition position);
-// Unset if the record at this position has none. Fails with kCorrupt if it is damaged.
-Task<Result<std::optional<Record>>> FindTwin(Store& store, ClusterId cluster, LogPosition position);
+// Takes a slot's fence, or nothing for an empty slot. Gives the fence's twin if there is one, and
+// otherwise what it took. Fails with kCorrupt if the twin is damaged.
+Task<Result<std::optional<Record>>> PreferTwin(Store& store, ClusterId cluster,
+                                               std::optional<Record> fence);
 
 }  // namespace varve
