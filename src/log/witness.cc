@@ -29,6 +29,20 @@ Result<std::string> ReadNote(const std::string& path, ClusterId cluster) {
   return Unseal<std::string>(cluster, kFileName, note);
 }
 
+// If the checkpoint holds a record, its epoch went on, to a later record or a fence that stays
+// (L3).
+Task<Result<bool>> WentOn(Store& store, LogPosition position, const Root& root) {
+  if (root.confirmed > position.slot) {
+    const Result<Bytes> commit = co_await store.Get(RecordName({position.epoch, root.confirmed}),
+                                                    {.lane = Lane::kLog, .size = 1});
+    if (commit.ok()) co_return true;
+  }
+  const std::string name = RecordName(position);
+  CO_ASSIGN_OR_RETURN(const auto later,
+                      co_await store.List(name.substr(0, name.rfind('/') + 1), name, Lane::kLog));
+  co_return !later.empty();
+}
+
 }  // namespace
 
 Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed) {
@@ -37,14 +51,16 @@ Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirme
   if (held.ok() ? *held : held.Is(ErrorCode::kCorrupt)) co_return false;
   CO_RETURN_IF_ERROR(held);
   Roots roots(store, cluster);
-  CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
+  CO_ASSIGN_OR_RETURN(Root root, co_await roots.Newest());
   if (confirmed.slot > root.cut_slot) co_return true;
-  // If the checkpoint holds it, its epoch went on, to a later record or a fence that stays (L3).
-  const std::string name = RecordName(confirmed);
-  CO_ASSIGN_OR_RETURN(const auto later,
-                      co_await store.List(name.substr(0, name.rfind('/') + 1), name, Lane::kLog));
-  const bool ends_before_it = later.empty();
-  co_return ends_before_it;
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(const bool went_on, co_await WentOn(store, confirmed, root));
+    if (went_on) co_return false;
+    // A listing is no snapshot: all that it was about to show may have been collected meanwhile.
+    const Slot floor = root.floor;
+    CO_ASSIGN_OR_RETURN(root, co_await roots.Newest());
+    if (root.floor == floor) co_return true;
+  }
 }
 
 bool Witness::HasNote(const std::string& directory) {

@@ -15,9 +15,9 @@ namespace {
 constexpr ClusterId kCluster{1};
 constexpr Epoch kOld{1, 10};
 
-class LikeMinio : public Store {
+class Passthrough : public Store {
  public:
-  explicit LikeMinio(Store& store) : store_(store) {}
+  explicit Passthrough(Store& store) : store_(store) {}
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     return store_.Create(std::move(name), std::move(bytes), lane);
@@ -32,10 +32,32 @@ class LikeMinio : public Store {
   Future<Status> Delete(std::vector<std::string> names) override {
     return store_.Delete(std::move(names));
   }
-  bool may_misplace() const override { return true; }
 
  private:
   Store& store_;
+};
+
+class LikeMinio : public Passthrough {
+ public:
+  using Passthrough::Passthrough;
+  bool may_misplace() const override { return true; }
+};
+
+// In each listing of the log, all that was there at the start is deleted before it can be shown.
+class OutrunListings : public Passthrough {
+ public:
+  OutrunListings(Store& store, std::function<void()> meanwhile)
+      : Passthrough(store), meanwhile_(std::move(meanwhile)) {}
+
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+                                               Lane lane) override {
+    if (!prefix.starts_with(kLogPrefix)) return Passthrough::List(prefix, after, lane);
+    meanwhile_();
+    return Passthrough::List("nothing/", "", lane);
+  }
+
+ private:
+  std::function<void()> meanwhile_;
 };
 
 class Rollback : public testing::Test {
@@ -92,6 +114,23 @@ TEST_F(Rollback, IsNotSuspectedOfACollectedRecord) {
   Checkpoint(5);
   objects_.Remove(Name(1));
   EXPECT_TRUE(box_.Run(store_.Check()).ok());
+}
+
+TEST_F(Rollback, IsNotSuspectedOfAListingThatCollectionOutruns) {
+  int64_t number = 1;
+  const auto collect = [&] {
+    const Slot cut{10 * ++number};
+    const Root root{number, {{number}}, cut, cut + 1, cut};
+    objects_.Write(RootName(number), Seal(kCluster, RootName(number), root));
+    for (const std::string& name : objects_.Names(kLogPrefix)) objects_.Remove(name);
+    Write({.position = {kOld, root.confirmed}});
+  };
+  collect();
+  // The record that the first root names is already on its way out.
+  objects_.Remove(Name(21));
+  Write({.position = {kOld, {22}}});
+  OutrunListings store(box_.store(), collect);
+  EXPECT_FALSE(*box_.Run(HasLost(store, kCluster, {kOld, {1}})));
 }
 
 TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
