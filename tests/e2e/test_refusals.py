@@ -1,10 +1,12 @@
 """A refusal must not leave later commands with less protection than the client asked for."""
 
+import time
+
 import pytest
 import redis
 import varve
 from harness import wait_until
-from rig.resp import Failure
+from rig.resp import Failure, frames
 
 
 def set_in_transaction(db, key):
@@ -110,6 +112,18 @@ def test_reads_are_latest_after_a_readwrite_that_was_refused(start_cluster, conn
     db = connect(follower)
     replies = db.pipeline(["READONLY"], ["MULTI"], ["READWRITE"], ["DISCARD"], ("GET", "k"))
     assert [reply.word for reply in replies if isinstance(reply, Failure)] == ["ERR", "LAGGING"]
+
+
+def test_a_transaction_that_a_pause_has_overtaken_does_not_blame_the_store(start_cluster, connect):
+    _, follower = lose_the_leader(start_cluster(nodes=1))
+    db = connect(follower)
+    # The transaction is waiting for the leader by the time that the PING's reply leaves.
+    db.send(frames([["PING"], ("SET", "k", 1, "GET")]))
+    assert db.read() == "PONG"
+    follower.pause()
+    time.sleep(5)  # Longer than a request may take.
+    follower.resume()
+    assert db.read().word == "LAGGING"
 
 
 def test_the_python_client_keeps_state_off_its_shared_connections(node):

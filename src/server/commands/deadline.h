@@ -6,7 +6,8 @@
 namespace varve::resp {
 
 // A little over the session's own limit, so that its more exact error comes first.
-inline constexpr Duration kAnswerTimeout = kRequestTimeout + 250ms;
+inline constexpr Duration kAnswerMargin = 250ms;
+inline constexpr Duration kAnswerTimeout = kRequestTimeout + kAnswerMargin;
 
 inline Error OutOfTime() {
   return {ErrorCode::kOverloaded, "the command ran out of time; nothing was applied"};

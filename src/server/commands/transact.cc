@@ -211,8 +211,18 @@ Task<Result<Reply>> Attempts::ReadInTime(Task<Result<Reply>> reading) {
   const auto allowance = [this] {
     return TransferTime(reservation().used() / ReadBudget::kCopies);
   };
-  Result<Reply> reply =
-      co_await Within([&] { return deadline_ + allowance(); }, std::move(reading));
+  // A pause can pass the session's limit and this one at once. The session knows what the read was
+  // waiting for, so it gets its margin after the pause.
+  Instant margin_end = kLongAgo;
+  const auto limit = [&] {
+    const Instant due = deadline_ + allowance();
+    const Instant now = Now();
+    if (now > due && margin_end == kLongAgo) {
+      margin_end = now + std::min(Elapsed(due, now), kAnswerMargin);
+    }
+    return std::max(due, margin_end);
+  };
+  Result<Reply> reply = co_await Within(limit, std::move(reading));
   deadline_ += std::min(allowance(), Elapsed(began, Now()));
   co_return reply;
 }
