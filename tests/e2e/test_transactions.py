@@ -43,6 +43,7 @@ def incrementing(wires, key):
         ("SET", "k", 1, "EX", 9),
         ("SET", "k", 1, "GET", "PXAT", 9),
         ("SELECT", 1),
+        ("SELECT", "one"),
         ("COMMAND", "DOCS"),
         ("WATCH", "k"),
     ],
@@ -163,9 +164,10 @@ def test_a_drain_lets_a_watch_come_to_its_exec(start_cluster, connect):
         stopped.result()
 
 
-def test_nothing_meant_for_another_database_reaches_this_one(db, key):
+@pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
+def test_nothing_meant_for_another_database_reaches_this_one(db, key, database):
     commands = ("SET", key, 1), ("GET", key), ("SCAN", 0), ("DIGEST", "LATEST")
-    *refusals, pong = db.pipeline(("SELECT", 1), *commands, ["PING"])
+    *refusals, pong = db.pipeline(("SELECT", *database), *commands, ["PING"])
     assert ([reply.word for reply in refusals], pong) == (["ERR"] * 5, "PONG")
     assert transact(db, ("SET", key, 1)).word == "ERR"
     assert db.pipeline(("SELECT", 0), ("GET", key)) == ["OK", None]

@@ -130,12 +130,12 @@ Status RunPing(Call call) {
 }
 
 Status CheckDatabase(const Request& request) {
-  if (ParseInteger(request[1]).value_or(0) == 0) return kOk;
+  ASSIGN_OR_RETURN(const int64_t database, ParseNumber(request[1]));
+  if (database == 0) return kOk;
   return Invalid("DB index is out of range");
 }
 
 Status RunSelect(Call call) {
-  RETURN_IF_ERROR(ParseNumber(call.request[1]));
   const Status exists = CheckDatabase(call.request);
   call.client.wants_other_database = !exists.ok();
   RETURN_IF_ERROR(exists);

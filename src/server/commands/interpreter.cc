@@ -142,7 +142,7 @@ void Interpreter::FailSafe(const Request& request) {
   const std::string_view name = request[0];
   if (IsWord(name, "watch")) client_.watches.failed = true;
   if (IsWord(name, "readwrite")) client_.read_only = false;
-  if (IsWord(name, "select") && !client_.multi && request.size() == 2 && request[1] != "0") {
+  if (IsWord(name, "select") && !client_.multi && (request.size() != 2 || request[1] != "0")) {
     client_.wants_other_database = true;
   }
   // An open transaction would keep out the AUTH that must come next.
