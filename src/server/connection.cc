@@ -70,10 +70,12 @@ void Connection::DistrustInput() {
   NoteIfSocketDrained();
 }
 
-void Connection::DoubtBacklog() {
+// If much input has piled up, more of it, and the client's close, may be stuck in its machine.
+void Connection::OnPause(bool is_long) {
   const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
   const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
   if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) tasks_.Spawn(AwaitLateClose());
+  if (is_long) DistrustInput();
 }
 
 void Connection::Drain() {
@@ -86,14 +88,14 @@ void Connection::NoteIfSocketDrained() {
   const bool awaited = stale_before_ == kOpenEnded || overdue_before_ == kOpenEnded ||
                        (draining_ && serve_before_ == kOpenEnded);
   if (!awaited || stream_.HasUnreadInput()) return;
-  stale_before_ = std::min(stale_before_, received_);
+  if (!awaits_stale_input()) stale_before_ = std::min(stale_before_, received_);
   overdue_before_ = std::min(overdue_before_, received_);
   if (draining_) serve_before_ = std::min(serve_before_, received_);
 }
 
 bool Connection::IsStale(const CommandSpec& spec) {
   worker_.pauses().Check();
-  return request_start_ < stale_before_ ||
+  return command_start_ < stale_before_ ||
          (spec.Has(kTakesToken) && request_start_ < overdue_before_);
 }
 
@@ -161,6 +163,7 @@ std::string_view Connection::Inspect() {
 void Connection::OnData(std::string_view bytes) {
   received_ += bytes.size();
   if (finished_) return;
+  worker_.pauses().Check();  // While these bytes still count as a backlog.
   if (std::exchange(was_cut_, false) && Now() < doubted_until_) tasks_.Spawn(AwaitLateClose());
   NoteIfSocketDrained();
   interpreter_.client().session.MarkArrival();
@@ -239,6 +242,8 @@ void Connection::RunRequests(std::string_view& fresh) {
 }
 
 bool Connection::MayTakeInput() const {
+  // A request that followed a reply would be taken for stale too.
+  if (awaits_stale_input()) return false;
   if (deadlocked_) return interpreter_.idle() && !interpreter_.client().quitting;
   return interpreter_.ready() && !replies_backed_up() && !interpreter_.owes_refusals();
 }
@@ -264,6 +269,7 @@ size_t Connection::ParseSome(std::string_view& fresh) {
   FrameLimits limits = interpreter_.client().needs_login() ? kLimitsBeforeLogin : FrameLimits{};
   limits.room_bytes = worker_.service().memory.room() + std::min(parser_.bytes(), held_bytes());
   if (parser_.between_requests()) request_start_ = consumed_;
+  if (!interpreter_.client().multi) command_start_ = request_start_;
 
   const bool buffered = !input_.empty();
   std::string_view rest = buffered ? Front(input_) : fresh;
@@ -290,6 +296,10 @@ bool Connection::caught_up() const {
 bool Connection::in_transaction() const {
   const Client& client = interpreter_.client();
   return client.multi || !client.watches.since.empty();
+}
+
+bool Connection::awaits_stale_input() const {
+  return stale_before_ == kOpenEnded && interpreter_.client().may_be_gone;
 }
 
 // A drain lets a request or a transaction that has begun come to its end.
@@ -340,12 +350,12 @@ Task<> Connection::PumpNextTurn() {
 // a close goes on counting as giving up.
 Task<> Connection::AwaitLateClose() {
   doubted_until_ = Now() + kResendTime;
+  hold_ends_ = Now() + kLongestHold;
   Client& client = interpreter_.client();
   if (std::exchange(client.may_be_gone, true)) co_return;
   stream_.ResumeReading();
-  const Instant deadline = Now() + kLongestHold;
   bool coming = true;
-  while (coming && Now() < deadline) {
+  while (coming && Now() < hold_ends_) {
     const uint64_t before = received_;
     co_await Sleep(kLateCloseTime);
     coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
@@ -353,6 +363,7 @@ Task<> Connection::AwaitLateClose() {
   const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
   if (!coming && !mid_request) doubted_until_ = kLongAgo;
   client.may_be_gone = false;
+  NoteIfSocketDrained();
   Pump();
 }
 

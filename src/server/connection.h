@@ -19,10 +19,9 @@ class Connection final : private Stream::Handler {
   // The share goes before the interpreter, whose end may let in a read that needs its room.
   ~Connection() override { share_.Set(0); }
 
-  // Until the socket has been drained once, what arrives may not change the cluster (W6).
-  void DistrustInput();
-  // After a pause. If much input has piled up, the client's close may be stuck behind it.
-  void DoubtBacklog();
+  // After a pause, or a wait to be accepted. If it was long, no request that may have been sent
+  // during it changes the cluster (W6).
+  void OnPause(bool is_long);
   // Answers what the client has already sent, and closes.
   void Drain();
 
@@ -55,6 +54,8 @@ class Connection final : private Stream::Handler {
   size_t ParseSome(std::string_view& fresh);
   void Settle();
   void Account();
+  // Until the socket has been drained once, what arrives may not change the cluster.
+  void DistrustInput();
   void NoteIfSocketDrained();
   Task<> PumpNextTurn();
   Task<> AwaitLateClose();
@@ -64,6 +65,8 @@ class Connection final : private Stream::Handler {
   bool crowds_others() const;
   bool caught_up() const;
   bool in_transaction() const;
+  // Whether the socket may be empty only because the rest of some stale input is on its way.
+  bool awaits_stale_input() const;
   bool past_last_request() const;
   bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
@@ -82,6 +85,7 @@ class Connection final : private Stream::Handler {
   uint64_t received_ = 0;
   uint64_t consumed_ = 0;
   uint64_t request_start_ = 0;
+  uint64_t command_start_ = 0;  // The same, or that of its transaction's MULTI.
   uint64_t stale_before_ = 0;
   uint64_t overdue_before_ = 0;  // Stale only for a write that may carry a token.
   uint64_t serve_before_ = kOpenEnded;
@@ -97,7 +101,8 @@ class Connection final : private Stream::Handler {
 
   // Until then, input and a close may be what a cut or a pause held up.
   Instant doubted_until_ = kLongAgo;
-  bool was_cut_ = false;  // And no input has come since.
+  Instant hold_ends_ = kLongAgo;  // Of AwaitLateClose.
+  bool was_cut_ = false;          // And no input has come since.
   bool transacts_ = false;
   // A connection that was cut off inside a transaction is kept until then, to refuse its EXEC.
   std::optional<Instant> spared_until_;

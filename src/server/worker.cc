@@ -33,9 +33,9 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   auto owned = std::make_unique<Connection>(*this, std::move(socket));
   Connection* connection = owned.get();
   connections_[connection] = std::move(owned);
-  if (Now() - since > kLongPause || since <= service_.node.freezes().long_noticed_at())
-    connection->DistrustInput();
-  if (Now() - since > kShortPause) connection->DoubtBacklog();
+  const Duration wait = Elapsed(since, Now());
+  const bool is_long = wait > kLongPause || since <= service_.node.freezes().long_noticed_at();
+  if (is_long || wait > kShortPause) connection->OnPause(is_long);
 }
 
 void Worker::Drain(Promise<Done> done) {
@@ -51,10 +51,7 @@ void Worker::Destroy(Connection& connection) {
 }
 
 void Worker::OnPause(bool is_long) {
-  for (const auto& [connection, owner] : connections_) {
-    if (is_long) connection->DistrustInput();
-    connection->DoubtBacklog();
-  }
+  for (const auto& [connection, owner] : connections_) connection->OnPause(is_long);
 }
 
 Task<> Worker::Patrol() {

@@ -81,6 +81,44 @@ def test_a_close_that_a_short_pause_left_behind_a_full_window_is_giving_up(
     assert lone.call("GET", "k") == b"kept"
 
 
+def send_in_a_long_pause(node, wire, *commands):
+    wait_until(lambda: wire("SET", "k", "kept") == "OK")
+    node.pause()
+    wire.send(frames(commands))
+    wait_until(lambda: wire.unacknowledged_bytes() == 0)
+    time.sleep(5.5)  # The wait itself is what is tested.
+
+
+def test_a_transaction_is_as_late_as_its_first_part(lone, connect):
+    wire = connect(lone)
+    send_in_a_long_pause(lone, wire, ["MULTI"], ("SET", "k", "late"))
+    lone.resume()
+    assert [wire.read(), wire.read()] == ["OK", "QUEUED"]
+    # As if a full window had kept it in the client's machine.
+    assert wire("EXEC").word == "LAGGING"
+    wait_until(lambda: lone.call("SET", "later", 1))
+    assert wire.pipeline(["MULTI"], ("GET", "k"), ["EXEC"])[-1] == [b"kept"]
+
+
+def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone, connect):
+    def reply_to_the_tail():
+        wire = connect(lone)
+        send_in_a_long_pause(lone, wire, ("ECHO", bytes(20_000)))
+        resumed = time.monotonic()
+        lone.resume()
+        time.sleep(0.05)  # The round trip in which a window opens again.
+        wire.send(frame("SET", "k", "late"))
+        in_time = time.monotonic() < resumed + 0.15  # On a slow machine it may not be.
+        replies = [wire.read(), wire.read(), wire("SET", "later", 1)]
+        return in_time and replies[1:]
+
+    late, again = wait_until(reply_to_the_tail)
+    assert "waited" in str(late)
+    assert "waited" not in str(again)
+    wait_until(lambda: lone.call("SET", "later", 1))
+    assert lone.call("GET", "k") == b"kept"
+
+
 def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(lone, connect):
     wire = connect(lone)
     assert wire("SET", "k", "kept") == "OK"
