@@ -1,5 +1,7 @@
 #include "cluster/node.h"
 
+#include <algorithm>
+
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
@@ -53,7 +55,11 @@ Task<Status> Node::Start() {
   if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
   const Instant deadline = Now() + kStartPatience;
   for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
-    const Status loaded = co_await Within(Now() + kStartPatience, LoadFirstCheckpoint(*context_));
+    // A store that is only slow is waited for.
+    const auto stalled_at = [this, began = Now()] {
+      return std::max(began, context_->roots.answered_at()) + kStartPatience;
+    };
+    const Status loaded = co_await Within(stalled_at, LoadFirstCheckpoint(*context_));
     if (loaded.ok()) break;
     if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
   }

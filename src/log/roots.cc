@@ -146,6 +146,7 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
     const int64_t number =
         ending ? MilestoneOf(present + 1) : present + (missing ? (*missing - present) / 2 : step);
     Result<Root> found = co_await LoadRoot(store_, cluster_, number, owner_);
+    answered_at_ = Now();
     if (found.Is(ErrorCode::kNotFound)) {
       if (ending) break;
       missing = number;

@@ -77,6 +77,9 @@ class Roots {
   // names a later checkpoint, or that one with as high a floor. Returns the root that stands.
   Task<Result<Root>> Publish(Root root, uint8_t version = kFormatVersion);
 
+  // When the store last answered a step of a search. One may take dozens, in a row.
+  Instant answered_at() const { return answered_at_; }
+
   // For messages, once a search has succeeded.
   std::string NameOf(int64_t number) const { return RootName(number, owner_); }
 
@@ -88,6 +91,7 @@ class Roots {
   Store& store_;
   ClusterId cluster_;
   Root known_;
+  Instant answered_at_ = kLongAgo;
   bool owner_known_ = false;
   RootOwner owner_;
 };

@@ -52,9 +52,7 @@ TEST_P(SlowStore, IsServedByTheFirstSuccessor) {
   const int64_t epoch = EpochOf(old);
   old.Kill();
   cluster_.RunFor(recovery_);
-  SetLatency(cluster_, 1ms);
   old.Restart();
-  SetLatency(cluster_, latency_);
   cluster_.RunFor(recovery_);
   ExpectSteadyService(cluster_);
   EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
@@ -142,6 +140,16 @@ TEST(ManyRoots, DoNotKeepAFollowerFromTakingOverOnASlowStore) {
   leader.Kill();
   cluster.RunFor(40s);
   EXPECT_TRUE(follower.view()->leading);
+}
+
+TEST(ManyRoots, DoNotKeepANodeFromStartingOnASlowStore) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  cluster.Put("k", "v");
+  for (int i = 0; i < 200; ++i) cluster.Checkpoint();
+  SetLatency(cluster, 950ms);
+  node.Restart();
+  EXPECT_EQ(cluster.leader().Get("k"), "v");
 }
 
 TEST(ManyRoots, DoNotDelayASuccessor) {
