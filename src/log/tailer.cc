@@ -42,7 +42,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   failure_.reset();
 }
 
-void Tailer::Offer(Record record) {
+void Tailer::Offer(Record record, size_t spare_bytes) {
   const Instant now = Now();
   const Duration gap = std::min(Elapsed(pushes_.last_at, now), record.lease);
   pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
@@ -60,7 +60,7 @@ void Tailer::Offer(Record record) {
   } else if (slot > next_.slot && !ahead_.contains(slot)) {
     REACHED("tailer.push_ahead_of_gap");
     // The newest are kept, since only they can reach back to the cut of a later checkpoint.
-    while (!ahead_.empty() && ahead_bytes_ >= buffer_bytes_) TakeFirstAhead();
+    while (!ahead_.empty() && ahead_bytes_ >= buffer_bytes_ + spare_bytes) TakeFirstAhead();
     ahead_bytes_ += record.bytes();
     ahead_.emplace(slot, std::move(record));
   }
@@ -274,9 +274,13 @@ void Tailer::Append(Record record) {
 }
 
 void Tailer::Deliver() {
-  while (!ahead_.empty() && ahead_.begin()->first <= next_.slot) {
+  // The rest waits for the next call, so that the caller can see to its links and its memory.
+  for (size_t bytes = 0;
+       !ahead_.empty() && ahead_.begin()->first <= next_.slot && bytes <= buffer_bytes_;) {
     Record record = TakeFirstAhead();
-    if (record.position == next_) Append(std::move(record));
+    if (record.position != next_) continue;
+    bytes += record.bytes();
+    Append(std::move(record));
   }
   while (!failure_ && !unconfirmed_.empty() &&
          unconfirmed_.front().record.position.slot <= confirmed_) {

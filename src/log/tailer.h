@@ -57,8 +57,8 @@ class Tailer {
   // Goes on from just after a root's checkpoint, whose cut is in `epoch`.
   void Restart(const Root& root, Epoch epoch);
 
-  // Takes a record that a leader has confirmed.
-  void Offer(Record record);
+  // Takes a record that a leader has confirmed. `spare_bytes` more may be kept ahead of a gap.
+  void Offer(Record record, size_t spare_bytes = 0);
 
   // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
   Task<Result<Found>> Poll();

@@ -4,9 +4,12 @@
 namespace varve::sim {
 namespace {
 
-// It reads a third as fast as the leader writes, and can keep about 7 s of pushes.
-TEST(DistantFollower, CatchesUpAfterARestartUnderLoad) {
-  const NodeOptions options{.tuning = {.queue_bytes = 8 * kMiB, .backlog_bytes = 1 * kMiB}};
+// The parameter is the bound on a queue. A MiB is about a second's writes.
+class DistantFollower : public testing::TestWithParam<size_t> {};
+
+// It reads a third as fast as the leader writes, and takes some seconds to load a checkpoint.
+TEST_P(DistantFollower, CatchesUpAfterARestartUnderLoad) {
+  const NodeOptions options{.tuning = {.queue_bytes = GetParam(), .backlog_bytes = 1 * kMiB}};
   TestCluster cluster(
       {.nodes = 4, .settings = {.retention = 1s, .checkpoint_interval = 10s}, .node = options});
   Crowd crowd(cluster);
@@ -24,6 +27,8 @@ TEST(DistantFollower, CatchesUpAfterARestartUnderLoad) {
   crowd.Offer(0, 1s);
   cluster.ExpectMatchesOracle();
 }
+
+INSTANTIATE_TEST_SUITE_P(All, DistantFollower, testing::Values(8 * kMiB, 1 * kMiB));
 
 }  // namespace
 }  // namespace varve::sim

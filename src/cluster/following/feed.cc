@@ -41,7 +41,7 @@ Status Feed::Take(const Push& push) {
     if (std::exchange(dropped_, false)) AskAgain();
     ASSIGN_OR_RETURN(Record record, UnsealRecord(node_.shared.environment.storage.cluster,
                                                  push.position, push.object));
-    node_.replica.tailer().Offer(std::move(record));
+    node_.replica.tailer().Offer(std::move(record), node_.replica.spare_ingest());
   }
   // Only now that the record is known to be sound, or a damaged one would never be asked for again.
   newest_ = std::max(newest_, slot);

@@ -70,6 +70,10 @@ bool Replica::full() const {
          view_.ingest_bytes() >= tuning_.ingest_bytes;
 }
 
+size_t Replica::spare_ingest() const {
+  return tuning_.ingest_bytes - std::min(view_.ingest_bytes(), tuning_.ingest_bytes);
+}
+
 CheckpointId Replica::OldestHeld() {
   std::erase_if(adopted_, [](const auto& entry) { return entry.second.expired(); });
   return adopted_.front().first;

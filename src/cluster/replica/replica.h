@@ -55,6 +55,8 @@ class Replica {
   bool pickup_failing() const { return pickup_failing_; }
   // True while ingest must not grow until a pickup prunes it (W7).
   bool full() const;
+  // The room that is left in ingest. Pushes that wait for a jump to a checkpoint may use it.
+  size_t spare_ingest() const;
   // The oldest checkpoint that any reader still holds.
   CheckpointId OldestHeld();
 
