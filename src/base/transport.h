@@ -21,6 +21,8 @@ class Link {
   struct Handlers {
     std::function<void(Bytes message)> on_message;
     std::function<void()> on_close;  // At most once, and last. Also for a failed dial.
+    // The peer has taken a step in opening the link. It may be null, and must not destroy the link.
+    std::function<void()> on_opening;
   };
 
   virtual ~Link() = default;

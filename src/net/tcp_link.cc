@@ -71,6 +71,7 @@ size_t TcpLink::queued_bytes() const { return stream_ ? held_bytes_ + stream_->q
 void TcpLink::OnOpen() {
   handshake_.emplace(role_, security_.secret, stream_->ChannelBinding(), asked_);
   stream_->Write(handshake_->Greeting());
+  if (shared_->handlers.on_opening) shared_->handlers.on_opening();
 }
 
 void TcpLink::OnData(std::string_view bytes) {
@@ -84,6 +85,7 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   const Result<std::string> reply = handshake_->Receive(bytes);
   if (!reply.ok()) return OnClose(reply.error());
   stream_->Write(*reply);
+  if (shared_->handlers.on_opening) shared_->handlers.on_opening();
   if (!handshake_->proven()) return;
   const Verdict verdict = std::exchange(verdict_, nullptr);
   unproven_.reset();

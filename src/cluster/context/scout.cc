@@ -1,5 +1,7 @@
 #include "cluster/context/scout.h"
 
+#include "cluster/context/ask.h"
+
 namespace varve {
 namespace {
 
@@ -12,23 +14,10 @@ constexpr Duration kAskPatience = 500ms;
 constexpr std::string_view kHello = "hello";
 constexpr std::string_view kSurveyRequest = "survey";
 
-// Starts the link. Unset if it closes or the time passes first.
-Future<std::optional<Bytes>> FirstMessage(Link& link, Duration patience) {
-  const Promise<std::optional<Bytes>> heard;
-  const auto ended = std::make_shared<bool>();
-  const auto end = [heard, ended](std::optional<Bytes> message) {
-    if (!std::exchange(*ended, true)) heard.Set(std::move(message));
-  };
-  link.Start({.on_message = end, .on_close = [end] { end(std::nullopt); }});
-  return heard.future().OrAt(Now() + patience, std::nullopt);
-}
-
 Task<std::optional<Bytes>> Ask(Transport& transport, std::string address, std::string_view request,
                                Duration patience) {
-  const std::unique_ptr<Link> link = transport.Dial(address, PeerService::kGreeting);
-  const auto answer = FirstMessage(*link, patience);
-  link->Send(Bytes(std::string(request)));
-  co_return co_await answer;
+  return AskOnce(transport, std::move(address), PeerService::kGreeting, Bytes(std::string(request)),
+                 patience);
 }
 
 }  // namespace

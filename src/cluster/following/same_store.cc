@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "base/codec.h"
+#include "cluster/context/ask.h"
 #include "cluster/messages/messages.h"
 #include "log/listing.h"
 
@@ -12,18 +13,16 @@ namespace {
 
 constexpr Duration kStoreTimeout = 10s;
 
-Task<std::optional<LogPosition>> AskForNewRecord(NodeContext& node, std::string address) {
-  const Promise<std::optional<LogPosition>> answer;
-  const auto on_message = [answer](const Bytes& message) {
-    const Result<ToFollower> decoded = DecodeToFollower(message);
-    const NewRecord* const written = decoded.ok() ? std::get_if<NewRecord>(&*decoded) : nullptr;
-    answer.Set(written != nullptr ? std::optional(written->position) : std::nullopt);
-  };
-  const auto link = node.shared.environment.transport->Dial(address, PeerService::kLeader);
-  link->Start({.on_message = on_message, .on_close = [answer] { answer.Set(std::nullopt); }});
-  link->Send(Encode(ToLeader(WantRecord{})));
-  co_return co_await answer.future().OrAt(Now() + node.shared.tuning.upstream.silence_limit,
-                                          std::nullopt);
+Task<std::optional<LogPosition>> AskForNewRecord(NodeContext& node, std::string address,
+                                                 std::function<void()> on_opening) {
+  const std::optional<Bytes> message =
+      co_await AskOnce(*node.shared.environment.transport, std::move(address), PeerService::kLeader,
+                       Encode(ToLeader(WantRecord{})), node.shared.tuning.upstream.silence_limit,
+                       std::move(on_opening));
+  if (!message) co_return std::nullopt;
+  const Result<ToFollower> decoded = DecodeToFollower(*message);
+  const NewRecord* const written = decoded.ok() ? std::get_if<NewRecord>(&*decoded) : nullptr;
+  co_return written != nullptr ? std::optional(written->position) : std::nullopt;
 }
 
 // Unset if the record may have been collected since.
@@ -42,9 +41,10 @@ Task<bool> LeaderUsesSameStore(NodeContext& node, std::string address,
                                std::function<void()> on_reply) {
   const UpstreamTuning& tuning = node.shared.tuning.upstream;
   std::optional<LogPosition> position;
+  std::function<void()> on_first_opening = on_reply;
   for (Backoff backoff(2ms, tuning.longest_redial_pause);; co_await backoff.Wait()) {
     if (!position) {
-      position = co_await AskForNewRecord(node, address);
+      position = co_await AskForNewRecord(node, address, std::exchange(on_first_opening, nullptr));
       if (!position) continue;
       on_reply();
     }

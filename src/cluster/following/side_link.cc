@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/hooks.h"
+#include "cluster/context/ask.h"
 
 namespace varve {
 namespace {
@@ -48,13 +49,15 @@ Task<bool> SideLink::Ask() {
              [this] {
                link_.reset();
                answer_.Set(TimedOut());
-             }});
+             },
+         .on_opening = [this] { restart_patience_(); }});
   }
   answer_ = {};
   const Instant asked_at = Now();
   link_->Send(Encode(epoch_));
-  const Result<Slot> confirmed = co_await answer_.future().OrAt(
-      asked_at + node_.shared.tuning.upstream.silence_limit, TimedOut());
+  restart_patience_ =
+      GiveUpAfter<Result<Slot>>(node_.shared.tuning.upstream.silence_limit, answer_, TimedOut());
+  const Result<Slot> confirmed = co_await answer_.future();
   if (!confirmed.ok()) co_return false;
   confirmed_ = *confirmed;
   if (behind()) on_behind_();

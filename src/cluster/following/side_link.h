@@ -34,6 +34,7 @@ class SideLink {
   std::function<void()> on_behind_;
   std::unique_ptr<Link> link_;
   Promise<Result<Slot>> answer_;
+  std::function<void()> restart_patience_;
   Slot confirmed_;
   Signal applied_;
   TaskScope tasks_;

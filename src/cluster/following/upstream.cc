@@ -39,12 +39,15 @@ Task<> Upstream::DialLoop(std::string address) {
   }
   side_link_.emplace(node_, prober_, address, on_trouble_);
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
+  bool first_dial = true;
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
     heard_at_ = awake_at_ = dialled_at;
     link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
-    link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
-                  .on_close = [this] { Break(); }});
+    link_->Start(
+        {.on_message = [this](const Bytes& message) { OnMessage(message); },
+         .on_close = [this] { Break(); },
+         .on_opening = [this, first = std::exchange(first_dial, false)] { OnOpening(first); }});
     feed_ = std::make_unique<Feed>(
         node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
                               .on_push = [this] { OnPush(); },
@@ -123,6 +126,13 @@ void Upstream::Break() {
   node_.forwarder.Disconnect();
   node_.shared.probe_demand.signal().Notify();
   if (std::exchange(established_, false)) on_trouble_();
+}
+
+// A distant leader is no cause for complaint while its first link opens. One whose links open and
+// bring no reply is (F5).
+void Upstream::OnOpening(bool first_link) {
+  heard_at_ = Now();
+  if (first_link) replied_at_ = heard_at_;
 }
 
 void Upstream::OnMessage(const Bytes& message) {

@@ -28,7 +28,7 @@ class Upstream {
   bool elsewhere() const { return elsewhere_; }
   // Whether pushes are withheld or queued: the leader has named records that had not come.
   bool withheld() const { return withheld_ || (side_link_ && side_link_->behind()); }
-  // When the leader last replied, or else when this object was made.
+  // When the leader last replied or helped to open the first link, or else when this was made.
   Instant replied_at() const { return replied_at_; }
 
   // Whether pushes have kept coming for kComplaintInterval, with no gap as long as that.
@@ -48,6 +48,7 @@ class Upstream {
   void Break();
   // Breaks a link that has been silent for too long, or whose first reply a pause has held up.
   bool BreakIfStale();
+  void OnOpening(bool first_link);
   void OnMessage(const Bytes& message);
   Status Handle(const ToFollower& decoded, const Bytes& message);
   void OnPush();
