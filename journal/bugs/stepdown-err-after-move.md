@@ -9,10 +9,11 @@ and the reply was `ERR`, which elsewhere means that nothing happened. `NOLEADER`
 the same mistake, and clients retry that.
 
 Both are now `UNKNOWN`, the one word that does not say "not applied". The Python client does not resend `STEPDOWN` after it.
-`ERR` stays for a leader that won its own election again, since the lead has not moved. A new word was rejected, as old clients would not know it.
+At first `ERR` stayed for a leader that won its own election again, since the lead has not moved. A tester showed that this
+follows seconds with no leader and a new epoch, so it is `UNKNOWN` too. A new word was rejected, as old clients would not know it.
 
 A follower that is pushed the log needs no store, so it looked as fit as any, and handing over to it cost a lease with no
 leader. Every process already reads the store's id each second. Its probes now say whether the last reading failed or
 has hung for 3 s. `STEPDOWN`, SIGTERM and complaints pass over such a node. One that lost the store a moment ago can still be chosen.
 
-`tests/scenarios/stepdown_test.cc` shows both.
+`tests/scenarios/stepdown_test.cc` shows all of these.

@@ -153,7 +153,7 @@ Task<Status> Session::StepDown(std::string successor) {
                         Quoted(successor), view->leadership->name);
   }
   if (before.epoch.number == receipt.number && view->leadership->name == before.name) {
-    co_return MakeError(ErrorCode::kInvalid, "no other node took over, and {} leads again",
+    co_return MakeError(ErrorCode::kUnknown, "no other node took over, and {} leads again",
                         before.name);
   }
   co_return kOk;

@@ -91,15 +91,6 @@ TEST(ReviewFindings, ExpiredWritesDoNotPileUpOnALinkThatIsNeverSilent) {
   follower.Put("k", "v");
 }
 
-TEST(ReviewFindings, StepDownFailsIfTheSameNodeLeadsAgain) {
-  TestCluster cluster({.nodes = 2});
-  TestNode& leader = cluster.leader();
-  cluster.RunFor(1s);
-  cluster.follower().CutOffFromStore();
-  EXPECT_EQ(Outcome(leader.StepDown()), "ERR");
-  EXPECT_TRUE(leader.view()->leading);
-}
-
 // A leader with no lease answers only the newest probe, once it has one again.
 TEST(ReviewFindings, DistantFollowerRecoversFromProbesThatWereNeverAnswered) {
   TestCluster cluster;

@@ -15,6 +15,18 @@ TEST(StepDown, GivesUnknownIfTheLeadWentToAnotherNodeThanWasNamed) {
   EXPECT_EQ(Outcome(stepped), "UNKNOWN");
 }
 
+TEST(StepDown, GivesUnknownIfTheOldLeaderLeadsAgain) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& leader = cluster.leader();
+  const int64_t epoch = EpochOf(leader);
+  cluster.RunFor(1s);
+  cluster.follower().CutOffFromStore();
+  const Status stepped = leader.StepDown();
+  ASSERT_GT(EpochOf(leader), epoch);
+  ASSERT_TRUE(leader.view()->leading);
+  EXPECT_EQ(Outcome(stepped), "UNKNOWN");
+}
+
 TEST(StepDown, GivesUnknownIfNoSuccessorIsSeenInTime) {
   TestCluster cluster;
   TestNode& leader = cluster.leader();
