@@ -9,8 +9,12 @@ namespace {
 
 Task<bool> Poll(std::function<bool()> condition) {
   const Instant deadline = Now() + 60s;
-  while (!condition() && Now() < deadline) co_await Sleep(200us);
-  co_return condition();
+  // The condition may hold only for a moment, so it is not asked again once it has held.
+  while (!condition()) {
+    if (Now() >= deadline) co_return false;
+    co_await Sleep(200us);
+  }
+  co_return true;
 }
 
 }  // namespace
