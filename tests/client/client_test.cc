@@ -303,6 +303,7 @@ TEST_F(ClientTest, PinIsRenewedOnAnotherConnectionAndTakenAgainIfItLapsed) {
     Await(Sleep(10ms));
   }
   EXPECT_THAT(node.requests(), testing::Contains("REPIN 8 1"));
+  EXPECT_EQ(node.pin_tokens(), 2);
   EXPECT_GT(node.connections(), 1);
 }
 

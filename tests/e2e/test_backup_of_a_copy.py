@@ -24,11 +24,14 @@ def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_pa
     original.stop()
 
     copy = start_cluster(2, store=tmp_path / "copy")
+    kept = sorted(backups.glob("[!.]*/*"))
+    assert "a copy of" in back_up(copy.leader(), backups, check=False).stderr
     vouched = ("backup", "--node", copy.leader().address, "--to", backups, "--not-a-copy")
     assert "a copy of" in varve(*vouched, check=False).stderr
     change_leaders(copy)
     result = back_up(copy.leader(), backups, check=False)
     assert (result.returncode, "a copy of" in result.stderr) == (2, True), result
+    assert sorted(backups.glob("[!.]*/*")) == kept
 
 
 def test_the_original_needs_the_operators_word_once(start_cluster, tmp_path):

@@ -18,6 +18,8 @@ def test_small_holders_are_not_closed_for_a_large_one_on_another_thread(start_cl
     # Threads take connections in turn. So many make an even share smaller than each request.
     wires = [connect(node) for _ in range(400)]
     large, small = wires[0], [wire for i, wire in enumerate(wires) if i % THREADS][:150]
+    queued = connect(node)
+    assert queued.pipeline(["MULTI"], ("SET", "k", "v")) == ["OK", "QUEUED"]
     large.send(frame("ECHO", bytes(11 * MIB))[:100])
     wait_until(lambda: node.info()["varve_buffer_bytes"] >= 11 * MIB)
     request = frame("ECHO", bytes(60_000))
@@ -28,6 +30,7 @@ def test_small_holders_are_not_closed_for_a_large_one_on_another_thread(start_cl
         with contextlib.suppress(ConnectionError):
             wire.send(request[100:])
         assert wire.read() == bytes(60_000)
+    assert queued("EXEC") == ["OK"]
 
 
 @pytest.mark.parametrize("part", ["queue", "watches"])

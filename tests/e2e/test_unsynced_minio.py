@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -92,6 +93,7 @@ def test_a_follower_waits_for_a_sync_of_minio(store, proxy, start_cluster, monke
     leader.kill()  # The fence of the other node, which is not confirmed either, follows the record.
     enough = candidate.info()["varve_campaigns"] + 4
     wait_until(lambda: shows(follower) or candidate.info()["varve_campaigns"] > enough, "fences")
+    time.sleep(3)  # Three leases.
     assert (shows(follower), shows(candidate)) == (False, False)
     healed.set()
     wait_until(lambda: follower.call("PUT", "other", "value"), "a leader")

@@ -72,11 +72,13 @@ TEST_F(LogTest, OwnFenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
 TEST_F(LogTest, FenceOfAnotherNodeWaitsForItsWinnersFirstRecord) {
   Write(kOld, 1, 0);
   WriteFence(2);
+  Write(kOld, 3, 0);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_THAT(delivered_, IsEmpty());
   Write(kNew, 3, 2);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_THAT(delivered_, ElementsAre(1, 2));
+  EXPECT_EQ(tailer_.next(), (LogPosition{kNew, {4}}));
 }
 
 TEST_F(LogTest, CandidateGoesBackToARecordThatAPowerCutHasTaken) {
@@ -201,6 +203,23 @@ TEST_F(LogTest, CollectionOfItsOwnEpochGoesOnIfTheWholeLogCannotBeListed) {
   EXPECT_FALSE(box_.objects().Read(RecordName({kNew, {3}})));
   EXPECT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
   EXPECT_FALSE(box_.objects().Read(RecordName({kOld, {1}})));
+}
+
+TEST_F(LogTest, CollectionListsTheWholeLogForAFifthOfTheTimeIfThatIsSlow) {
+  WriteFence(2);
+  for (const int64_t slot : {3, 4}) Write(kNew, slot, slot - 1);
+  LogMark mark;
+  box_.objects().conditions().list_delay = 2s;
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  box_.objects().conditions().list_delay = 0s;
+  Write(kOld, 3, 0);  // A late create, which only a whole listing finds.
+  box_.RunFor(7s);
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"),
+              ElementsAre(RecordName({kOld, {2}}), RecordName({kOld, {3}})));
+  box_.RunFor(2s);
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {2}})));
 }
 
 TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {

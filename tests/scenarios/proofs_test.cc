@@ -143,6 +143,23 @@ TEST_F(UnconfirmedWrite, IsShownOnlyOnceItsLeaseIsOver) {
   EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
 }
 
+// A store may show a record that it has not synced, until it has answered a later create.
+TEST_F(UnconfirmedWrite, IsNotShownByANodeWhoseCreatesFail) {
+  Write();
+  const SimStore::Trap failing(cluster_.store(), Creates("", follower_), Fate::kFail);
+  leader_.Kill();
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
+}
+
+// A later epoch may have gone on without the record.
+TEST_F(UnconfirmedWrite, IsNotShownByANodeThatCannotLookPastIt) {
+  Write();
+  const SimStore::Trap failing(cluster_.store(), {StoreOp::kList, "log/", follower_.name()},
+                               Fate::kFail);
+  leader_.Kill();
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
+}
+
 TEST_F(UnconfirmedWrite, OnceShownIsMissedByNoLatestRead) {
   TestNode& other = cluster_.AddNode({.may_lead = false, .trust_clock = false});
   cluster_.RunFor(5s);

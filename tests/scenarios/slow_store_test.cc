@@ -84,7 +84,9 @@ TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
     const WorldTime began = cluster_.world().now();
     const std::string outcome = Outcome(cluster_.leader().StepDown(successor));
     // STEPDOWN waits 15 s to see a successor's record, and on the slowest store that is too short.
-    ASSERT_TRUE(outcome == "OK" || cluster_.world().now() - began >= 15s) << outcome;
+    const auto took = cluster_.world().now() - began;
+    const bool timed_out = latency_ >= 950ms && outcome == "UNKNOWN" && took >= 15s && took < 16s;
+    ASSERT_TRUE(outcome == "OK" || timed_out) << outcome;
     cluster_.RunFor(recovery_);
     ASSERT_EQ(cluster_.leader().name(), successor);
     ASSERT_EQ(EpochOf(cluster_.leader()), epoch + 1);

@@ -93,25 +93,35 @@ TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromTheGarbageThatTheLastOneLeft) {
   EXPECT_EQ(cluster.leader().Get("k"), "1999");
 }
 
-TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromTheLogBeforeTheNewestCheckpoint) {
-  TestCluster cluster;
+// The only garbage is a log of this many records, which lies before the newest checkpoint.
+void ExpectALeaderFromTheLog(TestCluster& cluster, int records) {
   SimStore& store = cluster.store();
   // A reader's hold on an old checkpoint keeps the floor low.
   const ViewPtr slow_reader = cluster.follower().view();
-  // The room that this log takes must be well over what the reserve will want back.
-  for (int i = 0; i < 4000; ++i) cluster.Put("k", std::to_string(i));
+  for (int i = 1; i <= records; ++i) cluster.Put("k", std::to_string(i));
   cluster.Cycle();
   cluster.leader().Kill();
   size_t crumbs = 0;
   for (const std::string& name : store.Names("reserve/")) {
     if (store.Read(name)->size() > 1 || ++crumbs > kLastCrumbs) store.Remove(name);
   }
-  ASSERT_GT(store.Names("log/").size(), 4000);
+  ASSERT_GT(store.Names("log/").size(), records);
   store.SetCapacity(store.UsedBytes());
-  EXPECT_EQ(cluster.leader().Get("k"), "3999");
+  EXPECT_EQ(cluster.leader().Get("k"), std::to_string(records));
   cluster.RunFor(20s);
-  cluster.Put("k", "room");
   EXPECT_EQ(EpochOf(cluster.leader()), 2);
+}
+
+// The reserve wants back about all that this log frees, so the store may stay full.
+TEST(StoreWithNoRoomAndNoReserve, GetsALeaderFromAShortLogBeforeTheNewestCheckpoint) {
+  TestCluster cluster;
+  ExpectALeaderFromTheLog(cluster, 2000);
+}
+
+TEST(StoreWithNoRoomAndNoReserve, GetsALeaderAndRoomFromALongLogBeforeTheNewestCheckpoint) {
+  TestCluster cluster;
+  ExpectALeaderFromTheLog(cluster, 4000);
+  cluster.Put("k", "room");
 }
 
 }  // namespace
