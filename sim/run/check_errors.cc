@@ -19,9 +19,10 @@ bool IsVerdict(const Operation& operation) {
          operation.Is(ErrorCode::kNoPin) || operation.Unplaced(ErrorCode::kTooOld);
 }
 
-// ERR says that the lead is where it was, so only UNKNOWN may say that it went elsewhere.
+// ERR says that nothing happened, so only UNKNOWN may say that the leader stepped down.
 bool IsFailedHandover(const Operation& operation) {
-  const bool moved = operation.error->message.ends_with("leads instead");
+  const std::string& message = operation.error->message;
+  const bool moved = message.ends_with("leads instead") || message.ends_with("leads again");
   return operation.As<StepDownCall>() != nullptr &&
          operation.Is(moved ? ErrorCode::kUnknown : ErrorCode::kInvalid);
 }

@@ -51,8 +51,8 @@ _VERDICTS = {
     "TOOOLD": (Read, Page, Pin, Write, Digest, Listing),
     "NOPIN": (Repin,),
 }
-# What a handover that failed says with each word. ERR promises that the lead is where it was.
-_FAILED_HANDOVER = {"ERR": "may lead|no other node took over", "UNKNOWN": "did not take over"}
+# What a handover that failed says with each word. ERR promises that nothing happened.
+_FAILED_HANDOVER = {"ERR": "may lead", "UNKNOWN": "did not take over|no other node took over"}
 
 
 class ErrorJudge:
@@ -136,7 +136,7 @@ class ErrorJudge:
         """The node gave the error no sooner than `given_from`."""
         call = event.call
         if isinstance(event, Stepdown) and (
-            call.error == "ERR" or _FAILED_HANDOVER["UNKNOWN"] in call.message
+            call.error == "ERR" or re.search(_FAILED_HANDOVER["UNKNOWN"], call.message)
         ):
             # The successor may be any node.
             others = (t for t in self._during(call.sent, call.done) if not _is_own(event, t))
