@@ -104,6 +104,42 @@ TEST(SimulationFindings, SlowFailoverIsNotFollowedByAHandover) {
   EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, epoch.number);
 }
 
+// Its failures have made the node pause between its tries, but this try has taken long enough.
+TEST(SimulationFindings, GarbledRecordIsReadAgainAsSoonAsASlowTryEnds) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& follower = cluster.follower();
+  follower.Isolate();
+  SimStore::Trap garbled(cluster.store(), {StoreOp::kGet, "log/", follower.name()}, Fate::kGarble);
+  cluster.RunFor(2s);
+  SimStore::Trap held(cluster.store(), {StoreOp::kGet, "roots/", follower.name()}, Fate::kHold);
+  cluster.RunFor(1100ms);
+  garbled.Release();
+  ASSERT_EQ(follower.Get("k"), "CORRUPT");
+  held.Release();
+  cluster.RunFor(100ms);
+  EXPECT_FALSE(follower.view()->damage);
+}
+
+// The follower misses each push, and cannot confirm the last record from the store. So a proof
+// waits for the next record, while more replies come than the follower remembers.
+TEST(SimulationFindings, ProofIsKeptUntilItsRecordIsApplied) {
+  const Tuning tuning{.backlog_bytes = 1, .probes = {.most_uncredited = 2}};
+  TestCluster cluster({.nodes = 2, .node = {.tuning = tuning, .trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  const auto miss_a_push = [&] {
+    const Timestamp before = leader.view()->applied_ts();
+    cluster.WaitUntil([&] { return leader.view()->applied_ts() > before; }, "a record");
+    cluster.network().BreakLinks(follower.name());
+  };
+  cluster.Put("k", "v");
+  miss_a_push();
+  cluster.RunFor(30ms);
+  auto read = follower.GetAsync("k");
+  while (!read.ready()) miss_a_push();
+  EXPECT_EQ(read.get(), "v");
+}
+
 // Seeds reach this branch often, but hardly ever in a way that a client could notice.
 TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
   TestCluster cluster;

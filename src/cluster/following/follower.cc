@@ -18,6 +18,8 @@ Counter campaigns("campaigns", "Fences that this node has tried to create");
 // A fence claims at least this lease, so that its writer has time to get its first record in.
 constexpr Duration kLeastFenceLease = 1s;
 constexpr Duration kStoreTimeout = 10s;
+// Between tries to read the log that fail.
+constexpr Duration kLongestPause = 500ms;
 constexpr Duration kHandoverPollInterval = 2ms;
 constexpr Duration kLongestPollInterval = 50ms;
 // A push is late after this many of the usual gaps.
@@ -52,7 +54,7 @@ Task<> Follower::Run() {
   };
   tasks_.Spawn(WatchReplies());
   tasks_.Spawn(KeepUpWithRoots());
-  const Backoff first_pauses(10ms, 500ms);
+  const Backoff first_pauses(10ms, kLongestPause);
   for (Backoff backoff = first_pauses; !elected();) {
     NoteLeadership();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
@@ -82,7 +84,8 @@ Task<> Follower::Run() {
       co_await Yield();
     } else {
       Report(at_tail.error());
-      co_await backoff.Wait();
+      // A try that was slow to fail has been pause enough.
+      co_await backoff.Wait().OrAt(asked_at + kLongestPause, kOk);
     }
   }
   node_.shares_store = true;

@@ -92,7 +92,7 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
     answers->push_back(
         {reply.id, PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
   }
-  if (reply.proved) proved_id_ = reply.id;
+  if (reply.proved) TakeProof({reply.id, reply.confirmed});
   MakeRoom(marks_, tuning_.most_uncredited);
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
@@ -123,12 +123,19 @@ Duration Prober::LeastDelay(ClusterTime said, Instant now) {
 }
 
 void Prober::OnProof(const Proof& proof) {
-  for (Answer& answer : unproved_) {
-    if (answer.id <= proved_id_ || answer.id > proof.id) continue;
-    answer.confirmed = std::max(answer.confirmed, proof.confirmed);
-  }
-  proved_id_ = proof.id;
+  TakeProof(proof);
   CreditReplies();
+}
+
+void Prober::TakeProof(const Proof& proof) {
+  std::optional<Answer> newest;
+  for (; !unproved_.empty() && unproved_.front().id <= proof.id; unproved_.pop_front()) {
+    newest = unproved_.front();
+  }
+  if (!newest) return;
+  proved_id_ = newest->id;
+  MakeRoom(proved_, tuning_.most_uncredited);
+  proved_.push_back({newest->id, newest->sent_at, std::max(newest->confirmed, proof.confirmed)});
 }
 
 void Prober::CheckForFreeze(LeaderTime passed) {
@@ -160,18 +167,15 @@ void Prober::OnLull(const Lull& lull) {
 }
 
 void Prober::CreditReplies() {
-  const auto take = [applied = node_.replica.applied_slot()](std::deque<Answer>& answers,
-                                                             uint64_t last_id) {
+  const auto take = [applied = node_.replica.applied_slot()](std::deque<Answer>& answers) {
     Instant sent_at = kLongAgo;
-    for (;
-         !answers.empty() && answers.front().id <= last_id && answers.front().confirmed <= applied;
-         answers.pop_front()) {
+    for (; !answers.empty() && answers.front().confirmed <= applied; answers.pop_front()) {
       sent_at = answers.front().sent_at;
     }
     return sent_at;
   };
-  const Instant sent_at = take(uncredited_, last_id_);
-  const Instant proved_at = take(unproved_, proved_id_);
+  const Instant sent_at = take(uncredited_);
+  const Instant proved_at = take(proved_);
   if (sent_at == kLongAgo && proved_at == kLongAgo) return;
   credited_at_ = std::max(credited_at_, sent_at);
   Vouch(sent_at, proved_at);

@@ -60,9 +60,10 @@ class Prober {
     Instant sent_at;
   };
 
+  void TakeProof(const Proof& proof);
+  Duration LeastDelay(ClusterTime said, Instant now);
   // The leader's clock is known to have passed this time. If by our clock it cannot have yet, this
   // machine was frozen: report that, and forget what was known of the leader's clock (F10).
-  Duration LeastDelay(ClusterTime said, Instant now);
   void CheckForFreeze(LeaderTime passed);
 
   // How overdue the oldest probe is that waits for its reply, or for the pushes before that.
@@ -78,8 +79,10 @@ class Prober {
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Answer> uncredited_;
-  std::deque<Answer> unproved_;  // The same, until the leader's proof has come too.
-  uint64_t proved_id_ = 0;
+  // The same, before and after the leader's proof. A proved one gives way only to another.
+  std::deque<Answer> unproved_;
+  std::deque<Answer> proved_;
+  uint64_t proved_id_ = 0;  // Of the newest that was proved.
   Instant credited_at_ = kLongAgo;
   std::deque<Mark> marks_;
   uint64_t last_read_id_ = 0;  // Of the last probe that a read waited for.
