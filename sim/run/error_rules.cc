@@ -61,6 +61,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers, kSeekingCheckpoint};
   const List upload = {kFrozen, kDataSlow, kDataFailed};
   const List judge = {kLeaderIngestFull, kLeaderFetching};
+  const List jump = {kLogGarbled, kSeekingCheckpoint};
   const List write = lag + upload + judge + List{kWriteHeld, kFetching, kAskingPeers};
   const auto unsent = [&](Code code, std::string_view text) {
     return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};
@@ -69,6 +70,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnknown, "connection was lost", kAny, {kDown, kHungUp}},
       OrPlace({Code::kUnknown, "verdict did not arrive", kWriter, write, kRequestTimeout}),
       OrPlace({Code::kUnknown, "skipped part of the log", kWriter, lag, 0s, 0s, lag}),
+      // It also jumps to get past a damaged record, or off a checkpoint that was collected under
+      // it.
+      OrPlace({Code::kUnknown, "skipped part of the log", kWriter, jump, 0s, 0s, jump}),
       OrPlace(unsent(Code::kNoLeader, "could not reach a leader")),
       {Code::kNoLeader, "leader is new", kWriter, {kElection, kLeaderUnfit}},
       {Code::kUnknown, "no successor yet", kWriter, lag, 15s},
