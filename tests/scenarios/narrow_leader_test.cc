@@ -140,6 +140,53 @@ TEST_P(SeededNarrowLink, LeavesTheLeadersOwnWritersAFairShare) {
   }
 }
 
+// What it asks the leader for again queues on its own link, which keeps it behind every relay.
+// The parameter says whether it can read the log from the store meanwhile.
+class ChildThatLeftItsRelay : public testing::WithParamInterface<bool>, public NarrowLink {};
+
+INSTANTIATE_TEST_SUITE_P(HasStore, ChildThatLeftItsRelay, testing::Bool());
+
+TEST_P(ChildThatLeftItsRelay, JoinsOneThatIsAhead) {
+  TestNode& leader = cluster_.leader();
+  TestNode& child = cluster_.follower(5);
+  if (!GetParam()) child.CutOffFromStore();
+  const uint64_t changeovers = cluster_.times_reached("feed.relayed");
+  cluster_.network().NarrowOutOf(leader.name(), 3'000'000);
+  for (TestNode& node : cluster_.nodes()) {
+    if (&node != &leader) cluster_.Block(node, child);
+  }
+  for (int tick = 0; tick < 300 && cluster_.times_reached("feed.relay_late") == 0; ++tick) {
+    crowd_.Offer(3000, kTick);
+  }
+  ASSERT_EQ(cluster_.times_reached("feed.relay_late"), 1);
+  cluster_.network().Heal();
+  for (int second = 0; second < 10 && cluster_.times_reached("feed.relayed") == changeovers;
+       ++second) {
+    crowd_.Offer(3000, 1s);
+  }
+  EXPECT_EQ(cluster_.times_reached("feed.relayed"), changeovers + 1);
+}
+
+// Each read makes the children probe, so some replies leave just after a large record.
+TEST(NarrowLeader, KeepsChildrenWithTheirRelaysBehindALargeRecord) {
+  TestCluster cluster({.nodes = 7, .node = {.tuning = {.fan_out = 2}}});
+  cluster.RunFor(2s);
+  cluster.network().NarrowOutOf(cluster.leader().name(), 3'000'000);
+  for (int round = 0; round < 5; ++round) {
+    Commit large;
+    for (int i = 0; i < 400; ++i)
+      large.ops.push_back({OpKind::kPut, fmt::format("k{}", i), Bytes(std::string(1000, 'v'))});
+    auto write = cluster.leader().SubmitAsync(large);
+    while (!write.ready()) {
+      for (TestNode& node : cluster.nodes()) std::ignore = node.GetAsync("k");
+      cluster.RunFor(500us);
+    }
+    for (TestNode& node : cluster.nodes()) std::ignore = node.GetAsync("k");
+    cluster.RunFor(1s);
+  }
+  EXPECT_EQ(cluster.times_reached("feed.relay_late"), 0);
+}
+
 // The link carries about 1,450 rows a second.
 TEST_F(NarrowLink, IsNotCloggedByABulkWriterAtTheLeader) {
   cluster_.network().NarrowOutOf(cluster_.leader().name(), 3'000'000);

@@ -24,7 +24,9 @@ Feed::Feed(NodeContext& node, Handlers handlers)
 
 Status Feed::OnPush(const Push& push, const Bytes& message) {
   if (push.position.slot > newest_) children_.Pass(message);
-  return Take(push);
+  RETURN_IF_ERROR(Take(push));
+  TakeFromRelay();
+  return kOk;
 }
 
 void Feed::OnLull(const Lull& lull, const Bytes& message) {
@@ -74,25 +76,45 @@ void Feed::OnRelayMessage(const Bytes& message) {
     return;
   }
   const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
-  if (push != nullptr && !relayed_) {
+  if (push == nullptr) return OnRelayDamage();
+  // It has passed its trial, however long the changeover takes.
+  if (!relayed_) debt_.reset();
+  from_relay_.push_back(*push);
+  from_relay_bytes_ += push->object.size();
+  while (from_relay_.size() > 1 && from_relay_bytes_ > node_.shared.tuning.queue_bytes) {
+    PopFromRelay();
+  }
+  TakeFromRelay();
+}
+
+void Feed::TakeFromRelay() {
+  if (from_relay_.empty()) return;
+  if (!relayed_) {
     // The records before it are still on their way from the leader.
-    if (push->position.slot > newest_ + 1) return;
+    if (from_relay_.front().position.slot > needed()) return;
     REACHED("feed.relayed");
     relayed_ = true;
-    debt_.reset();
     handlers_.send(Unsubscribe{});
   }
-  // The relay has skipped records that the leader withheld from it. Go back to the leader for them,
-  // since this node may be unable to read the store.
-  if (push != nullptr &&
-      push->position.slot > std::max(newest_, node_.replica.applied_slot()) + 1) {
-    AbandonRelay();
-    return;
+  while (!from_relay_.empty()) {
+    const Push push = PopFromRelay();
+    // The relay has skipped records that the leader withheld from it. Go back to the leader for
+    // them, since this node may be unable to read the store.
+    if (push.position.slot > needed()) return AbandonRelay();
+    if (!Take(push).ok()) return OnRelayDamage();
   }
-  if (push == nullptr || !Take(*push).ok()) {
-    spdlog::warn("the relay at {} sent a damaged record", relay_address_);
-    AbandonRelay();
-  }
+}
+
+Push Feed::PopFromRelay() {
+  Push push = std::move(from_relay_.front());
+  from_relay_.pop_front();
+  from_relay_bytes_ -= push.object.size();
+  return push;
+}
+
+void Feed::OnRelayDamage() {
+  spdlog::warn("the relay at {} sent a damaged record", relay_address_);
+  AbandonRelay();
 }
 
 void Feed::Expect(Slot slot, Duration round_trip, bool backed_up) {
@@ -121,8 +143,10 @@ void Feed::AbandonRelay() {
 
 void Feed::LeaveRelay() {
   relay_.reset();
+  from_relay_.clear();
+  from_relay_bytes_ = 0;
   debt_.reset();
-  if (std::exchange(relayed_, false)) handlers_.send(Subscribe{newest_ + 1});
+  if (std::exchange(relayed_, false)) handlers_.send(Subscribe{needed()});
 }
 
 }  // namespace varve

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -46,11 +48,17 @@ class Feed {
     Instant due;
   };
 
+  // The first record that has neither been pushed nor read from the store.
+  Slot needed() const { return std::max(newest_, node_.replica.applied_slot()) + 1; }
   Status Take(const Push& push);
   // Asks the leader again for the pushes that were dropped while ingest was full, which is cheaper
   // than reading them from the store.
   void AskAgain() const;
   void OnRelayMessage(const Bytes& message);
+  // Changes over to the relay as soon as its records follow on from the leader's.
+  void TakeFromRelay();
+  Push PopFromRelay();
+  void OnRelayDamage();
   Task<> WatchRelay();
   // Leaves the relay, and tells the leader that it failed.
   void AbandonRelay();
@@ -66,6 +74,9 @@ class Feed {
   std::string relay_address_;
   std::unique_ptr<Link> relay_;
   bool relayed_ = false;
+  // A new relay's records wait here while it is ahead of the leader's own link to this node.
+  std::deque<Push> from_relay_;
+  size_t from_relay_bytes_ = 0;
   // What the relay must send next, and by when.
   std::optional<Debt> debt_;
   Signal debt_changed_;

@@ -22,6 +22,8 @@ Counter pushes_withheld("pushes_withheld",
 constexpr Duration kLiveWithin = 1s;
 // Long enough for live nodes to find a new leader.
 constexpr Duration kSettleTime = 2s;
+// A push of this size may fill links that were empty at the last look.
+constexpr size_t kLargePushBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -45,6 +47,10 @@ void Downstream::Push(const Confirmation& confirmation) {
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
   for (Peer& peer : peers_) {
     if (peer.subscribed && !peer.withheld_from) Send(peer, message);
+  }
+  // A reply that denied the queue behind this record would make a child leave a sound relay.
+  if (message.size() >= kLargePushBytes) looked_at_ = kLongAgo;
+  for (Peer& peer : peers_) {
     if (peer.awaits_reply) Reply(peer);
     if (peer.wants_record && *peer.wants_record <= position.slot) {
       peer.wants_record.reset();
