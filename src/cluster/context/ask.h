@@ -17,7 +17,7 @@ namespace varve {
 // again.
 template <typename T>
 std::function<void()> GiveUpAfter(Duration patience, Promise<T> answer, T fallback) {
-  const auto restart = [=, starts = std::make_shared<int>()] {
+  auto restart = [=, starts = std::make_shared<int>()] {
     Executor::Current().PostAt(Now() + patience, [=, start = ++*starts] {
       if (start == *starts) answer.Set(fallback);
     });
