@@ -78,13 +78,22 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const Slot reached_then = reached();
   const Instant asked_at = Now();
   // Peers may be on a copy of the store, so they are asked only for records that this one has (O5).
-  const bool far_behind = read_ahead_ == kMaxReadAhead && cache_ != nullptr &&
-                          co_await StoreReaches({first.epoch, first.slot + kMaxReadAhead});
+  const bool asks_peers = read_ahead_ == kMaxReadAhead && cache_ != nullptr;
+  const bool far_behind = asks_peers && StoreHas({first.epoch, first.slot + kMaxReadAhead});
   TaskScope scope;
   std::vector<Future<Result<Record>>> reads;
   for (Slot slot = first.slot; slot < first.slot + read_ahead_ && !ahead_.contains(slot);
        slot = slot + 1) {
     reads.push_back(Start(scope, Read({first.epoch, slot}, far_behind)));
+  }
+  // These are for the next poll. They go beside the reads, or a node that is near the end of a busy
+  // log would read too slowly ever to find it.
+  std::vector<Future<Done>> looks;
+  if (asks_peers && !StoreHas({first.epoch, first.slot + 2 * kMaxReadAhead})) {
+    // The further one spares a long replay most of its looks.
+    for (const int64_t polls : {2, 18}) {
+      looks.push_back(Start(scope, LookFor({first.epoch, first.slot + polls * kMaxReadAhead})));
+    }
   }
   read_ahead_ = std::min(2 * read_ahead_, kMaxReadAhead);
 
@@ -97,6 +106,7 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
     }
     position.slot = position.slot + 1;
   }
+  for (const Future<Done>& look : looks) co_await look;
   co_return Found::kMore;
 }
 
@@ -120,16 +130,15 @@ Record Tailer::TakeFirstAhead() {
   return record;
 }
 
-// Looks well ahead first, so that a long replay seldom has to wait for this.
-Task<bool> Tailer::StoreReaches(LogPosition position) {
-  for (const int64_t margin : {16 * kMaxReadAhead, int64_t{0}}) {
-    if (stored_.epoch == position.epoch && stored_.slot >= position.slot) break;
-    const LogPosition further{position.epoch, position.slot + margin};
-    if ((co_await store_.Get(RecordName(further), {.lane = Lane::kLog, .size = 1})).ok()) {
-      stored_ = further;
-    }
-  }
-  co_return stored_.epoch == position.epoch&& stored_.slot >= position.slot;
+bool Tailer::StoreHas(LogPosition position) const {
+  return stored_.epoch == position.epoch && stored_.slot >= position.slot;
+}
+
+Task<Done> Tailer::LookFor(LogPosition position) {
+  const Result<Bytes> found =
+      co_await store_.Get(RecordName(position), {.lane = Lane::kLog, .size = 1});
+  if (found.ok() && !StoreHas(position)) stored_ = position;
+  co_return {};
 }
 
 // Only the store can say that a record is missing or damaged.

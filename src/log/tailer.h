@@ -112,7 +112,9 @@ class Tailer {
   bool LosesGround();
   Record TakeFirstAhead();
   Slot reached() const { return std::max(confirmed_, reached_); }
-  Task<bool> StoreReaches(LogPosition position);
+  // Whether LookFor has found this record in the store, or a later one of its epoch.
+  bool StoreHas(LogPosition position) const;
+  Task<Done> LookFor(LogPosition position);
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
   Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
                              Slot reached_then);

@@ -30,5 +30,22 @@ TEST_P(DistantFollower, CatchesUpAfterARestartUnderLoad) {
 
 INSTANTIATE_TEST_SUITE_P(All, DistantFollower, testing::Values(8 * kMiB, 1 * kMiB));
 
+// The leader writes about 18 records in each of its round trips, and it reads 32 at a time.
+TEST(DistantFollowerThatIsCutOff, ServesRecentWhileItKeepsUpWithABusyLog) {
+  TestCluster cluster({.nodes = 4});
+  TestNode& leader = cluster.leader();
+  TestNode& distant = cluster.follower(2);
+  cluster.store().SetDelay(distant.name(), 100ms);
+  distant.Isolate();
+  for (int second = 0; second < 20; ++second) {
+    auto read = distant.GetAsync("k", When::Recent());
+    for (int i = 0; i < 180; ++i, cluster.RunFor(5555us)) {
+      leader.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+    }
+    ASSERT_TRUE(read.ready());
+    ASSERT_EQ(read.get(), kAbsent) << second;
+  }
+}
+
 }  // namespace
 }  // namespace varve::sim
