@@ -23,7 +23,10 @@ What remains:
   the record, and MinIO may not have synced it. Dating the record by the store's clock was rejected, since one step of that clock would give a stale answer.
 - Ages wait for the next leader. A follower cannot tell a leader that died a second ago from one that died an hour ago, during its own freeze,
   and `-10s` has different answers in the two.
+- An epoch's first record, as a tester found. If the last node that may lead dies just after that, `RECENT` gets `LAGGING` before its 5 s are over.
+  L11 leaves that record alone, since its writer, if only paused, may yet find a rival and delete it (L10). Applying it was not tried: a
+  follower could then be left with a record that the log has lost.
 
 `UntrustedClock.RecentGoesOnBehindADeadLeadersLastRecord` and `UnconfirmedWrite.*` show the fix.
 
-Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong`.
+Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong` and `...BehindAnEpochsFirstRecord`.

@@ -185,6 +185,20 @@ TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, AnyOf("old", "new")), "LAGGING");
 }
 
+TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsBehindAnEpochsFirstRecord) {
+  TestNode& successor = cluster_.AddNode({.trust_clock = false});
+  cluster_.Put("k", "v");
+  cluster_.CatchUp();
+  const std::string next_epoch = fmt::format("log/{:016x}", EpochOf(leader_) + 1);
+  const SimStore::Trap first(cluster_.store(), Creates(next_epoch, successor), Fate::kHoldReply);
+  leader_.Kill();
+  WaitUntilCaught(cluster_, first);
+  cluster_.RunFor(20ms);
+  successor.Kill();
+  const std::string answer = follower_.Get("k", When::Recent());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "v"), "LAGGING");
+}
+
 TEST(HostClockThatFails, IsNoLongerReliedOn) {
   TestCluster cluster({.nodes = 1});
   const Executor::Enter enter(cluster.outside().executor());
