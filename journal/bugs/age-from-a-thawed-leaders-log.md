@@ -20,7 +20,8 @@ read arrived, and one with a trusted clock from the last 5 s. This replaces the 
 batch is no longer closed before it can be sent, since the trail relies on that.
 
 **The same mistake elsewhere.** A cut-off follower with a trusted clock counted on from what the leader had told it before the freeze. Its
-ages were then too young by the whole freeze, for as long as the cut lasted. It now drops a time that is from before the point where ages stop.
+ages were then too young by the whole freeze, for as long as the cut lasted. The first cure, to drop a time from before the point where ages stop,
+[missed short freezes](age-too-young-on-a-cut-off-follower.md).
 
 | Option | Verdict |
 | --- | --- |

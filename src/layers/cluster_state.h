@@ -91,6 +91,9 @@ struct AddedState {
   Timestamp restored_on;
   // About how far the cluster's clock is behind most wall clocks, up to kClockTolerance.
   Duration clock_lag{};
+  // During a dispute, about the most by which the store's clock is ahead of the cluster's. A new
+  // leader that finds it further ahead knows that time was lost.
+  Duration store_lead{};
 };
 
 struct ClusterState {

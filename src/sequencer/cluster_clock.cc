@@ -18,6 +18,8 @@ namespace {
 constexpr int kSlewDivisor = 200;
 // A smaller change in how far it is behind is not worth a new state in the log.
 constexpr Duration kLagResolution = 10ms;
+// The same for how far the store's clock is ahead, whose dates are coarse.
+constexpr Duration kLeadResolution = 250ms;
 // A follower that is in touch asks the time several times in this.
 constexpr Duration kLatelyHeard = 500ms;
 // The store's dates may be too coarse for each one to show that the clock is off, so an objection
@@ -153,7 +155,11 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   }
   in_time_ts_ = Read().ts;
   if (state.added->disputed_since) store_objected_at_ = Now();
-  if (in_doubt && (cold || behind > kClockTolerance)) {
+  // With no dispute open, time that all the nodes' clocks have lost will open one.
+  const std::optional<ClockLead> store = watch_.Lead(in_time_ts_);
+  const bool stood_still = state.added->disputed_since && store &&
+                           store->least - kClockTolerance > state.added->store_lead;
+  if (stood_still || (in_doubt && (cold || behind > kClockTolerance))) {
     REACHED("clock.downtime_unknown");
     state.added->ages_from = in_time_ts_;
   }
@@ -174,6 +180,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
     lag = {};
     store_objected_at_ = kLongAgo;
     if (StoreObjects()) Dispute("the store's clock", state);
+    NoteStoreLead(state);
     return true;
   }
   const Duration error = std::clamp({}, votes.most_at_least, votes.most_at_most);
@@ -203,7 +210,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   } else if (doubtful.until == Timestamp::Max() && votes.most_at_least > -kClockTolerance / 2) {
     doubtful.until = Read().ts;
   }
-  return std::tuple(disputed_since, doubtful, lag) != before;
+  return NoteStoreLead(state) || std::tuple(disputed_since, doubtful, lag) != before;
 }
 
 void ClusterClock::OnConfirmed(Timestamp closed, Instant began) {
@@ -228,6 +235,18 @@ bool ClusterClock::StoreObjects() {
     store_objected_at_ = Now();
   }
   return Now() < store_objected_at_ + kObjectionLife;
+}
+
+bool ClusterClock::NoteStoreLead(ClusterState& state) const {
+  const std::optional<ClockLead> store = watch_.Lead(Read().ts);
+  const Duration lead = store && state.added->disputed_since ? store->most : 0s;
+  Duration& noted = state.added->store_lead;
+  if (noted == lead ||
+      (lead != 0s && noted > lead - kLeadResolution && noted < lead + kLeadResolution)) {
+    return false;
+  }
+  noted = lead;
+  return true;
 }
 
 void ClusterClock::Dispute(std::string_view witness, ClusterState& state) const {

@@ -41,6 +41,8 @@ class ClusterClock {
  private:
   void Adjust(Duration change);
   bool StoreObjects();
+  // True if it changed `state`.
+  bool NoteStoreLead(ClusterState& state) const;
   void Dispute(std::string_view witness, ClusterState& state) const;
 
   const Store& store_;

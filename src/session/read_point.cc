@@ -9,6 +9,10 @@
 namespace varve {
 namespace {
 
+// A leader that has thawed stamps with its old clock until it next compares clocks, or until the
+// store answers. So the log may put a date in doubt up to this long after it has passed that date.
+constexpr Duration kDateSettling = 1250ms;
+
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
   if (view.damage) return *view.damage;
@@ -70,18 +74,23 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
   return {.latest = proved, .recent = in_touch && witnessed, .timed = arrived < freshness.timed_at};
 }
 
-// Until a leader has told this node the time, promptly and since any freeze or step, only a log
-// that is growing tells it. The first records of a leader that has thawed do not. Nor does a fence
-// alone: the batch before it is as old as the failover was long.
+// Counts on from the later of two readings: what a leader last told, and the newest batch. The
+// clock may have lost time between them, so the earlier one could make an age too young.
 std::optional<Timestamp> ClockAt(Instant moment, const View& view, Currency currency, Instant now) {
   if (!currency.timed) return std::nullopt;
-  if (const std::optional<ClusterTime>& told = view.freshness.clock;
-      told && !view.freshness.clock_unsure && told->ts >= view.state->added.fields.ages_from &&
-      std::chrono::abs(view.applied.gained - told->gained) <= kClockTolerance) {
-    return view.EstimateTime(std::max(moment, view.freshness.clock_at)).ts;
+  const Freshness& freshness = view.freshness;
+  // A reading may hide as much lost time as had passed since the View would have told of it.
+  const auto is_sure = [&](Instant read_at) {
+    return Elapsed(freshness.timed_at, read_at) <= kMaxLag;
+  };
+  if (const std::optional<ClusterTime>& told = freshness.clock;
+      told && told->ts >= view.applied_ts() && !freshness.clock_unsure &&
+      is_sure(freshness.clock_at) &&
+      std::chrono::abs(told->gained - view.applied.gained) <= kClockTolerance) {
+    return view.EstimateTime(std::max(moment, freshness.clock_at)).ts;
   }
-  if (!currency.recent || Elapsed(view.freshness.timed_at, now) > kMaxLag ||
-      !view.leader_has_written) {
+  // After a fence alone, the newest batch is as old as the failover was long.
+  if (!view.leader_has_written || !is_sure(freshness.clock_unsure ? now : view.applied_by)) {
     return std::nullopt;
   }
   return view.applied_ts() + Elapsed(view.applied_by, std::max(moment, view.applied_by));
@@ -117,7 +126,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (request.when.is_date) RETURN_IF_ERROR(CheckDate(ts, view.state->added.fields));
       break;
   }
-  if (ts <= view.applied_ts()) return ts;
+  if (ts <= view.applied_ts() - (request.when.is_date ? kDateSettling : 0s)) return ts;
   // A View that is older than the request may lack a step of the clock. An age is never ahead.
   if (request.when.kind == When::Kind::kAt && currency.latest) {
     const Timestamp clock = view.EstimateTime(now).ts;

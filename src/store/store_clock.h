@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <optional>
 
 #include "base/types.h"
@@ -21,7 +22,13 @@ class StoreClock {
  private:
   static constexpr Timestamp kUnset = Timestamp::Max();
 
-  static Duration Uptime() { return Elapsed({}, std::chrono::steady_clock::now()); }
+  // The clock of the event loops, with which the date is compared.
+  static Duration Uptime() {
+    timespec now{};
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    return std::chrono::floor<Duration>(std::chrono::seconds(now.tv_sec) +
+                                        std::chrono::nanoseconds(now.tv_nsec));
+  }
 
   std::atomic<Timestamp> at_zero_ = kUnset;
 };

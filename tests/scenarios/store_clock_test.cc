@@ -230,5 +230,83 @@ TEST(FollowerThatWasCutOffBeforeAFreeze, DoesNotCountOnFromWhatTheLeaderLastTold
   EXPECT_EQ(follower.Get("k", When::Ago(15s)), "old");
 }
 
+// Too short for the store's clock to show, or for the cluster's to step.
+TEST(FollowerThatWasCutOffBeforeAFreeze, GivesNoAgeTooYoungIfTheFreezeWasShort) {
+  for (const bool trust_clock : {false, true}) {
+    TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+    TestNode& leader = cluster.leader();
+    TestNode& follower = cluster.AddNode({.may_lead = false, .trust_clock = trust_clock});
+    cluster.RunFor(1s);
+    follower.Isolate();
+    leader.FreezeWithClock();
+    cluster.RunFor(800ms);
+    leader.Thaw();
+    leader.Put("k", "old");
+    cluster.RunFor(10s);
+    leader.Put("k", "new");
+    cluster.RunFor(9500ms);
+    // A busy log, so that the read does not wait until the write is that old.
+    auto read = follower.GetAsync("k", When::Ago(10s));
+    while (!read.ready()) leader.Put("other", "v");
+    EXPECT_EQ(read.get(), "old") << trust_clock;
+  }
+}
+
+TEST(TakeoverDuringADispute, LeavesAFreezeOutOfNoAge) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  cluster.store().StepWallClock(4s);
+  cluster.RunFor(5s);
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  leader.Put("k", "old");
+  cluster.RunFor(8s);
+  leader.Put("k", "new");
+  cluster.RunFor(100ms);
+  for (TestNode& node : cluster.nodes()) {
+    node.FreezeWithClock();
+    node.StepWallClock(-20s);
+  }
+  cluster.RunFor(20s);
+  follower.Thaw();
+  cluster.RunFor(2s);
+  EXPECT_EQ(follower.Get("k", When::Ago(6s)), "ERR");
+  cluster.RunFor(6s);
+  EXPECT_EQ(follower.Get("k", When::Ago(6s)), "new");
+}
+
+// The parameter is whether the leader's wall clock stops too. The other nodes' clocks are right.
+class DateDuringAFreeze : public testing::TestWithParam<bool> {};
+
+TEST_P(DateDuringAFreeze, ShowsNoWriteFromAfterTheThaw) {
+  for (const Duration freeze : {1800ms, 4000ms}) {
+    TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+    TestNode& leader = cluster.leader();
+    for (int i = 0; i < 2; ++i) cluster.AddNode({.may_lead = false, .trust_clock = false});
+    cluster.store().SetDelay(leader.name(), 40ms);
+    for (Duration phase = 0ms; phase < 250ms; phase += 25ms) {
+      cluster.RunFor(5s + phase);
+      leader.Put("k", "old");
+      const When date = When::Date(cluster.outside().WallTime() + 30ms);
+      leader.FreezeWithClock();
+      if (GetParam()) leader.StepWallClock(-freeze);
+      std::vector<Pending<std::string>> reads;
+      for (TestNode& node : cluster.nodes()) {
+        leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+        reads.push_back(node.GetAsync("k", date));
+      }
+      cluster.RunFor(freeze);
+      leader.Thaw();
+      for (int i = 0; i < 20; ++i, cluster.RunFor(10ms)) {
+        leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+        for (TestNode& node : cluster.nodes()) reads.push_back(node.GetAsync("k", date));
+      }
+      for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("old", "ERR", "LAGGING"));
+      if (GetParam()) leader.StepWallClock(freeze);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, DateDuringAFreeze, testing::Bool());
+
 }  // namespace
 }  // namespace varve::sim
