@@ -21,5 +21,6 @@ in doubt, but nodes had already served them.
 | Log how far the dates are settled | Not built. It would be exact, but puts the whole state in the log four times a second. |
 
 **The limit,** from reading the code. If only the store's clock shows the freeze, and a create takes about a second or more, the doubt can still come later than that.
+It takes an S3 store, and a lease raised to suit it. A directory and the simulated store give their date when a request begins, and a scenario with 2 s did not show it.
 
 **Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped.

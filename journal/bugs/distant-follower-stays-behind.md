@@ -27,3 +27,5 @@ been written cannot keep up in any case.
 
 `DistantFollower.CatchesUpAfterARestartUnderLoad` shows it. Without the fix the follower is still behind after 90 s and
 three jumps. With it, it is current after one. Its second case has a queue of one second's writes, and fails without the room from ingest.
+A real follower 0.5 s from its store, under about 26 MB/s of writes, was still behind after 103 s and nine jumps. With that room it is current after 28 s and one jump,
+and its peak memory is 378 MiB, not 212.
