@@ -18,6 +18,8 @@ constexpr size_t kReceiveBytes = 256 * kKiB;
 // A large value gives way to other connections after this much.
 constexpr size_t kSendBytesPerTurn = 1 * kMiB;
 constexpr size_t kPartsPerSend = 64;
+// TLS's goodbye is smaller than this with every cipher.
+constexpr size_t kMostGoodbyeBytes = 128;
 
 Error Broken(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
 
@@ -140,7 +142,7 @@ void Stream::Join(Descriptor socket) {
 void Stream::ResumeReading() {
   paused_ = false;
   if (reading() && (state_ == State::kConnected || state_ == State::kOpen)) {
-    Await(awaited() | EPOLLIN);
+    Await((awaited() | EPOLLIN) & ~EPOLLET);
     if (heard_goodbye()) DeferToTurnEnd();
   }
 }
@@ -193,6 +195,8 @@ void Stream::OnReady(uint32_t events) {
     Await(awaited() & ~EPOLLOUT);
     DeferToTurnEnd();
   }
+  const bool times_arrivals = tls_ && watches_other_end_ && paused_;
+  if (times_arrivals) NoteArrival();
   if ((events & EPOLLRDHUP) != 0) NoteClose();
   // The kernel would still hand over what came before a reset.
   if (watches_other_end_ && (events & EPOLLERR) != 0) events &= ~EPOLLIN;
@@ -204,8 +208,18 @@ void Stream::OnReady(uint32_t events) {
     const int error = PendingError(descriptor());
     Fail(Broken(SystemMessage(error != 0 ? error : ECONNRESET)));
   } else if ((events & EPOLLIN) != 0) {
-    Await(awaited() & ~EPOLLIN);
+    Await(times_arrivals ? awaited() | EPOLLET : awaited() & ~EPOLLIN);
   }
+}
+
+// Requests that are left unread are traffic too. A small arrival may be the goodbye, until more
+// follows it.
+void Stream::NoteArrival() {
+  const size_t unread = UnreadBytes();
+  const size_t before = std::exchange(unread_bytes_, unread);
+  if (unread <= before) return;
+  const Instant last = std::exchange(arrived_at_, Now());
+  traffic_at_ = std::max(traffic_at_, unread - before > kMostGoodbyeBytes ? arrived_at_ : last);
 }
 
 // With TLS, only reading can tell whether a request came with the close, or just the goodbye.
@@ -216,7 +230,7 @@ void Stream::NoteClose() {
 }
 
 // The close is the last packet, so the kernel knows the quiet before it even if this process was
-// paused. But it takes TLS's goodbye for data. There the quiet runs from this end's last read or
+// paused. But it takes TLS's goodbye for data. There the quiet runs from the last request or
 // write, and the time for which the goodbye has lain unseen counts too.
 void Stream::TellHangUp() {
   if (!watches_other_end_ || std::exchange(told_hang_up_, true)) return;
@@ -235,6 +249,7 @@ void Stream::Receive() {
   }
   std::string_view bytes(buffer.data(), count);
   if (tls_ && count > 0) {
+    unread_bytes_ -= std::min<size_t>(unread_bytes_, count);
     thread_local std::string decrypted;
     decrypted.clear();
     if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) return Fail(read.error());

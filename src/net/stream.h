@@ -102,6 +102,7 @@ class Stream final : private Pollable {
   void Adopt(Descriptor socket, uint32_t events);
   void OnReady(uint32_t events) override;
   void OnTurnEnd() override;
+  void NoteArrival();
   void NoteClose();
   void TellHangUp();
   void Receive();
@@ -130,9 +131,12 @@ class Stream final : private Pollable {
   bool closing_ = false;
   bool input_ended_ = false;
   bool written_ = false;          // Since the last OnDrained.
-  Instant traffic_at_ = Now();    // Only with TLS: when plain bytes were last read, or any sent.
   std::optional<Error> failure_;  // For OnClose, at the end of the turn.
   bool* destroyed_ = nullptr;     // Set while the handler runs.
+  // Only with TLS.
+  Instant traffic_at_ = Now();     // When plain bytes last came, or any were sent.
+  Instant arrived_at_ = kLongAgo;  // When input last came while reading was paused,
+  size_t unread_bytes_ = 0;        // and how much of what was waiting then is still unread.
   TaskScope dialling_;
 };
 

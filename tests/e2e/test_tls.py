@@ -218,3 +218,33 @@ def test_a_goodbye_straight_after_the_requests_is_not_giving_up(secured):
         return node.call("GET", "n") == b"100"
 
     wait_until(served)  # A node that is slow to see the goodbye must refuse them.
+
+
+@pytest.mark.parametrize("quiet", [0, 0.3])
+def test_the_quiet_before_a_close_runs_from_requests_that_are_still_unread(secured, quiet):
+    cluster, context = secured
+    [node] = cluster.nodes
+    keys = itertools.count()
+
+    def applied():
+        key = next(keys)
+        with contextlib.closing(Wire(node.port, context)) as wire:
+            began = time.monotonic()
+            soon = wire("NOW") + 1_900_000
+            # The first waits, alone, and the second is more than the node reads ahead.
+            wire.send(frame("DIGEST", soon) + frame("ECHO", bytes(70_000)))
+            time.sleep(0.3)
+            for _ in range(10):
+                wire.send(frame("INCR", key))
+                time.sleep(0.002)
+            time.sleep(quiet)
+            say_goodbye(wire)
+            wire.socket.shutdown(socket.SHUT_WR)
+            in_time = time.monotonic() < began + 1.2
+            wait_until(lambda: node.info()["connected_clients"] == 1)
+        return in_time and node.call("MGET", key)
+
+    if quiet:
+        assert wait_until(applied) == [None]
+    else:
+        wait_until(lambda: applied() == [b"10"])  # A node that is slow to see them must refuse them.
