@@ -4,6 +4,7 @@ import array
 import fcntl
 import os
 import pty
+import resource
 import socket
 import stat
 import subprocess
@@ -124,6 +125,29 @@ def test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write(start
     done = varve("import", option, input=output, check=False)
     assert done.returncode == 2
     assert "did not finish" in done.stderr
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+@pytest.mark.parametrize("earlier", [b"", b"\n"], ids=["after-newline", "before-newline"])
+def test_import_refuses_a_redirected_export_that_was_cut_at_a_page(
+    start_cluster, tmp_path, mode, earlier
+):
+    node = start_cluster(1).nodes[0]
+    node.client().mset({f"{key:06}": "v" * 73 for key in range(1000)})  # Lines of 128 bytes.
+    option = f"--node={node.address}"
+
+    def export(name, **options):
+        with (tmp_path / name).open(mode, buffering=0) as output:
+            output.write(earlier)
+            subprocess.run([BINARY, "export", option], stdout=output, check=False, **options)
+        return (tmp_path / name).read_text()
+
+    # The limit cuts a write where a kill or a full disk can.
+    cut = export("cut", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (8192, 8192)))
+    assert len(cut) == 8192
+    assert len(whole := export("whole")) == len(earlier) + 128 * 1000
+    assert whole == earlier.decode() + varve("export", option).stdout
+    assert varve("import", option, input=cut, check=False).returncode == 2
 
 
 def test_a_paused_terminal_holds_up_no_row(source):

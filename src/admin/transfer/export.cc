@@ -50,7 +50,7 @@ class RowWriter {
 
   // No output at all would look like an export of no rows.
   void Abandon() {
-    if (held_bytes_ > 0 && text_.empty() && output_.in_place()) std::ignore = output_.Write("{");
+    if (guarded() && text_.empty()) std::ignore = output_.Write("{");
   }
 
  private:
@@ -61,17 +61,20 @@ class RowWriter {
     Status written = kOk;
     for (size_t done = 0; done < size && written.ok();) {
       const std::string_view piece = FirstPiece(std::string_view(text_).substr(done, size - done));
-      written = output_.Write(piece);
+      written = guarded() ? output_.WriteMidLine(piece) : output_.Write(piece);
       done += piece.size();
     }
     text_.erase(0, size);
     return written;
   }
 
-  // A kill can cut a long write at any page, which may be at the end of a row. A pipe takes a short
-  // one whole or not at all, so the text goes in short pieces that each end inside a row.
+  // Whether a reader may get the output even if the export does not finish.
+  bool guarded() const { return held_bytes_ > 0 && output_.in_place(); }
+
+  // A kill can cut a long write at any page, which may be at the end of a row. So the text goes in
+  // short pieces that each end inside a row.
   std::string_view FirstPiece(std::string_view text) const {
-    if (held_bytes_ == 0 || !output_.in_place() || text.size() <= PIPE_BUF) return text;
+    if (!guarded() || text.size() <= PIPE_BUF) return text;
     size_t size = PIPE_BUF;
     while (text[size - 1] == '\n' || text[size] == '\n') --size;
     return text.substr(0, size);
