@@ -2,11 +2,13 @@
 
 import contextlib
 import multiprocessing
+import socket
 
 import pytest
 import varve
 from harness import PATIENCE, wait_until
 from varve import ops
+from varve._sharers import Sharers
 
 FORK = multiprocessing.get_context("fork")
 
@@ -93,6 +95,74 @@ def test_a_pin_goes_when_the_last_child_ends(db):
         assert snapshot.ts in pinned(db)
         closed.set()
     wait_until(lambda: snapshot.ts not in pinned(db), "the pin to go", PATIENCE / 2)
+
+
+def test_a_pin_goes_with_the_last_child_though_the_parent_has_closed_its_client(db, shared_cluster):
+    closed = FORK.Event()
+    client = varve.connect(shared_cluster.nodes[0].address)
+    snapshot = client.snapshot()
+    with child(closed.wait):
+        snapshot.close()
+        client.close()
+        closed.set()
+    wait_until(lambda: snapshot.ts not in pinned(db), "the pin to go", PATIENCE / 2)
+
+
+def test_a_child_that_comes_after_the_pin_has_gone_takes_its_own(db, key):
+    gone = FORK.Event()
+
+    def come_late():
+        gone.wait()
+        with snapshot:
+            snapshot.get(key)
+            wait_until(lambda: snapshot.ts in pinned(db), "the child's pin", PATIENCE / 2)
+        wait_until(lambda: snapshot.ts not in pinned(db), "its end", PATIENCE / 2)
+
+    snapshot = db.snapshot(pin_seconds=3600)
+    [pin] = [pin for pin in db.pins() if pin.ts == snapshot.ts]
+    with child(come_late):
+        snapshot.close()
+        db.unpin(pin.id)  # As if its minute had passed.
+        gone.set()
+
+
+def test_a_child_renews_the_pin_within_a_page_of_a_scan(db, key):
+    db.commit(ops.put(key + b"%04d" % number, "") for number in range(2000))
+    snapshot = db.snapshot(pin_seconds=3600)
+    rows = snapshot.scan(key)
+    next(rows)
+    closed = FORK.Event()
+
+    def renewed():
+        return any(pin.ts == snapshot.ts and pin.seconds_left > 60 for pin in db.pins())
+
+    def take_a_row():
+        closed.wait()
+        next(rows)
+        wait_until(renewed, "the child's renewal", PATIENCE / 2)
+
+    with child(take_a_row):
+        snapshot.close()
+        closed.set()
+
+
+def test_threads_that_fork_at_once_agree_on_who_shares_a_pin(monkeypatch):
+    sharers, children = Sharers(), []
+
+    def fork_meanwhile():
+        monkeypatch.undo()
+        children.append(FORK.Process(target=FORK.Event().wait))
+        children[0].start()
+        return socket.socketpair()
+
+    monkeypatch.setattr("varve._sharers._unshared", {sharers})
+    monkeypatch.setattr(socket, "socketpair", fork_meanwhile)
+    Sharers.prepare_for_fork()
+    sharers.leave()
+    left = sharers.all_left(0)
+    children[0].kill()
+    assert not left
+    assert sharers.all_left(PATIENCE)
 
 
 def test_a_child_needs_no_lock_that_was_held_at_the_fork(db):

@@ -6,8 +6,9 @@ import threading
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from ._forks import in_child
 from ._sharers import Sharers
-from .errors import NoPinError, VarveError
+from .errors import NoPinError, TooOldError, VarveError
 from .values import Pin
 
 if TYPE_CHECKING:
@@ -22,19 +23,29 @@ def _start(work: Callable[[], object]) -> None:
     threading.Thread(target=work, name="varve-pin", daemon=True).start()
 
 
+def _remove(client: "Client", pin: Pin) -> None:
+    with contextlib.suppress(VarveError, ValueError):  # The pin then expires by itself.
+        client.unpin(pin.id)
+
+
 class Renewal:
     """A thread that renews a pin. It does nothing in a process that has inherited it.
 
     After a fork the pin is shared, since one for each child would use up the cluster's. It is
-    removed when its last sharer leaves, and expires if none of them renews it.
+    removed when its last sharer leaves, and expires if none of them renews it. Only a child that
+    finds it gone at its first renewal takes one of its own.
     """
 
     def __init__(self, client: "Client", pin: Pin, sharers: Sharers, *, borrowed: bool) -> None:
         self.pin = pin
         self._client = client
-        self._borrowed = borrowed
+        self._borrowed = borrowed  # And not yet renewed.
+        self._own: Pin | None = None
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
         self._process = os.getpid()
+        # Cheaper than `inherited`, but blind to a fork that Python was not told of.
+        self.forked = False
+        in_child(self, Renewal._note_fork)
         self._sharers = sharers
         self._stopped = threading.Event()
         _start(self._run)
@@ -52,17 +63,22 @@ class Renewal:
         self.stop()
         if self.inherited():
             return
-        if not self._unpin_if_last(0):
+        if self._own is not None:
+            _remove(self._client, self._own)
+        elif self._sharers.all_left(0):
+            _remove(self._client, self.pin)
+        else:
             with contextlib.suppress(VarveError, ValueError):
                 self._client.repin(self.pin.id, self._linger_seconds)
-            _start(lambda: self._unpin_if_last(self._linger_seconds))
+            _start(self._unpin_after_the_others)
 
-    def _unpin_if_last(self, wait_seconds: float) -> bool:
-        if not self._sharers.all_left(wait_seconds):
-            return False
-        with contextlib.suppress(VarveError, ValueError):  # The pin then expires by itself.
-            self._client.unpin(self.pin.id)
-        return True
+    def _note_fork(self) -> None:
+        self.forked = True
+
+    def _unpin_after_the_others(self) -> None:
+        if self._sharers.all_left(self._linger_seconds):
+            with self._client._twin() as client:  # The program may have closed its own by now.
+                _remove(client, self.pin)
 
     def _run(self) -> None:
         interval = self._linger_seconds / _RENEWALS_PER_LIFETIME
@@ -70,8 +86,19 @@ class Renewal:
         while not self._stopped.wait(wait):
             wait = interval
             try:
-                self._client.repin(self.pin.id, self.pin.seconds_left)
-            except (NoPinError, ValueError):  # The pin is gone, or the client is closed.
+                self._renew()
+            except (NoPinError, TooOldError, ValueError):  # It is gone, or the client is closed.
                 return
             except VarveError:
                 continue
+
+    def _renew(self) -> None:
+        try:
+            self._client.repin((self._own or self.pin).id, self.pin.seconds_left)
+        except NoPinError:
+            if not self._borrowed:
+                raise
+            self._own = self._client.pin(self.pin.ts, self.pin.seconds_left)
+            if self._stopped.is_set():
+                _remove(self._client, self._own)
+        self._borrowed = False

@@ -38,9 +38,11 @@ _CURABLE = (
 class Router:
     """Stays with one node for as long as it answers. Any thread may use it."""
 
-    def __init__(self, addresses: Sequence[str], access: Access) -> None:
+    def __init__(
+        self, addresses: Sequence[str], access: Access, identity: Identity | None = None
+    ) -> None:
         self._access = access
-        self._identity = Identity()
+        self._identity = identity or Identity()
         self._given = frozenset(addresses)
         self._make_lock()
         in_child(self, Router._make_lock)
@@ -147,6 +149,10 @@ class Router:
         finally:
             for connection in unread:
                 connection.disconnect()
+
+    def twin(self) -> "Router":
+        """Another way to the same cluster, which stays open when this one is closed."""
+        return Router([self._current.address, *self._links.copy()], self._access, self._identity)
 
     def close(self) -> None:
         with self._lock:

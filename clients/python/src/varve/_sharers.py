@@ -1,5 +1,6 @@
 """Tells whether any other process still has an object that forks have copied."""
 
+import itertools
 import os
 import socket
 
@@ -11,33 +12,35 @@ class Sharers:
     """
 
     def __init__(self) -> None:
-        self._ends: tuple[socket.socket, socket.socket] | None = None
+        # Threads that fork at once may each add a pair. Only the first counts.
+        self._pairs: list[tuple[socket.socket, socket.socket]] = []
         _unshared.add(self)
 
     def leave(self) -> None:
         _unshared.discard(self)
-        if self._ends:
-            self._ends[0].close()
+        if self._pairs:
+            self._pairs[0][0].close()
 
     def all_left(self, seconds: float) -> bool:
         """Waits up to `seconds` for it. Call `leave` first."""
-        if not self._ends:
+        if not self._pairs:
             return True
-        self._ends[1].settimeout(seconds)
+        _, watched = self._pairs[0]
+        watched.settimeout(seconds)
         try:
-            return not self._ends[1].recv(1)
+            return not watched.recv(1)
         except (BlockingIOError, TimeoutError):
             return False
 
     def __del__(self) -> None:
-        for end in self._ends or ():
+        for end in itertools.chain(*self._pairs):
             end.close()
 
     @staticmethod
     def prepare_for_fork() -> None:
         """A program that never forks spends no descriptors on this."""
         for sharers in list(_unshared):
-            sharers._ends = sharers._ends or socket.socketpair()
+            sharers._pairs.append(socket.socketpair())
             _unshared.discard(sharers)
 
 

@@ -238,6 +238,9 @@ class Client:
             [command, *arguments], repeatable=False, busy_seconds=LONGEST_READ_SECONDS
         )
 
+    def _twin(self) -> "Client":
+        return Client(self._router.twin(), self._patience)
+
     def _call(self, *words: Word, slow: bool = False) -> Any:
         busy_seconds = _SLOW_SECONDS if slow else LONGEST_READ_SECONDS
         return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)

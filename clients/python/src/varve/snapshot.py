@@ -80,7 +80,10 @@ class Snapshot:
             query = PageQuery(keys, self.ts, limit, reverse, keys_only)
             self._open_client()
             with self._send_ahead(query.words(), limit > 1) as reply:
-                yield from parse_rows(rows)
+                for row in parse_rows(rows):
+                    yield row
+                    if self._renewals[-1].forked:  # A page may outlast the pin.
+                        self._open_client()
                 self._open_client()
                 try:
                     _, last, rows = reply()
