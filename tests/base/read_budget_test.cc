@@ -32,6 +32,14 @@ class ReadBudgetTest : public testing::Test {
     return reads_.back();
   }
 
+  // Begins `count` reads, so that many always wait and yet none waits until it is refused.
+  Task<> KeepLineFull(int count, Read (*make)(int)) {
+    for (int i = 0; i < count; ++i) {
+      while (budget_.waiting() >= 16) co_await Sleep(10ms);
+      Begin(make(i));
+    }
+  }
+
   Task<> Run(Read& read) {
     ReadBudget::Reservation reservation(budget_);
     const auto start = [&] { return Try(read, reservation); };
@@ -163,14 +171,14 @@ TEST_F(ReadBudgetTest, ReadsThatPassStarveNobody) {
   const Read& huge = Begin({.bytes = 40 * kMiB});
   Begin({.bytes = 2 * kMiB});
   const Read& middling = Begin({.bytes = 7 * kMiB});
-  for (int i = 0; i < 200; ++i) {
-    Begin({.bytes = 5 * kMiB,
-           .length = 50ms,
-           .step = i % 2 == 0 ? kStep : kMiB,
-           .reply_kept = 100ms});
-  }
+  const auto crowd = [](int i) -> Read {
+    return {.bytes = 5 * kMiB, .step = i % 2 == 0 ? kStep : kMiB, .reply_kept = 2s};
+  };
+  scope_.Spawn(KeepLineFull(200, crowd));
   executor_.RunAll();
+  ASSERT_EQ(reads_.size(), 204);
   for (const Read& read : reads_) EXPECT_TRUE(Served(read));
+  EXPECT_GT(reads_.back().ended, Instant{} + 1min) << "the crowd must outlast every wait";
   EXPECT_EQ(middling.ended, Instant{} + 3s);
   EXPECT_LE(huge.ended, Instant{} + 13s);
 }

@@ -81,6 +81,7 @@ def test_too_large_a_request_is_refused_and_the_pipeline_goes_on(db, key, count,
     first, refusal, second = db.pipeline(("INCR", key), large, ("INCR", key))
     assert (first, refusal.word, second) == (1, "ERR", 2)
     assert "the limit is 67108864" in refusal.text
+    assert "131072 arguments and 134217728 bytes" in refusal.text
     assert db.pipeline(["MULTI"], ("INCR", key), large, ["EXEC"])[-1].word == "EXECABORT"
 
 

@@ -247,4 +247,6 @@ def test_the_quiet_before_a_close_runs_from_requests_that_are_still_unread(secur
     if quiet:
         assert wait_until(applied) == [None]
     else:
-        wait_until(lambda: applied() == [b"10"])  # A node that is slow to see them must refuse them.
+        wait_until(
+            lambda: applied() == [b"10"]
+        )  # A node that is slow to see them must refuse them.

@@ -123,6 +123,25 @@ TEST(RequestParser, SkipsARequestPastALimitAndReadsTheNext) {
               ElementsAre(Words{"WATCH", "longer", "k"}, Words{"GET", "k"}));
 }
 
+TEST(RequestParser, TakesExactlyAsManyArgumentsAsTheManualSays) {
+  const Words most(131'072, "k");
+  EXPECT_TRUE(Transcript(Frame(most)) == std::vector<Words>{most});
+  const Words skipped = {"k", "<skipped>"};
+  EXPECT_TRUE(Transcript(Frame(Words(most.size() + 1, "k"))) == std::vector<Words>{skipped});
+}
+
+TEST(RequestParser, JudgesTheManualsSizesFromTheHeader) {
+  const auto is_oversized = [](const std::string& stream) {
+    RequestParser parser;
+    std::string_view input = stream;
+    EXPECT_EQ(parser.Parse(input, {}), Outcome::kIncomplete);
+    return parser.request().oversized();
+  };
+  EXPECT_FALSE(is_oversized("*1\r\n$67108864\r\n"));
+  EXPECT_TRUE(is_oversized("*1\r\n$67108865\r\n"));
+  EXPECT_EQ(FrameLimits{}.request_bytes, 128 * kMiB);
+}
+
 TEST(RequestParser, SkipsARequestThatHasNoRoomAndReadsTheNext) {
   const std::string stream = Frame({"SET", std::string(200, 'k'), "v"}) + Frame({"PING"});
   EXPECT_THAT(Transcript(stream, 7, {.room_bytes = 100}),
