@@ -162,3 +162,18 @@ def test_a_write_that_must_read_first_does_not_wait_past_its_time(blocked, conne
     assert db("GETDEL", "large").word == "OVERLOADED"
     holder.close()
     assert db("GETDEL", "large") == bytes(8 * MIB)
+
+
+@pytest.mark.parametrize(
+    ("command", "count", "most_mib"),
+    [(("MSET", "k", bytes(2040), bytes(20), ""), 1030, 320), (("PING",), 33_000, 270)],
+    ids=["spare-in-requests", "spare-in-the-list"],
+)
+def test_queued_commands_take_about_what_is_counted(start_node, connect, command, count, most_mib):
+    """Each size is just past one at which a buffer doubles."""
+    node = start_node(client_buffers="256MiB")
+    before = peak_mib(node)
+    while node.info()["varve_buffer_bytes"] < 180 * MIB:
+        replies = connect(node).pipeline(["MULTI"], *[command] * count)
+        assert replies == ["OK"] + ["QUEUED"] * count
+    assert peak_mib(node) - before < most_mib

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "server/resp/reply.h"
 #include "server/resp/request.h"
@@ -22,7 +22,7 @@ struct Step {
 
 // What a connection has sent since MULTI.
 struct Multi {
-  std::vector<Step> steps;
+  std::deque<Step> steps;  // A growing vector would take up to three times what is counted.
   size_t bytes = 0;
   bool failed = false;  // A command was refused, so EXEC will be too.
 };

@@ -177,7 +177,7 @@ void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
   Multi& multi = client_.multi.value();
   if (!multi.failed) {
     multi.bytes += sizeof(Step) + request.bytes();
-    multi.steps.push_back({&spec, std::exchange(request, {})});
+    multi.steps.push_back({&spec, request});  // A copy has no spare room in its buffers.
   }
   client_.reply.Simple("QUEUED");
 }

@@ -46,17 +46,20 @@ Task<Status> RunWatch(Call call) {
   co_return kOk;
 }
 
-Task<Status> Execute(Call call, const Multi& multi, Watches watches) {
+Task<Status> Execute(Call call, Multi& multi, Watches watches) {
   if (multi.failed) {
     call.reply.Fail("EXECABORT Transaction discarded because of previous errors.");
     co_return kOk;
   }
+  const std::vector<Step> steps(std::move_iterator(multi.steps.begin()),
+                                std::move_iterator(multi.steps.end()));
+  multi.steps.clear();
   std::optional<Reply> replies;
   if (!watches.failed) {
-    CO_ASSIGN_OR_RETURN(replies, co_await Transact(call.client, multi.steps, watches));
+    CO_ASSIGN_OR_RETURN(replies, co_await Transact(call.client, steps, watches));
   }
   if (replies) {
-    call.reply.Array(multi.steps.size());
+    call.reply.Array(steps.size());
     call.reply.bytes().Splice(replies->bytes());
   } else {
     call.reply.NilArray();
