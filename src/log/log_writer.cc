@@ -81,10 +81,11 @@ void LogWriter::WarnIfTooSlow() {
           std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(4 * request), kLongestLease)));
 }
 
-void LogWriter::HandOver(const Bytes& batch, std::string successor) {
+void LogWriter::HandOver(const Bytes& batch, Successor successor) {
   // Earlier parts still state the lease that is being given up, so that nobody fences among them.
   Split(batch, 0s);
-  waiting_.back().handover = std::move(successor);
+  waiting_.back().handover = std::move(successor.name);
+  time_for_successor_ = std::min(successor.time_needed, kLongestLease);
   handed_over_ = true;
   SendWaiting();
 }
@@ -109,7 +110,8 @@ void LogWriter::SendWaiting() {
     longest_lease_ = PLANTED_BUG("shortened_lease_understated")
                          ? lease_until
                          : std::max(longest_lease_, lease_until);
-    record.lease = record.handover ? 0s : std::chrono::ceil<Duration>(longest_lease_ - now);
+    record.lease =
+        record.handover ? time_for_successor_ : std::chrono::ceil<Duration>(longest_lease_ - now);
     record.position = next_;
     record.confirmed = confirmed_;
     next_ = record.next();

@@ -58,7 +58,7 @@ class LogWriter {
   // Sends an encoded batch, whose records each earn a lease of at least this length.
   void Append(const Bytes& batch, Duration lease);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
-  void HandOver(const Bytes& batch, std::string successor);
+  void HandOver(const Bytes& batch, Successor successor);
 
   // Records that become durable between these two are confirmed by Release.
   void Hold() { held_ = true; }
@@ -101,6 +101,7 @@ class LogWriter {
   // Until then, a successor that was elected while the lease had lapsed may not yet have written.
   Instant wary_until_ = kLongAgo;
   bool handed_over_ = false;
+  Duration time_for_successor_{};
   bool held_ = false;
   bool deposed_ = false;
   std::deque<Record> waiting_;

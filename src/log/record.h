@@ -36,11 +36,19 @@ struct CompressedPart {
   BatchPart part;
 };
 
+// Whom a leader names in its last record.
+struct Successor {
+  std::string name;  // Empty means any node.
+  // Known only for one that has said how far it is from the store.
+  Duration time_needed{};
+};
+
 struct Record {
   LogPosition position;
   // The writer knew that this slot and all before it were durable.
   Slot confirmed;
-  // The writer holds no lease once this long has passed since the record appeared (F2).
+  // The writer holds no lease once this long has passed since the record appeared (F2). In a
+  // handover, which ends the lease at once, it is the least time that others leave the successor.
   Duration lease{};
   // Set in a leader's last record, to the node that should take over. Empty means any.
   std::optional<std::string> handover;

@@ -122,7 +122,7 @@ Slot Sequencer::WriteSoon() {
   return writer_.next_slot();
 }
 
-void Sequencer::HandOver(std::string successor) {
+void Sequencer::HandOver(Successor successor) {
   if (!successor_) successor_ = std::move(successor);
   Wake();
 }
@@ -152,7 +152,7 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   if (const auto* handover = std::get_if<varve::HandOver>(&command)) {
     if (handover->successor == views_.Load()->leadership->name) return receipt;
     ASSIGN_OR_RETURN(std::string successor, census_.ChooseSuccessor(handover->successor));
-    HandOver(std::move(successor));
+    HandOver({std::move(successor)});
     receipt.number = epoch_.number;
     return receipt;
   }

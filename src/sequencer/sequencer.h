@@ -48,7 +48,7 @@ class Sequencer {
   // Has a record written soon, and gives a slot that nothing has been sent to yet.
   Slot WriteSoon();
   // Makes the next batch the last. An empty name lets any node take over.
-  void HandOver(std::string successor);
+  void HandOver(Successor successor);
   // Begins a lull: until Release, nothing is confirmed and no handover is written. False if a
   // handover is already due.
   bool Hold();
@@ -109,7 +109,7 @@ class Sequencer {
   size_t cuts_in_flight_ = 0;
   int64_t cuts_since_full_ = 0;
 
-  std::optional<std::string> successor_;
+  std::optional<Successor> successor_;
   bool sealed_last_ = false;
   std::optional<std::string> ending_;
   Signal wake_;

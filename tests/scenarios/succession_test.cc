@@ -153,6 +153,24 @@ TEST(Succession, ReplacesAnUnreachableLeaderOnASlowStore) {
   }
 }
 
+// Two nodes beside the store are cut off from three in a distant zone.
+TEST(Succession, LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin) {
+  for (const Duration delay : {100ms, 180ms, 250ms, 400ms, 700ms}) {
+    SCOPED_TRACE(fmt::format("{} ms", delay / 1ms));
+    Partition partition(5);
+    TestCluster& cluster = partition.cluster();
+    for (const size_t far : {2, 3, 4}) {
+      cluster.store().SetDelay(cluster.nodes()[far].name(), delay);
+      cluster.nodes()[far].Restart();
+    }
+    cluster.RunFor(30s);
+    for (const size_t far : {2, 3, 4}) {
+      for (const size_t near : {0, 1}) partition.Block(far, near);
+    }
+    partition.ExpectSoundNodeLeadsAndStays(delay > 300ms ? 10s + 20 * delay : 10s);
+  }
+}
+
 TEST(Succession, OpenBugTakesTooLongOverTwoChangesOfLeaderOnASlowStore) {
   Partition partition(5, 2);
   TestCluster& cluster = partition.cluster();

@@ -26,8 +26,6 @@ constexpr Duration kLongestPollInterval = 50ms;
 constexpr int kLateGaps = 8;
 // A look at the tail reads the next slot, and then searches for a newer root.
 constexpr int kRequestsInALook = 3;
-// To find a handover in the store and fence after it takes less than this many looks.
-constexpr int kLooksToTakeOver = 3;
 constexpr Duration kRootCheckInterval = 1s;
 constexpr uint64_t kPickupsBetweenRootSearches = 4;
 constexpr Duration kReportInterval = 5s;
@@ -224,15 +222,27 @@ void Follower::ComplainIfUnheard() {
   tasks_.Spawn(SendComplaint());
 }
 
+Task<Duration> Follower::RequestTime() const {
+  if (node_.complaint_time > 0s) co_return node_.complaint_time;
+  if (look_time_ > 0s) co_return look_time_ / kRequestsInALook;
+  // It has been pushed all the log so far.
+  const Instant began = Now();
+  std::ignore = co_await node_.shared.environment.storage.store
+                    ->Get(RecordName(tailer_.next()), {.lane = Lane::kLog, .size = 1})
+                    .OrAt(began + kComplaintInterval, TimedOut());
+  co_return Elapsed(began, Now());
+}
+
 Task<> Follower::SendComplaint() {
   const Member& self = node_.shared.self;
   const Epoch epoch = node_.replica.view().leadership->epoch;
+  TaskScope scope;
+  const Future<Duration> request = Start(scope, RequestTime());
   Complaint complaint{.reach = co_await node_.scout.Survey()};
+  complaint.request = co_await request;
   const View& later = node_.replica.view();
-  const Duration request =
-      node_.complaint_time > 0s ? node_.complaint_time : look_time_ / kRequestsInALook;
   complaint.may_lead = self.may_lead && !node_.retiring &&
-                       !StorePace::IsTooSlow(request, later.state->settings.lease);
+                       !StorePace::IsTooSlow(complaint.request, later.state->settings.lease);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
@@ -265,7 +275,8 @@ Instant Follower::ElectionTime() const {
 Duration Follower::TimeForSuccessor() const {
   const View& view = node_.replica.view();
   const Duration lease = view.state->settings.lease;
-  const Duration time = std::max(lease, kLooksToTakeOver * look_time_);
+  const Duration time =
+      std::max({lease, tailer_.tail().lease, kRequestsToTakeOver * look_time_ / kRequestsInALook});
   return view.leadership->name == node_.shared.self.name ? time + lease / 8 + 4 * look_time_ : time;
 }
 
@@ -307,10 +318,13 @@ Task<Status> Follower::Campaign() {
   if (!fence_ || fence_->position != position) {
     const Member& self = node_.shared.self;
     const Epoch epoch{position.epoch.number + 1, Executor::Current().Random()};
-    fence_ = {.position = position,
-              .confirmed = position.slot - 1,
-              .lease = std::max(node_.replica.view().state->settings.lease, kLeastFenceLease),
-              .body = Fence{{epoch, self.name, self.peer_address}}};
+    // A distant successor needs as long again for its first record.
+    const Duration granted = tailer_.tail().handover == self.name ? tailer_.tail().lease : 0s;
+    fence_ = {
+        .position = position,
+        .confirmed = position.slot - 1,
+        .lease = std::max({node_.replica.view().state->settings.lease, kLeastFenceLease, granted}),
+        .body = Fence{{epoch, self.name, self.peer_address}}};
     node_.fence_lease_until = Now() + fence_->lease;
   }
   co_return co_await SendFence();

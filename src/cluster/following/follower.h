@@ -37,6 +37,8 @@ class Follower : public Role {
   // Whether the leader has written since its last reply, and lately. A dead one needs no complaint.
   bool LeaderWritesUnheard() const;
   void ComplainIfUnheard();
+  // How long the store takes to answer this node.
+  Task<Duration> RequestTime() const;
   Task<> SendComplaint();
   void WithdrawIfHeard();
 

@@ -62,7 +62,7 @@ void Leader::OnLayersChanged() {
 
 void Leader::OnRetire() {
   const Result<std::string> successor = downstream_.ChooseSuccessor("");
-  sequencer_.HandOver(successor.ok() ? *successor : "");
+  sequencer_.HandOver({successor.ok() ? *successor : ""});
 }
 
 void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {

@@ -21,6 +21,7 @@ constexpr Duration kListPatience = 10s;
 
 struct Candidate {
   std::string name;
+  Duration request{};
   std::optional<Instant> last_turn;
   // How many nodes are known or presumed to reach it, and not to.
   int64_t reached_by = 1;
@@ -48,7 +49,7 @@ class Succession {
   Succession(NodeContext& node, const Downstream& downstream)
       : node_(node), downstream_(downstream) {}
 
-  Task<std::optional<std::string>> Look() {
+  Task<std::optional<Successor>> Look() {
     const View& view = node_.replica.view();
     const Instant asked_at = Now();
     deferring_ = false;
@@ -79,7 +80,7 @@ class Succession {
     REACHED("leader.yields_to_complaints");
     spdlog::warn("{} nodes cannot reach this leader, so it hands over to {}", complaints->size(),
                  best->name);
-    co_return best->name;
+    co_return Successor{best->name, kRequestsToTakeOver * best->request};
   }
 
   // Whether the last look would have chosen, had it been later.
@@ -120,7 +121,7 @@ class Succession {
     std::vector<Candidate> candidates;
     for (const auto& [name, complaint] : complaints) {
       if (!complaint.may_lead) continue;
-      Candidate& candidate = candidates.emplace_back(Candidate{.name = name});
+      Candidate& candidate = candidates.emplace_back(Candidate{name, complaint.request});
       // Presume that a way to a content node is also a way back.
       for (const Member& member : content) candidate.Count(complaint.reach, member.name);
     }
@@ -161,7 +162,7 @@ class Succession {
 
 }  // namespace
 
-Task<std::string> AwaitBetterLeader(NodeContext& node, const Downstream& downstream) {
+Task<Successor> AwaitBetterLeader(NodeContext& node, const Downstream& downstream) {
   Succession succession(node, downstream);
   size_t followers = 0;
   Instant alert_until = kLongAgo;

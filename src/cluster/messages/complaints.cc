@@ -1,5 +1,6 @@
 #include "cluster/messages/complaints.h"
 
+#include <algorithm>
 #include <vector>
 
 #include <absl/strings/str_split.h>
@@ -22,13 +23,13 @@ constexpr int kTripsBehind = 8;
 // What a complaint's name says.
 struct Label {
   std::string Name() const {
-    return fmt::format("{}{:016x}-{:016x}-{:016x}-{}", kPrefix, date, epoch, may_lead ? 1 : 0,
-                       node);
+    return fmt::format("{}{:016x}-{:016x}-{:016x}-{}", kPrefix, date, epoch, standing, node);
   }
 
   Timestamp date;
   int64_t epoch = 0;
-  bool may_lead = false;
+  // 0 if the node may not lead, and otherwise 1 more than the milliseconds that its requests take.
+  int64_t standing = 0;
   std::string node;
 };
 
@@ -38,7 +39,7 @@ std::optional<Label> ParseLabel(const std::string& name) {
   const auto field = [&](size_t index) {
     return static_cast<int64_t>(HexField(name, kPrefix.size() + index * kFieldBytes).value_or(0));
   };
-  Label label{{field(0)}, field(1), field(2) == 1, name.substr(kNameOffset)};
+  Label label{{field(0)}, field(1), field(2), name.substr(kNameOffset)};
   if (label.Name() != name || !ValidateNodeName(label.node).ok()) return std::nullopt;
   return label;
 }
@@ -68,7 +69,8 @@ Reach DecodeReach(const Bytes& text) {
 
 Task<Status> Complain(Store& store, std::string name, Complaint complaint, Epoch epoch,
                       Timestamp now) {
-  const std::string object = Label{now, epoch.number, complaint.may_lead, std::move(name)}.Name();
+  const int64_t standing = complaint.may_lead ? 1 + complaint.request / 1ms : 0;
+  const std::string object = Label{now, epoch.number, standing, std::move(name)}.Name();
   const Status created = co_await store.Create(object, EncodeReach(complaint.reach), Lane::kClient);
   // A full store may still take an empty object.
   if (created.Is(ErrorCode::kFull)) co_return co_await store.Create(object, {}, Lane::kClient);
@@ -100,7 +102,8 @@ Task<Result<Complaints>> ReadComplaints(Store& store, Epoch epoch, Timestamp now
     if (label && label->date < oldest) {
       outdated.push_back(std::move(object.name));
     } else if (label && label->epoch == epoch.number) {
-      complaints[label->node].may_lead = label->may_lead;
+      const int64_t request_ms = std::clamp<int64_t>(label->standing, 1, kLongestLease / 1ms) - 1;
+      complaints[label->node] = {label->standing > 0, request_ms * 1ms};
       latest[label->node] = std::move(object.name);
     }
   }

@@ -15,6 +15,9 @@ namespace varve {
 // A node complains after this long without a reply, and then this often.
 inline constexpr Duration kComplaintInterval = 1s;
 
+// To find a handover in the store and fence after it takes fewer requests than this.
+inline constexpr int kRequestsToTakeOver = 9;
+
 // Whether a node could dial each of its peers, by name. One that it has yet to try is left out.
 using Reach = std::map<std::string, bool>;
 
@@ -24,6 +27,8 @@ Reach DecodeReach(const Bytes& text);
 
 struct Complaint {
   bool may_lead = false;
+  // How long the store takes over a request of this node's, if it may lead.
+  Duration request{};
   Reach reach;
 };
 
