@@ -126,7 +126,12 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (request.when.is_date) RETURN_IF_ERROR(CheckDate(ts, view.state->added.fields));
       break;
   }
-  if (ts <= view.applied_ts() - (request.when.is_date ? kDateSettling : 0s)) return ts;
+  if (ts <= view.applied_ts()) {
+    // Time counts as well as records, since a date must not need a leader.
+    const Duration past = view.applied_ts() - ts + Elapsed(view.applied_by, now);
+    if (request.when.is_date && past < kDateSettling) return NotYet();
+    return ts;
+  }
   // A View that is older than the request may lack a step of the clock. An age is never ahead.
   if (request.when.kind == When::Kind::kAt && currency.latest) {
     const Timestamp clock = view.EstimateTime(now).ts;

@@ -308,5 +308,37 @@ TEST_P(DateDuringAFreeze, ShowsNoWriteFromAfterTheThaw) {
 
 INSTANTIATE_TEST_SUITE_P(All, DateDuringAFreeze, testing::Bool());
 
+class DateAtTheEndOfTheLog : public testing::Test {
+ protected:
+  TestCluster cluster_{{.nodes = 1, .node = {.trust_clock = false}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& follower_ = cluster_.AddNode({.may_lead = false, .trust_clock = false});
+};
+
+TEST_F(DateAtTheEndOfTheLog, IsServedWithNoLeader) {
+  const When date = When::Date(follower_.Put("k", "v"));
+  leader_.Kill();
+  EXPECT_EQ(follower_.Get("k", date), "v");
+  cluster_.RunFor(10s);
+  EXPECT_EQ(follower_.Get("k", date), "v");
+}
+
+// See journal/bugs/date-just-after-a-thaw.md.
+TEST_F(DateAtTheEndOfTheLog, OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws) {
+  cluster_.RunFor(3s);
+  // The leader compares clocks with a heartbeat, and so not again for a while.
+  const Timestamp before = leader_.view()->applied_ts();
+  cluster_.WaitUntil([&] { return leader_.view()->applied_ts() > before; }, "a heartbeat");
+  follower_.Put("k", "old");
+  leader_.FreezeWithClock();
+  cluster_.RunFor(1800ms);
+  leader_.Thaw();
+  const When date = When::Date(leader_.Put("k", "new"));
+  cluster_.RunFor(10ms);
+  leader_.Kill();
+  const std::string found = follower_.Get("k", date);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR", "LAGGING")), R"(Actual: "new")");
+}
+
 }  // namespace
 }  // namespace varve::sim
