@@ -97,6 +97,7 @@ class SimNetwork::Listener : public Transport {
     near->dialler = far->dialler = process_.name();
     network_.ends_.insert(network_.ends_.end(), {near, far});
     network_.Pump(far);
+    network_.ReportConnection(near);
     return std::make_unique<SimLink>(network_, near);
   }
 
@@ -201,6 +202,20 @@ void SimNetwork::Arrive(const std::shared_ptr<End>& end) {
     });
   }
   Pump(end);
+}
+
+// As with TCP, the first round trip needs only the peer's kernel, and not its process.
+void SimNetwork::ReportConnection(const std::shared_ptr<End>& dialler) {
+  world_.At(world_.now() + 2 * conditions_.most_latency, [this, end = dialler] {
+    if (!listeners_.contains(end->peer_address) ||
+        blocked_.contains({end->address, end->peer_address}) ||
+        blocked_.contains({end->peer_address, end->address})) {
+      return;
+    }
+    end->executor->Post([end] {
+      if (!end->closed && end->handlers.on_opening) end->handlers.on_opening();
+    });
+  });
 }
 
 void SimNetwork::Accept(const std::shared_ptr<End>& end) {

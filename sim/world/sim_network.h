@@ -80,6 +80,7 @@ class SimNetwork {
   // Starts delivering what was sent to `end`, unless that is under way.
   void Pump(const std::shared_ptr<End>& end);
   void Arrive(const std::shared_ptr<End>& end);
+  void ReportConnection(const std::shared_ptr<End>& dialler);
   void Accept(const std::shared_ptr<End>& end);
   void Send(const std::shared_ptr<End>& to, std::optional<Bytes> message);
 

@@ -77,13 +77,14 @@ void NoteMadeUp(TimeSpan span, ClusterState& state) {
 }
 
 // How long the last batch took to get here, which has left the clock at `now`. The last leader's
-// clock says so if it was heard to its end, and otherwise only the wall clocks can. One clock alone
-// is not believed beyond the tolerance: then it is as far as two have `agreed`.
+// clock says so if it was heard to its end, and otherwise only the wall clocks can. Its word was
+// delayed too, and is not believed alone beyond the tolerance, so what two clocks have `agreed` on
+// is the least.
 Duration LostTime(const View& view, Timestamp now, Timestamp by_dates, Timestamp agreed) {
   const std::optional<ClusterTime>& told = view.freshness.clock;
-  const bool heard = told && told->ts + kLatelyHeard >= view.applied_ts();
-  const Duration lost = (heard ? view.EstimateTime(Now()).ts : by_dates) - now;
-  return lost <= kClockTolerance ? lost : agreed - now;
+  if (!told || told->ts + kLatelyHeard < view.applied_ts()) return by_dates - now;
+  const Timestamp leaders = view.EstimateTime(Now()).ts;
+  return (leaders <= now + kClockTolerance ? std::max(leaders, agreed) : agreed) - now;
 }
 
 }  // namespace

@@ -68,5 +68,17 @@ TEST(LateLastBatch, CostsTheClockNoTime) {
   }
 }
 
+// The last leader's word comes as late as its last batch, so it shows none of that loss.
+TEST(LateLastBatch, CostsTheClockNoTimeOnASlowNetwork) {
+  TestCluster cluster;
+  cluster.network().conditions() = {.least_latency = 100ms, .most_latency = 100ms};
+  for (int round = 0; round < 6; ++round) {
+    cluster.RunFor(2s);
+    cluster.Promote(cluster.follower());
+  }
+  const Timestamp ts = cluster.Put("k", "v");
+  EXPECT_LT((cluster.outside().WallTime() - ts) / 1ms, 100);
+}
+
 }  // namespace
 }  // namespace varve::sim

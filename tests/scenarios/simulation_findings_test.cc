@@ -140,6 +140,15 @@ TEST(SimulationFindings, ProofIsKeptUntilItsRecordIsApplied) {
   EXPECT_EQ(read.get(), "v");
 }
 
+TEST(SimulationFindings, LeadDoesNotGoRoundWhileLinksTakeOverASecondToOpen) {
+  TestCluster cluster({.nodes = 4});
+  cluster.network().conditions() = {.least_latency = 400ms, .most_latency = 400ms};
+  cluster.RunFor(3s);
+  std::ignore = cluster.leader().StepDown();
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, 2);
+}
+
 // Seeds reach this branch often, but hardly ever in a way that a client could notice.
 TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
   TestCluster cluster;
