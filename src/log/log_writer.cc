@@ -57,13 +57,14 @@ void LogWriter::Append(const Bytes& batch, Duration lease) {
 }
 
 // Listings may be far slower than creates, but they matter only around a lapse (L8). A record that
-// is to end one takes two of each to confirm, and its lease must then last through the next record.
+// is to end one takes two of each to confirm, and its lease must then last through the next record,
+// which takes one of each.
 Duration LogWriter::NextLease() const {
   const Duration lease = pace_.Lease(lease_setting_);
   const bool looks = Now() >= std::max(leased_until_, longest_lease_) || Now() <= wary_until_;
   if (!looks || StorePace::IsTooSlow(pace_.least(), lease_setting_)) return lease;
-  const Duration listing = std::max(listing_pace_.least(), pace_.least());
-  return std::clamp(3 * listing + 2 * pace_.least(), lease, kLongestLease);
+  const Duration listing = std::max(listing_pace_.high(), pace_.high());
+  return std::clamp(3 * (listing + pace_.high()), lease, kLongestLease);
 }
 
 void LogWriter::WarnIfTooSlow() {

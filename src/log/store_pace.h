@@ -28,6 +28,9 @@ class StorePace {
   Duration least() const { return std::min(previous_, last_); }
   Duration most() const { return std::max(previous_, last_); }
 
+  // What a request may well take, since a quick one may be luck. A single stall barely raises it.
+  Duration high() const { return std::min(most(), least() * 3 / 2); }
+
   // The lease for a record. Around a lapse, LogWriter makes it longer still.
   Duration Lease(Duration setting) const {
     if (IsTooSlow(least(), setting)) return setting;
