@@ -85,6 +85,20 @@ TEST(Succession, PassesOverNodesThatAreCutOffToo) {
   }
 }
 
+// No leader has told n4 of the others. Only with it do most reach n1, and each node has just had a
+// turn, so none is tried on a guess.
+TEST(Succession, CountsANodeThatStartedDuringThePartition) {
+  Partition partition(5);
+  TestCluster& cluster = partition.cluster();
+  for (const char* name : {"n1", "n2", "n3", "n4", "n0"}) cluster.Promote(cluster.node(name));
+  cluster.RunFor(3s);
+  partition.Isolate(0);
+  partition.Isolate(3);
+  partition.Block(2, 4);
+  cluster.node("n4").Restart();
+  partition.ExpectSoundNodeLeadsAndStays();
+}
+
 TEST(Succession, GoesToAContentFollowerIfNoComplainerMayLead) {
   Partition partition(5, 3);
   for (const size_t node : {2, 3, 4}) partition.Block(node, 0);

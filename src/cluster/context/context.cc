@@ -32,6 +32,13 @@ std::vector<Member> NodeShared::recent_members() const {
   return recent;
 }
 
+void NodeShared::NoteCaller(Member caller) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::find(members_, caller.name, &Member::name) != members_.end()) return;
+  auto& entry = left_[caller.name];
+  entry = {std::move(caller), Now()};
+}
+
 void NodeShared::SetMembers(std::vector<Member> members) {
   std::vector<std::string> addresses;
   addresses.reserve(members.size());

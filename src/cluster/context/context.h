@@ -29,6 +29,8 @@ class NodeShared {
   // The members, and those that have left in the last minutes, who may only be cut off.
   std::vector<Member> recent_members() const;
   void SetMembers(std::vector<Member> members);
+  // Counts a node as a recent member, unless the leader has named it as a present one.
+  void NoteCaller(Member caller);
 
   const NodeEnvironment environment;
   const Member self;
@@ -69,7 +71,10 @@ struct NodeContext {
   Roots roots;
   Forwarder forwarder;
   Replica replica;
-  Scout scout{*shared.environment.transport, [this] { return OtherFollowers(); }};
+  Scout scout{*shared.environment.transport,
+              shared.self,
+              {.peers = [this] { return OtherFollowers(); },
+               .on_caller = [this](Member caller) { shared.NoteCaller(std::move(caller)); }}};
   Turns turns;
   Role* role = nullptr;
   // No other node can end the epoch that this node last tried to begin before this.

@@ -1,5 +1,6 @@
 #include "cluster/context/scout.h"
 
+#include "base/codec.h"
 #include "cluster/context/ask.h"
 
 namespace varve {
@@ -11,19 +12,19 @@ constexpr Duration kDialPatience = 2s;
 constexpr Duration kFindingLifetime = 2 * kDialPatience;
 constexpr Duration kAskPatience = 500ms;
 
-constexpr std::string_view kHello = "hello";
+// Any other request is a hello, which holds the caller's Member.
 constexpr std::string_view kSurveyRequest = "survey";
 
-Task<std::optional<Bytes>> Ask(Transport& transport, std::string address, std::string_view request,
+Task<std::optional<Bytes>> Ask(Transport& transport, std::string address, Bytes request,
                                Duration patience) {
-  return AskOnce(transport, std::move(address), PeerService::kGreeting, Bytes(std::string(request)),
+  return AskOnce(transport, std::move(address), PeerService::kGreeting, std::move(request),
                  patience);
 }
 
 }  // namespace
 
-Scout::Scout(Transport& transport, std::function<std::vector<Member>()> peers)
-    : transport_(transport), peers_(std::move(peers)) {
+Scout::Scout(Transport& transport, const Member& self, Handlers handlers)
+    : transport_(transport), self_(self), handlers_(std::move(handlers)) {
   transport_.OnAccept(PeerService::kGreeting, [this](std::unique_ptr<Link> link) {
     tasks_.Spawn(Answer(std::move(link)));
   });
@@ -35,21 +36,27 @@ Task<> Scout::Answer(std::unique_ptr<Link> link) {
   const std::optional<Bytes> request = co_await FirstMessage(*link, kDialPatience);
   if (!request) co_return;
   Bytes answer = *request;
-  if (request->view() == kSurveyRequest) answer = EncodeReach(co_await Survey());
+  if (request->view() == kSurveyRequest) {
+    answer = EncodeReach(co_await Survey());
+  } else if (Result<Member> caller = Decode<Member>(*request);
+             caller.ok() && ValidateNodeName(caller->name).ok()) {
+    handlers_.on_caller(*std::move(caller));
+  }
   link->Send(std::move(answer));
   // Closing at once could lose the answer.
   co_await Sleep(kDialPatience);
 }
 
 Task<Reach> Scout::AskForSurvey(Member peer) {
-  const auto answer = co_await Ask(transport_, peer.peer_address, kSurveyRequest, kAskPatience);
+  const auto answer =
+      co_await Ask(transport_, peer.peer_address, Bytes(std::string(kSurveyRequest)), kAskPatience);
   co_return answer ? DecodeReach(*answer) : Reach();
 }
 
 Task<Reach> Scout::Survey() {
   const Instant deadline = Now() + kSurveyTime;
   std::vector<Future<Done>> dials;
-  for (Member& peer : peers_()) {
+  for (Member& peer : handlers_.peers()) {
     if (!findings_[peer.name].dialling) dials.push_back(Start(tasks_, Dial(std::move(peer))));
   }
   for (Future<Done>& dial : dials) co_await std::move(dial).OrAt(deadline, {});
@@ -69,7 +76,7 @@ Task<Reach> Scout::Survey() {
 
 Task<Done> Scout::Dial(Member peer) {
   findings_[peer.name].dialling = true;
-  const auto answer = co_await Ask(transport_, peer.peer_address, kHello, kDialPatience);
+  const auto answer = co_await Ask(transport_, peer.peer_address, Encode(self_), kDialPatience);
   findings_[peer.name] = {.reached = answer.has_value(), .at = Now()};
   co_return {};
 }

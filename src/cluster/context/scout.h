@@ -16,8 +16,15 @@ namespace varve {
 // Answers each peer that dials PeerService::kGreeting, and dials them in turn when asked.
 class Scout {
  public:
-  // `peers` gives the nodes that a survey dials.
-  Scout(Transport& transport, std::function<std::vector<Member>()> peers);
+  struct Handlers {
+    // The nodes that a survey dials.
+    std::function<std::vector<Member>()> peers;
+    // Another node's survey has dialled this one. A node that has yet to hear from a leader has no
+    // other way to learn whom to dial.
+    std::function<void(Member)> on_caller;
+  };
+
+  Scout(Transport& transport, const Member& self, Handlers handlers);
   ~Scout();
 
   // Dials each peer anew, as it would a new leader, and soon gives what is known. A dial that
@@ -37,7 +44,8 @@ class Scout {
   Task<Done> Dial(Member peer);
 
   Transport& transport_;
-  std::function<std::vector<Member>()> peers_;
+  const Member& self_;
+  Handlers handlers_;
   std::map<std::string, Finding> findings_;
   TaskScope tasks_;
 };
