@@ -1,6 +1,7 @@
 #include "log/collect.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/hooks.h"
@@ -13,6 +14,9 @@ namespace {
 // A listing of the whole log that takes this long is followed by a pause of some times as long.
 constexpr Duration kSlowListing = 1s;
 constexpr int kPauseInListings = 4;
+// One listing may have sat through a pause or an outage. A longer one counts in full only if the
+// one before was as long.
+constexpr Duration kLongestLoneListing = 3s;
 
 // Takes out of an ended epoch's records, which are in order, all that may be the fence that ended
 // it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
@@ -71,7 +75,9 @@ Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, 
   if (const Instant began = Now(); began >= mark.list_all_at) {
     auto listed = co_await store.List(std::string(kLogPrefix), "", Lane::kBulk);
     const Duration took = Elapsed(began, Now());
-    if (took >= kSlowListing) mark.list_all_at = Now() + kPauseInListings * took;
+    const Duration before = std::exchange(mark.listing_time, took);
+    const Duration usual = std::min(took, std::max(before, kLongestLoneListing));
+    if (usual >= kSlowListing) mark.list_all_at = Now() + kPauseInListings * usual;
     if (listed.ok()) {
       co_return co_await DeleteListed(store, cluster, own, floor, *std::move(listed), mark);
     }

@@ -12,6 +12,7 @@ namespace varve {
 struct LogMark {
   std::string last_deleted;  // In its own epoch.
   Instant list_all_at = kLongAgo;
+  Duration listing_time{};  // Of the last whole listing.
 };
 
 // Deletes the records at or below `floor`, up to the caller's own epoch, but no fence that ends an

@@ -222,6 +222,18 @@ TEST_F(LogTest, CollectionListsTheWholeLogForAFifthOfTheTimeIfThatIsSlow) {
   EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {2}})));
 }
 
+TEST_F(LogTest, CollectionSoonListsTheWholeLogAgainAfterOneListingThatStalled) {
+  WriteFence(2);
+  LogMark mark;
+  box_.objects().conditions().list_delay = 50s;
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {}, mark)).ok());
+  box_.objects().conditions().list_delay = 0s;
+  Write(kOld, 1, 0);
+  box_.RunFor(15s);
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {2}})));
+}
+
 TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {
   std::vector<Record> confirmed;
   LogWriter writer(
