@@ -7,11 +7,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
+| [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
-| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | partly fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
@@ -22,8 +22,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
 | [After a cold start with a slow clock, ages were wrong by the downtime](age-after-cold-start.md) | fixed | such ages get `ERR` with the cause, where the docs used to say that ages always work. |
-| [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. A follower that has just lost its leader waits up to 1 s before it takes an age from the log. |
+| [An age left out a freeze, if the lead changed at the thaw during a dispute](age-after-takeover-in-a-dispute.md) | fixed | one more field in the cluster's state. |
+| [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. |
+| [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. |
 | [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
+| [A cut-off follower's ages were too young after short freezes of the leader](age-too-young-on-a-cut-off-follower.md) | fixed | an age that counts from the newest batch is older by the time that the batch took to arrive. A follower with a trusted clock that hears its leader, but is over 5 s behind the log, now refuses ages, as one without always did. |
 | [Changes of leader made reads by age too young](age-too-young.md) | fixed | an age that reaches back past a step by the majority of clocks gets `ERR`. The cluster's state has one more added field. |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
 | [Backups built on a blob that was cut short](backup-onto-truncated-object.md) | fixed | none |
@@ -32,6 +35,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
+| [On a full link, a child left a sound relay and never joined another](child-never-rejoins-a-relay.md) | fixed | A follower that is changing over to a relay may hold up to 64 MiB of its records. The leader looks at its links again after each push of 32 KiB or more. |
 | [A slow peer could fail a read on a node that was still warming](cold-node-waits-for-slow-peer.md) | fixed | a warming node asks a late home one more small question, and may have 8 more gets under way at a busy store. The cache's protocol has a new question. |
 | [A follower paused for half a second when the checkpoint that it wanted was collected](collected-manifest-delays-jump.md) | fixed | none |
 | [A leader collected a checkpoint under a node that was still joining](collection-passes-joining-node.md) | fixed | collection waits up to 2 s after a node has asked to join |
@@ -42,13 +46,15 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
-| [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed, unless the writes since a new checkpoint's cut already exceed 64 MiB when the follower has loaded it | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s. |
+| [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
+| [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
 | [An empty certificate option turned TLS off](empty-tls-cert-turns-tls-off.md) | fixed | an empty `VARVE_TLS_CERT`, `VARVE_TLS_KEY`, `VARVE_TLS_CA` or `VARVE_NODE` is now an error |
 | [An empty value turned a flag on](empty-value-sets-flag.md) | fixed | none |
+| [A large transaction that waited through a long pause was applied](exec-outlives-long-pause.md) | fixed | after a pause of over 5 s, a connection with 16 KiB waiting rests for 0.25 to 1 s, and a transaction that was open across the pause gets `LAGGING` |
 | [Over a narrow link an export let its pin expire](export-loses-pin.md) | fixed | one short connection for each renewal |
 | [A paused terminal stopped an export and lost its pin](export-paused-terminal.md) | fixed | none |
 | [An export could not pass a value that took over 6 s to fetch](export-slow-store.md) | fixed | a read on a dead connection to a live node waits 134 s, not 6 s |
@@ -57,6 +63,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On ext4 with no journal, a power cut and `e2fsck` lost acknowledged writes](ext4-with-no-journal.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a disk, until it has a journal or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
+| [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
+| [A cut-off follower that kept up with a busy log refused RECENT](follower-never-sees-the-tail.md) | fixed | a replay asks its peers for records one poll later. |
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
 | [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
@@ -82,6 +90,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
 | [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
+| [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | three more system calls for each 4 KiB that goes to a redirected file, and a piece that has a line's end on a page boundary is written twice |
 | [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
@@ -93,14 +102,19 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
+| [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
+| [Writes went to database 0 after a SELECT that was not a number](malformed-select-writes-database-0.md) | fixed | none |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
 | [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
+| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
 | [Records that MinIO had shown, but not yet synced, were acknowledged or read](minio-unsynced-own-bytes.md) | fixed | On MinIO, a create that finds its name taken costs one more create and a delete. On every store, followers learn of a new leader one record later, and a candidate reads its unconfirmed records twice. |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
 | [A follower stayed behind a new leader on a narrow link](narrow-new-leader.md) | fixed | a fifth peer service. A follower that has not been current for 0.75 s holds a second connection to its leader, asks on it up to 20 times a second, and reads the log from the store. Writers are treated as before. |
+| [A leader that nobody could reach won its own handover for ever, if it was nearer to the store](near-node-outruns-distant-successor.md) | fixed | If a distant successor dies at once, the others wait nine of its requests to the store, and not one lease. |
+| [A node that started during a partition did not count towards any successor](new-node-surveys-nobody.md) | fixed | none |
 | [A node's note stopped showing a rollback once another node had checkpointed](note-passes-after-new-checkpoint.md) | fixed | One listing when a node starts after its noted record was collected. |
 | [A number with a leading zero was read as octal](octal-number-options.md) | fixed | hexadecimal and negative numbers are refused in options |
 | [A replaced cluster took its backup store back](old-cluster-taken-back.md) | fixed | A cluster that release 0.1.0 restored is refused by a store whose newest backup names another cluster. |
@@ -116,12 +130,15 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
+| [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
+| [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
+| [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
 | [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
@@ -136,6 +153,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Three small faults of the Python client](python-small-faults.md) | fixed | none |
 | [The Python client's tls_ca also trusted the system's authorities](python-tls-ca-trusts-system.md) | fixed | a program that relied on both must put them in one file |
 | [The Python client gave up a large write that was moving](python-write-on-narrow-link.md) | fixed | a system call for each 128 KiB of a request |
+| [Queued commands took twice the memory that was counted](queued-commands-undercounted.md) | fixed | a queued command's small arguments are copied once |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
@@ -156,12 +174,17 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
+| [A pin that forked processes shared was lost, or left behind](shared-pin-gaps.md) | fixed | a test of a flag for each row of a Python scan; a connection for removing a pin after the last child |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
+| [One slow clock at a backup put every restored cluster ahead](slow-clock-at-backup.md) | fixed | one more field in `INFO` |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
+| [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
 | [Pipelined reads with a write behind them got LAGGING if the client read late](slow-reader-gets-lagging.md) | fixed | a pipelined write waits until the `LATEST`, `RECENT` and age reads before it have been fetched, unless they lie between two writes. |
+| [No node could start on a slow store](slow-store-no-node-starts.md) | fixed | a store that stops answering during a start is given up on 10 s after its last answer, not 10 s after the first request. |
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
+| [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
 | [The status page said Healthy with nodes dead or the store stalled](status-page-says-healthy.md) | fixed | a node that is removed on purpose shows as a problem for 10 minutes |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
@@ -172,6 +195,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A TLS client past `--max-connections` was not told why](tls-client-past-the-limit.md) | fixed | up to 32 descriptors beyond the limit, and a handshake for each refusal |
 | [A client that shut TLS down waited for ever](tls-close-hangs.md) | fixed | none |
 | [Over TLS, a write can start after its client has given up](tls-goodbye-hides-giving-up.md) | fixed | over TLS, a clock reading for each read and send, and up to 64 KiB more of a connection's input is read ahead |
+| [Over TLS, a half-closed pipeline lost its tail to LAGGING](tls-half-close-refused.md) | fixed | a TLS connection that has stopped reading wakes its thread for each arrival, until its window is full |
 | [An idle TLS connection kept a buffer as large as its largest read](tls-idle-connections-keep-buffers.md) | fixed | a small allocation for each read and large write over TLS; not measured |
 | [A node with a bad certificate joined, and could be handed the lead](tls-peer-with-bad-certificate-joins.md) | fixed | a node whose own certificate is untrusted, expired or for another host no longer starts |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
@@ -186,6 +210,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [Collection of the log slowed down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | fixed | While the whole log cannot be listed, what earlier leaders left uncollected stays. |
+| [A connection that waited at a paused node's port was closed for silence](waiting-connection-taken-for-silent.md) | fixed | the kernel also probes connections that wait to be accepted, on every port, and resets one that is cut off for 6 s |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
