@@ -43,12 +43,17 @@ void ResetWhenSilent(int socket, Duration patience) {
 }
 
 Duration SilenceOf(int socket) {
-  // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing.
+  // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing until
+  // several of its probes have gone unanswered. Bytes also stay unsent if this machine's link is
+  // down, and then the window is open.
+  constexpr int kTellingProbes = 3;
   const tcp_info info = InfoOf(socket);
-  const bool held_back =
-      info.tcpi_snd_wnd == 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0);
-  return held_back ? 0s : QuietOf(info).since_packet;
+  const bool shut = info.tcpi_snd_wnd == 0 ||
+                    info.tcpi_snd_wnd < std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss);
+  return shut && info.tcpi_probes < kTellingProbes ? 0s : QuietOf(info).since_packet;
 }
+
+bool WasSlowToOpen(int socket) { return InfoOf(socket).tcpi_total_retrans > 0; }
 
 Quiet QuietOf(int socket) { return QuietOf(InfoOf(socket)); }
 

@@ -17,6 +17,8 @@ inline constexpr Duration kMissedProbe = 1500ms;
 // bytes are in flight. TCP_USER_TIMEOUT would cover both, but it also ends a connection whose
 // reader only rests.
 Duration SilenceOf(int socket);
+// For a socket that has just been accepted: whether its handshake had to be resent.
+bool WasSlowToOpen(int socket);
 
 // How long it is since data last went either way, and since the other machine last sent anything.
 struct Quiet {

@@ -63,6 +63,7 @@ Connection::Connection(Worker& worker, Descriptor socket)
       stream_(*this, std::move(socket), worker.service().options.tls),
       interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {
   stream_.WatchOtherEnd(kLongSilence);
+  if (WasSlowToOpen(stream_.socket_number())) NoteCut();
 }
 
 void Connection::DistrustInput() {
@@ -116,14 +117,18 @@ void Connection::WatchBacklog() {
   }
 }
 
+void Connection::NoteCut() {
+  if (std::exchange(doubted_until_, Now() + kResendTime) < Now() || !was_cut_) client_cuts.Add();
+  was_cut_ = true;
+}
+
 // Some clients reconnect by themselves, and go on with a transaction whose WATCH or MULTI is lost.
 // So a connection inside one outlives a cut, but may change nothing more.
 bool Connection::WatchSilence() {
   if (spared_until_) return Now() < *spared_until_;
   const Duration silence = SilenceOf(stream_.socket_number());
   if (silence < kMissedProbe) return true;
-  if (std::exchange(doubted_until_, Now() + kResendTime) < Now() || !was_cut_) client_cuts.Add();
-  was_cut_ = true;
+  NoteCut();
   if (silence < kLongSilence) return true;
   if (!in_transaction()) return false;
   spared_until_ = Now() + kSparedTime;

@@ -70,6 +70,7 @@ class Connection final : private Stream::Handler {
   bool past_last_request() const;
   bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
+  void NoteCut();
   // False if the connection should be reset.
   bool WatchSilence();
 

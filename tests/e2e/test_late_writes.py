@@ -8,9 +8,10 @@ import struct
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
-from harness import wait_until
+from harness import PATIENCE, wait_until
 from rig.delay import delayed
 from rig.resp import frame, frames
 
@@ -37,10 +38,14 @@ def heal(wire):
     wire.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
-def is_established(port, wire):
-    """Whether the kernel still has the node's end of this connection, accepted or not."""
+def nodes_end(port, wire):
+    """The kernel's fields on the node's end of this connection, accepted or not, while it is open."""
     ends = f"0100007F:{port:04X} 0100007F:{wire.socket.getsockname()[1]:04X} 01 "
-    return ends in Path("/proc/net/tcp").read_text()
+    return Path("/proc/net/tcp").read_text().partition(ends)[2].split()[:2]
+
+
+def window_is_shut(port, wire):
+    return any(timer.startswith("04:") for timer in nodes_end(port, wire)[1:])
 
 
 def wait_for_clients(node, count, **options):
@@ -177,6 +182,30 @@ def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
     assert lone.call("GET", "k") == (b"kept" if closes else b"held")
 
 
+def test_a_cut_behind_unread_replies_ends_in_a_reset(lone, connect):
+    wire = connect(lone)
+    assert wire("SET", "large", bytes(16 << 20)) == "OK"
+    wire.send(frame("GET", "large"))
+    wait_until(lambda: window_is_shut(lone.port, wire), "the window to shut")
+    deafen(wire)
+    wait_for_clients(lone, 1)
+
+
+def test_a_close_after_a_cut_in_the_handshake_is_giving_up(lone):
+    with socket.socket() as client:
+        wire = SimpleNamespace(socket=client)
+        deafen(wire)
+        client.setblocking(False)
+        client.connect_ex(("127.0.0.1", lone.port))
+        time.sleep(1.5)  # The node's answer is sent again after 1 s.
+        heal(wire)
+        client.settimeout(PATIENCE)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        client.sendall(frame("SET", "k", "held"))
+        client.shutdown(socket.SHUT_WR)
+        assert client.recv(100).startswith(b"-LAGGING")
+
+
 def test_a_cut_does_not_cost_a_client_its_watch_unawares(lone, connect):
     wire, control = connect(lone), connect(lone)
     assert wire("WATCH", "k") == "OK"
@@ -217,7 +246,7 @@ def test_a_client_that_is_cut_off_before_it_is_accepted_is_reset(lone, connect):
     lone.pause()
     wire = connect(lone)
     deafen(wire)
-    wait_until(lambda: not is_established(lone.port, wire), "the reset", timeout=30)
+    wait_until(lambda: not nodes_end(lone.port, wire), "the reset", timeout=30)
     heal(wire)
     wire.send(frame("SET", "k", "late"))
     assert wire.rest() == b""
