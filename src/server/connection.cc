@@ -322,7 +322,11 @@ bool Connection::crowds_others() const {
 void Connection::Settle() {
   const MemoryBudget& memory = worker_.service().memory;
   size_t least_ahead = worker_.service().options.tls ? kTlsReadAheadBytes : 0;
-  if (interpreter_.client().may_be_gone) least_ahead = kLateReadAheadBytes;
+  // Every connection may do this at once. If they made memory tight, their requests would run one
+  // at a time, and take long to free it.
+  if (interpreter_.client().may_be_gone && memory.used() < memory.limit() / kReadAheadDivisor) {
+    least_ahead = kLateReadAheadBytes;
+  }
   const size_t most_ahead = awaiting_reader_ ? memory.limit() / kReadAheadDivisor : least_ahead;
   const bool reads_ahead =
       input_.size() < most_ahead && !interpreter_.client().needs_login() && !memory.tight();

@@ -4,6 +4,8 @@ import contextlib
 import itertools
 import os
 import random
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
@@ -64,3 +66,24 @@ def test_conditional_writes_of_uncached_keys_are_slowed_by_a_lack_of_room(start_
         *(("UPDATE", key, "x") for key in random.Random(1).sample(keys, 3000))
     )
     assert [reply for reply in replies if isinstance(reply, Failure)] == []
+
+
+def test_reading_on_after_a_pause_does_not_make_memory_tight(start_cluster, connect):
+    node = start_cluster(1, client_buffers="64MiB").nodes[0]
+    wires = [connect(node) for _ in range(12)]
+    assert [wire("PING") for wire in wires] == ["PONG"] * len(wires)
+
+    def load(wire):
+        """The write is held, in case a close follows. What is behind it takes no memory to run."""
+        return wire.pipeline(("SET", "k", 1), *[("UNWATCH", bytes(60_000))] * 130)
+
+    node.pause()
+    with ThreadPoolExecutor(len(wires)) as pool:
+        loads = [pool.submit(load, wire) for wire in wires]
+        time.sleep(1.5)  # Long enough for a client to give up.
+        node.resume()
+        most = 0
+        while not all(map(Future.done, loads)):
+            most = max(most, node.info()["varve_buffer_bytes"])
+    assert [len(load.result()) for load in loads] == [131] * len(wires)
+    assert most < 32 * MIB
