@@ -215,6 +215,11 @@ def test_a_byte_order_mark_inside_a_cell_is_text(tool, prefix):
     assert json.loads(stored(tool, prefix)["1"]) == {"note": "a\n\ufeffb"}
 
 
+def test_a_byte_order_mark_inside_the_only_column_is_text(tool, prefix):
+    tool("import", "--key=id", "--prefix", prefix, data='id\n"a\n\ufeffb"\n"a\nb"\n\ufeffc\n')
+    assert set(stored(tool, prefix)) == {"a\n\ufeffb", "a\nb", "c"}
+
+
 @pytest.mark.parametrize(("choice", "extra"), [("skip", []), ("keep", ["Total"])])
 def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra):
     tool("import", "--key=id", "--totals", choice, "--prefix", prefix, data=CLEAN + "Total,,3\n")

@@ -49,6 +49,11 @@ Status CsvParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
   return kOk;
 }
 
+bool CsvParser::within_row() const {
+  if (splitter_ != nullptr) return splitter_->open();
+  return lone_name_ && splitters_[kDelimiters.find(lone_name_->delimiter)].open();
+}
+
 Status CsvParser::Finish(FileRows& rows) {
   if (splitter_ == nullptr) RETURN_IF_ERROR(SettleOnOneColumn(rows));
   return splitter_->Finish();

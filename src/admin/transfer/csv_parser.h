@@ -23,7 +23,7 @@ class CsvParser final : public RowParser {
   CsvParser(std::string key_column, Totals totals);
 
   Status Parse(std::string_view text, uint64_t line, FileRows& rows) override;
-  bool within_row() const override { return splitter_ != nullptr && splitter_->open(); }
+  bool within_row() const override;
   Status Finish(FileRows& rows) override;
 
   // Zero until the header is found.
