@@ -13,10 +13,13 @@ namespace varve {
 namespace {
 
 // Clients must never take the descriptors that the log, the caches and the peers need. The store
-// and the disk cache may each keep an eighth of the limit open.
-size_t FitConnections(size_t wanted) {
+// and the disk cache may each keep an eighth of the limit open, and strangers another. A limit
+// that is too small for all that still admits a few clients.
+size_t FitConnections(size_t wanted, size_t threads) {
   const size_t limit = RaiseOpenFileLimit();
-  const size_t room = limit - std::min(limit / 2, 2048 + limit / 4);
+  const size_t own = 192 + 3 * threads;  // Loops, links and the store's requests.
+  const size_t kept = std::min(std::max(limit / 2, own + limit * 3 / 8), 2048 + limit / 4);
+  const size_t room = limit - std::min(kept, limit - limit / 16);
   if (room >= wanted) return wanted;
   spdlog::warn("the limit of {} open files leaves room for {} clients, not {}", limit, room,
                wanted);
@@ -85,7 +88,7 @@ Task<Status> Serve(ServeOptions options) {
   }
   CO_ASSIGN_OR_RETURN(NodePorts ports, NodePorts::Open(options));
   CO_RETURN_IF_ERROR(CheckCertificate(options, ports.self));
-  options.server.max_connections = FitConnections(options.server.max_connections);
+  options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
   StopSignals signals;
   NodeProcess process(options);

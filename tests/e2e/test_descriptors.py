@@ -12,7 +12,7 @@ LIMIT = 512
 
 
 def test_idle_connections_on_every_port_leave_room_for_the_store(start_cluster):
-    node = start_cluster(0).add_node(prefix=["prlimit", f"--nofile={LIMIT}"])
+    node = start_cluster(0).add_node(prefix=["prlimit", f"--nofile={LIMIT}"], threads=16)
     with contextlib.ExitStack() as stack:
         for port in (node.port, node.port + HTTP_OFFSET, node.peer_port):
             crowd = [
@@ -20,7 +20,7 @@ def test_idle_connections_on_every_port_leave_room_for_the_store(start_cluster):
             ]
         # A peer is greeted when it is accepted.
         wait_until(lambda: select.select(crowd[-1:], [], [], 0)[0], "the last to be accepted")
-        # The store may keep an eighth open.
-        assert len(list(Path(f"/proc/{node.process.pid}/fd").iterdir())) <= LIMIT * 7 / 8
+        # The store and the disk cache may each keep an eighth open, and links take some.
+        assert len(list(Path(f"/proc/{node.process.pid}/fd").iterdir())) <= LIMIT * 3 / 4 - 64
         assert node.call("SET", "k", bytes(20_000))
     assert "Too many open files" not in node.log()
