@@ -39,7 +39,7 @@ def heal(wire):
 
 
 def nodes_end(port, wire):
-    """The kernel's fields on the node's end of this connection, accepted or not, while it is open."""
+    """The kernel's queues and timer for the node's end, accepted or not, while it is open."""
     ends = f"0100007F:{port:04X} 0100007F:{wire.socket.getsockname()[1]:04X} 01 "
     return Path("/proc/net/tcp").read_text().partition(ends)[2].split()[:2]
 
