@@ -38,8 +38,12 @@ And a candidate could write twins of the records that it adopts, for a leader th
 before it syncs them, so after a plain power cut such a twin could outrank a fair fence too. So if the store destroys an adopted record,
 that is a lost object like any other: nodes that need it say `CORRUPT` until the successor's first checkpoint, which it begins at once.
 
+A review found that a twin which is collected while it is being asked for looks absent, as a collected slot does. So the floor is checked after
+that answer too (L5). Asking first and searching afterwards cost each failover a round trip, which a slow store's test did not allow, so a second, shorter search runs beside the first.
+
 With the twin, a store that takes 950 ms over a request was not served in time. The lease around a lapse now allows for the extra create,
-and takes a listing to be no quicker than a create, since a new leader has yet to time one.
+and takes a listing to be no quicker than a create, since a new leader has yet to time one. Even so, a leader whose store turned that slow was replaced before it had
+regained its lease. The twin's create now counts as a second timing of the store, so the very next record has the longer lease.
 
 A wrong guess: the first scenario expected `CORRUPT` and got the right value, since a new leader checkpoints at once. And with the
 check sent after the look for a successor, and not beside it, a store that takes 1.1 s over a request had no leader.

@@ -144,12 +144,10 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
     Status created = kOk;
     if (may_be_fenced()) created = co_await LookForSuccessor();
-    const Instant began = Now();
-    if (created.ok()) created = co_await CreateExactly(store_, name, object, Lane::kLog, 0s);
-    if (created.ok()) pace_.Note(began);
+    if (created.ok()) created = co_await TimedCreate(name, object);
     if (created.ok() && may_be_fenced()) {
       REACHED("log.twin_written");
-      created = co_await CreateExactly(store_, TwinName(name), object, Lane::kLog, 0s);
+      created = co_await TimedCreate(TwinName(name), object);
     }
     if (may_be_fenced()) wary_until_ = Now() + lease;
     if (created.ok() && options_.check_fences) {
@@ -165,6 +163,14 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
       REACHED("store.create_retried");
     }
   }
+}
+
+Task<Status> LogWriter::TimedCreate(std::string name, Bytes object) {
+  const Instant began = Now();
+  CO_RETURN_IF_ERROR(
+      co_await CreateExactly(store_, std::move(name), std::move(object), Lane::kLog, 0s));
+  pace_.Note(began);
+  co_return kOk;
 }
 
 Task<Status> LogWriter::LookForSuccessor() {

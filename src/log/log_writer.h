@@ -82,6 +82,7 @@ class LogWriter {
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
   Task<Status> Write(std::string name, Bytes object, Duration lease, Instant unfenced_until);
+  Task<Status> TimedCreate(std::string name, Bytes object);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
   Task<Status> CheckFirstRecord(std::string name);

@@ -167,12 +167,11 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
   }
 
   if ((!record || record->fence() != nullptr) && !PLANTED_BUG("floor_check_skipped")) {
-    TaskScope scope;
-    const auto preferred = Start(scope, PreferTwin(store_, cluster_, record));
     // L5: a collected slot looks unwritten, and a paused candidate may have fenced it.
     // Nobody acts on an unwritten slot without looking past it (L6), so the cheap search will do.
-    CO_ASSIGN_OR_RETURN(const Root root, co_await (record ? roots_.Newest() : roots_.Advance()));
-    CO_ASSIGN_OR_RETURN(record, co_await preferred);
+    CO_ASSIGN_OR_RETURN(
+        const Root root,
+        co_await (record ? PreferTwin(store_, cluster_, roots_, *record) : roots_.Advance()));
     if (position != next_) co_return Found::kMore;
     if (position.slot <= root.floor) {
       REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");

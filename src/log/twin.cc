@@ -1,5 +1,7 @@
 #include "log/twin.h"
 
+#include "base/async.h"
+
 namespace varve {
 namespace {
 
@@ -28,14 +30,18 @@ Task<Result<bool>> HasTwin(Store& store, LogPosition position) {
   co_return true;
 }
 
-Task<Result<std::optional<Record>>> PreferTwin(Store& store, ClusterId cluster,
-                                               std::optional<Record> fence) {
-  if (!fence) co_return fence;
-  const Result<Bytes> object = co_await GetTwin(store, fence->position);
-  if (object.Is(ErrorCode::kNotFound)) co_return fence;
-  CO_RETURN_IF_ERROR(object);
-  CO_ASSIGN_OR_RETURN(Record record, UnsealRecord(cluster, fence->position, *object));
-  co_return record;
+Task<Result<Root>> PreferTwin(Store& store, ClusterId cluster, Roots& roots, Record& fence) {
+  TaskScope scope;
+  const Future<Result<Root>> search = Start(scope, roots.Newest());
+  const Result<Bytes> object = co_await GetTwin(store, fence.position);
+  if (!object.Is(ErrorCode::kNotFound)) {
+    CO_RETURN_IF_ERROR(object);
+    CO_ASSIGN_OR_RETURN(fence, UnsealRecord(cluster, fence.position, *object));
+  }
+  // A collected twin looks absent too. This shorter search ends about when the other does.
+  CO_ASSIGN_OR_RETURN(const Root later, co_await roots.Advance());
+  CO_ASSIGN_OR_RETURN(const Root newest, co_await search);
+  co_return later.number > newest.number ? later : newest;
 }
 
 }  // namespace varve

@@ -9,6 +9,7 @@
 
 #include "base/task.h"
 #include "log/record.h"
+#include "log/roots.h"
 #include "store/store.h"
 
 namespace varve {
@@ -18,9 +19,8 @@ std::string TwinName(std::string_view record_name);
 std::optional<LogPosition> ParseTwinName(std::string_view name);
 
 Task<Result<bool>> HasTwin(Store& store, LogPosition position);
-// Takes a slot's fence, or nothing for an empty slot. Gives the fence's twin if there is one, and
-// otherwise what it took. Fails with kCorrupt if the twin is damaged.
-Task<Result<std::optional<Record>>> PreferTwin(Store& store, ClusterId cluster,
-                                               std::optional<Record> fence);
+// Replaces `fence` by the twin in its slot, if there is one. Gives the newest root, by whose floor
+// the caller must judge either (L5). Fails with kCorrupt if the twin is damaged.
+Task<Result<Root>> PreferTwin(Store& store, ClusterId cluster, Roots& roots, Record& fence);
 
 }  // namespace varve

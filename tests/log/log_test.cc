@@ -3,6 +3,7 @@
 #include "log/collect.h"
 #include "log/log_writer.h"
 #include "log/tailer.h"
+#include "log/twin.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {
@@ -116,6 +117,19 @@ TEST_F(LogTest, FenceInACollectedSlotIsDiscarded) {
   WriteFence(1);
   EXPECT_EQ(*ReadToEnd(), Found::kCollected);
   EXPECT_THAT(delivered_, IsEmpty());
+}
+
+TEST_F(LogTest, FenceIsDiscardedIfItsTwinIsCollectedWhileItIsAskedFor) {
+  const std::string twin = TwinName(RecordName(WriteFence(1).position));
+  box_.objects().Write(twin, SealRecord(kCluster, {.position = {kOld, {1}}}));
+  SimStore::Trap look(box_.objects(), {StoreOp::kGet, twin}, Fate::kHold);
+  TaskScope scope;
+  Future<Result<Found>> found = Start(scope, tailer_.Poll());
+  box_.RunFor(1s);
+  Publish({.checkpoint = {{1}}, .cut_slot = {5}, .confirmed = {6}, .floor = {5}});
+  box_.objects().Remove(twin);
+  look.Release();
+  EXPECT_EQ(*box_.Run(std::move(found)), Found::kCollected);
 }
 
 TEST_F(LogTest, LostRecordIsNotTakenForTheTail) {

@@ -85,7 +85,9 @@ TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
     const std::string outcome = Outcome(cluster_.leader().StepDown(successor));
     // STEPDOWN waits 15 s to see a successor's record, and on the slowest store that is too short.
     const auto took = cluster_.world().now() - began;
-    const bool timed_out = latency_ >= 950ms && outcome == "UNKNOWN" && took >= 15s && took < 16s;
+    // They run from the handover's commit, which may wait a quarter of the lease to be sent.
+    const bool timed_out =
+        latency_ >= 950ms && outcome == "UNKNOWN" && took >= 15s && took < 15s + 250ms + latency_;
     ASSERT_TRUE(outcome == "OK" || timed_out) << outcome;
     cluster_.RunFor(recovery_);
     ASSERT_EQ(cluster_.leader().name(), successor);

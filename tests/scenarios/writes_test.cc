@@ -77,13 +77,17 @@ TEST_F(Failover, TokenAppliesAWriteOnceAcrossALeaderChangeAndACheckpoint) {
 
 TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknowledged) {
   origin_.Put("other", "v");  // No heartbeat is due.
+  // The origin asks for the slot after the write's only once it has read that one.
+  LogPosition after = *ParseRecordName(cluster_.store().Names("log/").back());
+  after.slot = after.slot + 2;
+  const SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, RecordName(after), origin_.name()},
+                             Fate::kNormal);
   SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHoldReply);
   auto write = origin_.SubmitAsync(Write(OpKind::kPut, "k", "v"));
   cluster_.RunFor(10ms);
   ASSERT_EQ(held.caught().size(), 1);
   const std::string record = held.caught().front();
-  const SimStore::Trap reads(cluster_.store(), {StoreOp::kGet, record, origin_.name()},
-                             Fate::kNormal);
+  ASSERT_EQ(ParseRecordName(record)->slot + 1, after.slot);
   WaitUntilCaught(cluster_, reads);
   cluster_.RunFor(20ms);
   // The leader still holds its lease, and has not heard of the write.
