@@ -192,6 +192,23 @@ TEST_P(FullStore, OutlastsLeadersThatDieWhileTheyFreeRoom) {
   ExpectRoomWithin(1min);
 }
 
+// None lasts long enough to write a root or to collect, and each takes a little more room.
+TEST_P(FullStore, KeepsGettingLeadersThoughEachDiesYoung) {
+  FillUnderPin();
+  SimStore& store = cluster_.store();
+  cluster_.RunFor(3min);  // Until the log is long enough to have crumbs.
+  for (int death = 0; death < 40; ++death) {
+    // Spend the reserve at once, as hundreds of them would.
+    if (death == 20) store.SetCapacity(store.UsedBytes() - store.TotalBytes("reserve/"));
+    TestNode& leader = cluster_.leader();
+    leader.Kill();
+    leader.Start();
+    cluster_.RunFor(2500ms);
+  }
+  store.SetCapacity(2 * kCapacity);
+  ExpectRoomWithin(1min);
+}
+
 TEST_P(FullStore, TakesDeletesUnderAPinOnlyWhileItCouldStillFreeThem) {
   const int64_t pin = cluster_.Pin(cluster_.Put("first", "value"), 24h);
   // Keys this long make deleting every row take more room than there is.

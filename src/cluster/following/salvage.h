@@ -8,6 +8,7 @@ namespace varve {
 
 // What a candidate deletes when the store has no room for its fence (G4). That is filler, and all
 // that the newest root's checkpoint has made needless, which a leader keeps a while for slow nodes.
+// It also writes a root for a later checkpoint that it has adopted, and collects by that.
 class Salvage {
  public:
   explicit Salvage(NodeContext& node)
