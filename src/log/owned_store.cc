@@ -3,6 +3,8 @@
 #include <atomic>
 #include <mutex>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/async.h"
 #include "base/envelope.h"
 #include "log/identity.h"
@@ -18,6 +20,8 @@ constexpr Duration kStaleAfter = 3s;
 // A request that is this late may have been sent again, to a store that has changed meanwhile.
 constexpr Duration kSuspectDelay = 250ms;
 constexpr Duration kLogCheckInterval = 100ms;
+// How long a node that must stop waits for its creates to be taken back.
+constexpr Duration kTakeBackPatience = 2s;
 
 }  // namespace
 
@@ -49,8 +53,15 @@ class OwnedStore::Claim {
 
   bool lost() const { return owner_ != Owner::kThis; }
 
+  Task<> AwaitTakingBack() const {
+    const Instant deadline = Now() + kTakeBackPatience;
+    while (owner_ != Owner::kNobody && creates_ > 0 && Now() < deadline) co_await Sleep(10ms);
+  }
+
   static Task<Status> Create(std::shared_ptr<Claim> self, std::string name, Bytes bytes,
                              Lane lane) {
+    ++self->creates_;
+    const absl::Cleanup ended = [&self] { --self->creates_; };
     const Instant began = Now();
     const Lane quick_lane = lane == Lane::kLog ? lane : Lane::kClient;
     // Some roots are named by number alone, and in another store would hide that store's own.
@@ -60,10 +71,12 @@ class OwnedStore::Claim {
     if (wait) CO_RETURN_IF_ERROR(co_await self->Check(quick_lane));
     const bool check_after = root || self->store_.may_misplace();
     const Instant sent_at = Now();
+    const Instant check_due = sent_at + self->check_time_.load();
     const Future<Status> creation = self->store_.Create(name, std::move(bytes), lane);
     Status owned = kOk;
     if (!wait && !check_after) owned = co_await self->Check(quick_lane);
-    const Instant checked_at = Now();
+    // A reading that is late may have been made on time, and then held up with its answer.
+    const Instant checked_at = std::min(Now(), check_due);
     const Status created = co_await creation;
     const Instant answered_at = Now();
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
@@ -114,6 +127,7 @@ class OwnedStore::Claim {
     CO_ASSIGN_OR_RETURN(const bool rolled_back, co_await behind);
     if (rolled_back) owner_ = Owner::kThisInThePast;
     read_at_ = asked_at;
+    check_time_ = Elapsed(asked_at, Now());
     co_return kOk;
   }
 
@@ -168,6 +182,8 @@ class OwnedStore::Claim {
   const ClusterId id_;
   std::atomic<Owner> owner_ = Owner::kThis;
   std::atomic<Instant> read_at_ = kLongAgo;
+  std::atomic<Duration> check_time_{};
+  std::atomic<int> creates_ = 0;  // Under way.
   std::mutex mutex_;
   Noted noted_;
 };
@@ -184,7 +200,9 @@ Task<Error> OwnedStore::AwaitLoss() {
     if (answers()) answers_until_ = Now() + kStaleAfter;
     const Status owned = co_await Check();
     answers_until_ = owned.ok() ? Instant::max() : kLongAgo;
-    if (owned.Is(ErrorCode::kCorrupt) && claim_->lost()) co_return owned.error();
+    if (!owned.Is(ErrorCode::kCorrupt) || !claim_->lost()) continue;
+    co_await claim_->AwaitTakingBack();
+    co_return owned.error();
   }
 }
 

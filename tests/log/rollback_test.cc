@@ -100,6 +100,36 @@ TEST_F(Rollback, FailsACreateThatWasUnderWayAndTakesItBack) {
   EXPECT_TRUE(box_.Run(store_.Delete({RootName(1)})).Is(ErrorCode::kCorrupt));
 }
 
+TEST_F(Rollback, IsNotHiddenByACheckWhoseAnswerWasHeldUpWithTheCreate) {
+  Confirm(1);
+  ASSERT_TRUE(box_.Run(store_.Check()).ok());
+  SimStore::Trap answers(objects_, {.op = StoreOp::kGet}, Fate::kHoldReply);
+  SimStore::Trap request(objects_, {.op = StoreOp::kCreate}, Fate::kHold);
+  Future<Status> created = store_.Create(Name(2), {}, Lane::kLog);
+  box_.RunFor(500ms);
+  objects_.Remove(Name(1));
+  answers.Release();
+  request.Release();
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
+  EXPECT_FALSE(objects_.Read(Name(2)));
+}
+
+TEST_F(Rollback, EndsTheNodeOnlyOnceItsCreatesHaveBeenTakenBack) {
+  Confirm(1);
+  ASSERT_TRUE(box_.Run(store_.Check()).ok());
+  SimStore::Trap slow(objects_, {.op = StoreOp::kCreate}, Fate::kHoldReply);
+  const Future<Status> created = store_.Create(Name(2), {}, Lane::kLog);
+  box_.RunFor(200ms);
+  objects_.Remove(Name(1));
+  TaskScope scope;
+  Future<Error> loss = Start(scope, store_.AwaitLoss());
+  box_.RunFor(500ms);
+  EXPECT_FALSE(loss.ready());
+  slow.Release();
+  EXPECT_EQ(box_.Run(std::move(loss)).code, ErrorCode::kCorrupt);
+  EXPECT_FALSE(objects_.Read(Name(2)));
+}
+
 TEST_F(Rollback, IsNotHiddenByARecordThatWasConfirmedAfterIt) {
   Confirm(1);
   ASSERT_TRUE(box_.Run(store_.Check()).ok());
