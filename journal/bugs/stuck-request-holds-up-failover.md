@@ -9,6 +9,20 @@ The list of known bugs had it, and a tester of the core showed a longer form. It
 Gets and creates that stall are overtaken by a second copy, but listings were not, so one stalled listing took 10 s to time out. They now are. Test: `StalledListingIsOvertakenByASecondCopy` in `tests/store/s3_test.cc`.
 
 The other is open. MinIO locks a name for the whole of a create. If the leader stops half way through one, every get and create of its next slot waits: 15 to 30 s, or 2 s with `MINIO_IDLE_TIMEOUT=2s`. If a server of a pool dies with that lock, the tester
-saw 101 to 107 s. The record may yet appear, so a successor must read or fence that very name. Going around it needs a fence under another name, which the old leader would have to check before every acknowledgement. That change to the log's protocol was not built: the successor could not read the locked record either, so it could not know whether that holds an acknowledged write, and going on without it could lose one.
+saw 101 to 107 s. A node whose get has waited 3 s, while the store answers others, now logs the cause and the setting.
 
-Test: `test_a_locked_slot_does_not_hold_up_a_failover` in `tests/e2e/test_unsafe_stores.py` is expected to fail.
+A way around the lock was worked out, and tried against a real MinIO by hand, with an upload that stopped half way. Gets, heads and creates of
+that name waited. A listing answered at once and left the name out, and the name of its [twin](minio-read-error-overwrites-fence.md) could be
+created. So a candidate could put its fence in the twin's place, which a leader whose lease has lapsed must win before it acknowledges.
+That was not built, since it would risk acknowledged writes to save a wait that a setting cures:
+
+- The upload, resumed after 8 s, succeeded. A leader whose machine was frozen with its clock, a likely cause of half an upload, does not know
+  that its lease has lapsed. It would write no twin, and acknowledge a record that its successor had passed over. Today durability needs no
+  clock. To keep that, every record would need one more get, and every candidate two more steps.
+- The only evidence that the record had not landed in time would be a listing, from a store that is in trouble. Everywhere else the log
+  takes only `NoSuchKey` for proof.
+- A dead server's lock may lie on a record that has landed and been acknowledged. Nobody can read it then, and no fence helps.
+
+Records of under 64 KiB leave in one piece with their headers, so a pause cannot split those.
+
+Tests: `test_a_locked_slot_is_explained` in `tests/e2e/test_failed_drives.py`. `test_a_locked_slot_does_not_hold_up_a_failover` in `tests/e2e/test_unsafe_stores.py` is expected to fail.

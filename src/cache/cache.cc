@@ -149,9 +149,8 @@ std::optional<Bytes> Cache::Find(const Piece& piece) { return memory().Find(Piec
 Result<std::unique_ptr<Cache>> Cache::Open(Store& store, ClusterId cluster,
                                            const CacheOptions& options) {
   if (options.disk_bytes == 0) return Over(store, cluster, options, nullptr);
-  Result<std::shared_ptr<DiskCache>> disk = DiskCache::Open(cluster, options);
-  if (!disk.ok()) return Error{ErrorCode::kInvalid, disk.error().message};
-  return Over(store, cluster, options, GuardAgainstHangs(*std::move(disk), options.tuning));
+  ASSIGN_OR_RETURN(std::shared_ptr<DiskCache> disk, DiskCache::Open(cluster, options));
+  return Over(store, cluster, options, GuardAgainstHangs(std::move(disk), options.tuning));
 }
 
 std::unique_ptr<Cache> Cache::Over(Store& store, ClusterId cluster, const CacheOptions& options,

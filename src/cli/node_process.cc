@@ -92,12 +92,13 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
   if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
-  // A refusal is a wrong setting, which a service does not try again, only if the key never worked.
-  if (!identity.ok() && Witness::HasNote(options_.cache.directory))
-    std::ignore = store_->TakeRefusal();
+  // A refusal is a wrong setting, which a service does not try again, only if they never worked.
+  if (!identity.ok() && !Witness::HasNote(options_.cache.directory)) {
+    co_return BlameSettings(*store_, identity);
+  }
   CO_RETURN_IF_ERROR(identity);
   CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
-  const Status tried = co_await TryOutStore(*store_);
+  const Status tried = co_await TryOutClusterStore(*store_);
   tried_out_ = tried.ok();
   std::ignore = store_->TakeRefusal();
   // Only a running node can make room. The store passed a trial when its cluster was made.

@@ -58,7 +58,7 @@ Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt) {
       if (reported_at != kLongAgo) {
         spdlog::info("the store answered after {:.1f} s", (Now() - began) / 1.0s);
       }
-      co_return BlameSettings(store, std::move(result));
+      co_return result;
     }
     if (Now() < reported_at + kReportInterval) continue;
     reported_at = Now();

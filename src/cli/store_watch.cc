@@ -4,7 +4,6 @@
 
 #include "base/async.h"
 #include "log/identity.h"
-#include "store/open_store.h"
 
 namespace varve {
 namespace {
@@ -34,7 +33,7 @@ Task<bool> IsReadOnly(Store& store) {
 // Returns once the store takes the key again, or fails.
 Task<Status> OutwaitRefusal(Store& store) {
   for (Instant began = Now();; co_await Sleep(kRetryInterval)) {
-    const Status tried = co_await TryOutStore(store, kSmallTrial);
+    const Status tried = co_await TryOutClusterStore(store, kSmallTrial);
     if (tried.Is(ErrorCode::kInvalid)) co_return tried;
     if (tried.ok() || store.TakeRefusal() != Refusal::kKey) co_return kOk;
     if (co_await IsReadOnly(store)) began = Now();
@@ -43,7 +42,24 @@ Task<Status> OutwaitRefusal(Store& store) {
   }
 }
 
+Task<bool> LacksId(Store& store) {
+  co_return (co_await store.Get(std::string(kIdentityName), {})).Is(ErrorCode::kNotFound);
+}
+
 }  // namespace
+
+Task<Status> TryOutClusterStore(Store& store, TrialOptions trial) {
+  TaskScope scope;
+  const Future<bool> lacked_id = Start(scope, LacksId(store));
+  const Status tried = co_await TryOutStore(store, trial);
+  if (!tried.Is(ErrorCode::kInvalid)) co_return tried;
+  const bool was_away =
+      co_await lacked_id || co_await LacksId(store) || store.TakeRefusal() == Refusal::kPlace;
+  if (!was_away) co_return tried;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the store's bucket or its id went missing during its trial, as when a drive "
+                      "is away");
+}
 
 Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leading) {
   // MinIO must restart to take another pool, so an outage is when a store is likeliest to change.
@@ -56,7 +72,7 @@ Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leadi
 
     TrialOptions trial;
     if (tried_out) trial = was_down ? kTrialAfterOutage : kSmallTrial;
-    const Status tried = co_await TryOutStore(store, trial);
+    const Status tried = co_await TryOutClusterStore(store, trial);
     tried_at = Now();
     if (tried.Is(ErrorCode::kInvalid)) co_return tried.error();
     if (!tried.ok()) continue;

@@ -3,9 +3,13 @@
 #include <functional>
 
 #include "base/task.h"
-#include "store/store.h"
+#include "store/open_store.h"
 
 namespace varve {
+
+// TryOutStore for a store that holds a cluster. While MinIO's drive comes and goes, racing creates
+// can each win on a different disk. If there is a sign of that, it fails with kUnavailable.
+Task<Status> TryOutClusterStore(Store& store, TrialOptions trial = {});
 
 // Keeps trying out the store under a running node. It ends only when the node must: with kInvalid
 // if the store has become unsafe, and with kUnavailable if it keeps refusing the node's key, unless

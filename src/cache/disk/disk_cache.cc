@@ -35,10 +35,13 @@ Result<std::shared_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
   std::future<Status> loaded = load.get_future();
   cache->writer_.Post(std::move(load));
   cache->TidyLater();
-  if (loaded.wait_for(patience) == std::future_status::ready) {
-    RETURN_IF_ERROR(loaded.get());
-  } else {
+  if (loaded.wait_for(patience) != std::future_status::ready) {
     spdlog::warn("the node starts without its disk cache, until {} answers", options.directory);
+  } else if (const Status status = loaded.get(); status.Is(ErrorCode::kFull)) {
+    spdlog::warn("the node starts without its disk cache, until there is room: {}",
+                 status.error().message);
+  } else {
+    RETURN_IF_ERROR(status);
   }
   return cache;
 }

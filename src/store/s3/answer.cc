@@ -64,6 +64,11 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, or "
            "the store's drive is read-only";
   }
+  // Its own words blame the rate of requests.
+  if (code == "SlowDownRead") {
+    return "MinIO has the object on too few working drives to read it, as when an upload was cut "
+           "short while a drive is down. Bring that drive back, or replace it";
+  }
   if (AsksToSlowDown(answer)) return "the store is throttling requests";
   if (answer.spoils_connection()) return "the store gave up waiting for the request";
   if (code == kNotS3 && answer.http.status < 500) {

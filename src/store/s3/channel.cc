@@ -1,6 +1,7 @@
 #include "store/s3/channel.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "base/async.h"
 #include "base/counter.h"
@@ -12,6 +13,9 @@ namespace {
 Counter retries("store_retries", "S3 requests that were sent again after a failure.");
 Counter hedges("store_hedges", "Second copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
+
+constexpr Duration kLockedAfter = 3s;
+constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
@@ -94,6 +98,9 @@ Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   copies.Spawn(SendCopy(request, race));
   if (hedged) copies.Spawn(SendCopyIfSlow(request, race, timer));
   if (may_copy) copies.Spawn(SendCopyIfRerouted(request, race));
+  if (options_.warns_of_locks && request.method == "GET" && !request.key.empty()) {
+    copies.Spawn(WarnIfLocked(request));
+  }
   S3Answer answer = co_await race.winner.future();
   if (answer.http.status == 0) endpoint_.LeaveIfSilent(start, Now());
   if (hedged && !answer.passing()) timer.Record(Elapsed(start, Now()));
@@ -131,6 +138,21 @@ Task<> S3Channel::SendCopyIfRerouted(const S3Request& request, Race& race) {
     copy.Cancel();
     copy.Spawn(SendCopy(request, race));
   }
+}
+
+// Its caller sees only a timeout, which looks like an outage.
+Task<> S3Channel::WarnIfLocked(const S3Request& request) {
+  co_await Sleep(kLockedAfter);
+  const bool others_answered = endpoint_.heard_at() > Now() - kLockedAfter / 2;
+  if (!others_answered || !MayBeMinio(server_kind()) || Now() < warned_at_ + kWarningInterval) {
+    co_return;
+  }
+  warned_at_ = Now();
+  spdlog::warn(
+      "the store answers, but not for s3://{}/{}. MinIO locks a name whose upload has stopped half "
+      "way, and if it is the log's next record, nobody can lead meanwhile. That lasts up to 30 s "
+      "unless MinIO has MINIO_IDLE_TIMEOUT=2s, or two minutes if one of its servers has died",
+      settings_.bucket, request.key);
 }
 
 }  // namespace varve

@@ -26,6 +26,8 @@ class S3Channel {
     bool newest_first = false;
     // Whether the concurrency falls while the store throttles.
     bool yields = true;
+    // Whether to warn of a get that seems to wait for a lock in MinIO.
+    bool warns_of_locks = false;
   };
 
   S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning, Options options);
@@ -65,6 +67,7 @@ class S3Channel {
   Task<> SendCopy(const S3Request& request, Race& race);
   Task<> SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer);
   Task<> SendCopyIfRerouted(const S3Request& request, Race& race);
+  Task<> WarnIfLocked(const S3Request& request);
 
   const S3Settings settings_;
   Endpoint& endpoint_;
@@ -77,6 +80,7 @@ class S3Channel {
   HedgeTimer list_timer_{tuning_.hedge};
   HedgeTimer create_timer_{tuning_.hedge};
   Duration clock_error_{};  // How far the store's clock is ahead of ours.
+  Instant warned_at_ = kLongAgo;
   StoreClock clock_;
   std::atomic<bool> failing_ = false;
   std::atomic<Refusal> refusal_ = Refusal::kNone;

@@ -55,7 +55,7 @@ Endpoint::Route Endpoint::CurrentRoute(Instant now) {
 
 void Endpoint::LeaveIfSilent(Instant since, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (std::max(heard_at_.load(std::memory_order_relaxed), left_at_) > since) return;
+  if (std::max(heard_at(), left_at_) > since) return;
   LookUpIfOlder(kLookupLifeInSilence, now);
   // The first route began before any lookup had ended, at an address of libcurl's own choice.
   if (addresses_.size() < (route_number_ == 0 ? 1 : 2)) return;

@@ -27,6 +27,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   Route CurrentRoute(Instant now);
   uint64_t route_number() const { return route_number_; }
   void OnHeard(Instant now) { heard_at_.store(now, std::memory_order_relaxed); }
+  Instant heard_at() const { return heard_at_.load(std::memory_order_relaxed); }
   // For a request that has had no answer. If this route has given none to any request since
   // `since`, moves on to the next address.
   void LeaveIfSilent(Instant since, Instant now);

@@ -1,0 +1,152 @@
+"""Drives that fail, under MinIO or under a node's cache."""
+
+import contextlib
+import itertools
+import threading
+import time
+import uuid
+
+import pytest
+from harness import PATIENCE, varve, wait_until
+from s3_proxy import failure, running_proxy
+from small_disk import mounted_tmpfs
+
+
+def exit_code(node):
+    code = node.process.wait(PATIENCE)
+    node.process = None
+    return code
+
+
+@pytest.fixture
+def proxy(minio):
+    with running_proxy() as server:
+        yield server
+
+
+@pytest.fixture
+def store(minio, proxy):
+    url = f"{minio}/{uuid.uuid4().hex}"
+    varve("init", "--store", url)
+    return url
+
+
+@pytest.fixture
+def stuck_node(store, proxy, start_cluster):
+    """A follower whose leader died with a record on too few drives.
+
+    The proxy gives MinIO's answer, since whether a real one purges the record depends on timing.
+    """
+    cluster, cut_short = start_cluster(2, store=store), []
+    leader, follower = cluster.leader(), cluster.follower()
+    leader.call("PUT", "key", "value")
+
+    def intercept(method, path):
+        if method == "PUT" and "/log/" in path and not cut_short:
+            cut_short.append(path)
+        return failure(503, "SlowDownRead") if path in cut_short else None
+
+    proxy.intercept = intercept
+    wait_until(lambda: cut_short, "a record")
+    leader.kill()
+    return follower
+
+
+def test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair(stuck_node, proxy):
+    node = stuck_node
+    wait_until(lambda: "Bring that drive back, or replace it" in node.log(), "the advice")
+    proxy.intercept = lambda *_: None
+    assert wait_until(lambda: node.call("GET", "key")) == b"value"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it may hold acknowledged writes")
+def test_a_record_on_too_few_drives_does_not_hold_up_a_failover(stuck_node):
+    deadline = time.monotonic() + 8
+    while stuck_node.info()["varve_role"] != "leader":
+        if time.monotonic() > deadline:
+            raise TimeoutError("no node leads")
+        time.sleep(0.1)
+
+
+def test_a_locked_slot_is_explained(store, proxy, start_cluster):
+    cluster, locked, unlocked = start_cluster(2, store=store), [], threading.Event()
+    leader, follower = cluster.leader(), cluster.follower()
+
+    def lock_the_next_record(method, path):
+        if method == "PUT" and "/log/" in path and not locked:
+            locked.append(path)
+        if path in locked:
+            unlocked.wait()
+
+    proxy.intercept = lock_the_next_record
+    try:
+        wait_until(lambda: locked, "a record")
+        leader.kill()
+        wait_until(lambda: "MINIO_IDLE_TIMEOUT" in follower.log(), "the advice")
+    finally:
+        unlocked.set()
+    wait_until(lambda: follower.call("PUT", "key", "value"), "a write")
+
+
+@pytest.fixture
+def restart_behind(store, proxy, start_cluster):
+    """Starts a node that has run before, with this intercept. Gives its exit code."""
+    node = start_cluster(1, store=store).leader()
+    wait_until((node.cache_dir / "confirmed").exists, "the note")
+    node.kill()
+
+    def restart(intercept):
+        proxy.intercept = intercept
+        node.start(wait=False)
+        return exit_code(node)
+
+    return restart
+
+
+@pytest.mark.parametrize("step", ["list-type", "/origin", "/manifests/"])
+def test_a_bucket_that_goes_during_a_start_is_no_wrong_setting(restart_behind, step):
+    def intercept(_, path):
+        return failure(404, "NoSuchBucket") if step in path else None
+
+    assert restart_behind(intercept) == 1
+
+
+@pytest.mark.parametrize(("sign", "code"), [("NoSuchKey", 1), ("NoSuchBucket", 1), (None, 2)])
+def test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store(restart_behind, sign, code):
+    """Creates that land in the bare mount point all succeed."""
+    away = threading.Event()
+
+    def intercept(method, path):
+        if method == "PUT":
+            away.set()
+            return 200, b""
+        return failure(404, sign) if sign and away.is_set() and path.endswith("/cluster") else None
+
+    assert restart_behind(intercept) == code
+
+
+def test_a_node_starts_on_a_full_cache_disk_and_uses_it_later(tmp_path, start_cluster):
+    with mounted_tmpfs(tmp_path / "disk", "size=64m,nr_inodes=16") as disk:
+        with contextlib.suppress(OSError):
+            for number in itertools.count():
+                (disk / f"other{number}").touch()
+        cluster = start_cluster(nodes=0)
+        node = cluster.add_node(cache_dir=disk / "cache")
+        assert "without its disk cache, until there is room" in node.log()
+        for other in disk.glob("other*"):
+            other.unlink()
+
+        def cached():
+            node.call("PUT", "key", "value")
+            node.call("CHECKPOINT")
+            return any(disk.glob("cache/units/*"))
+
+        wait_until(cached, "a cached table")
+        node.stop()
+
+
+def test_a_read_only_cache_disk_is_no_wrong_setting(tmp_path, start_cluster):
+    with mounted_tmpfs(tmp_path / "disk", "ro") as disk:
+        node = start_cluster(nodes=0).add_node(cache_dir=disk / "cache", wait=False)
+        assert exit_code(node) == 1
+        assert "Read-only file system" in node.log()
