@@ -13,4 +13,9 @@ A copy made after the newest backup descends from it as truly as the original do
 
 A cluster that had forgotten that leader was at first taken too. It is now refused, unless the operator says that it is the original. Remembering more would only move the limit, and the state is written to the log whenever it changes.
 
+A tester of the operator's tools then found the other side open: a backup that recorded no leader took any copy. That is every backup of c7f69b5, and one at a
+pin that is older than 32 leaders. The rows must now show it, as for a backup that names no cluster, which costs one scan of the keys. That is exact while the
+backup is above the horizon. Below it, a row that the copy lacks looks the same as one that the original has deleted, so a copy passes if it shares any row that
+was new in that backup. Asking every upgraded cluster for `--not-a-copy` would close that, and was rejected since it would stop every scheduled backup.
+
 Tests: `test_copy_of_the_clusters_store_is_refused` in `tests/e2e/test_backup_lineage.py`, and `tests/e2e/test_backup_of_a_copy.py`.

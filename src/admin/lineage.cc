@@ -202,11 +202,27 @@ Epoch WitnessIn(const client::Info& info, Timestamp ts) {
   return witness;
 }
 
+// For a backup that recorded no leader, as none of release 0.1.0 did.
+Task<Status> CheckSameRows(client::Client& client, Lineage lineage, const Checkpoint& backups) {
+  const Pin& newest = backups.manifest().cut.state.pins.back();
+  CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, newest));
+  if (proved) co_return kOk;
+  co_return MakeError(
+      ErrorCode::kInvalid,
+      "the cluster's rows do not show that it made the last backup, at {}, so it may run on a copy "
+      "of the store that was backed up. Nothing was changed. If it is the original, back it up "
+      "once with --not-a-copy",
+      newest.ts);
+}
+
 // A copy of the cluster's store has its id, but from the moment of copying has had other leaders.
-Task<Status> CheckSamePast(client::Client& client, const Checkpoint& backups, bool not_a_copy) {
+Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                           bool not_a_copy) {
   const Epoch& recorded = backups.manifest().cut.leadership.epoch;
   const Timestamp ts = backups.cut_ts();
-  if (recorded.number != ts.value) co_return kOk;
+  if (recorded.number != ts.value) {
+    co_return not_a_copy ? kOk : co_await CheckSameRows(client, lineage, backups);
+  }
   CO_ASSIGN_OR_RETURN(const Epoch own, co_await WitnessOf(client, ts));
   if (own == recorded || (own == Epoch{} && not_a_copy)) co_return kOk;
   if (own == Epoch{}) {
@@ -250,7 +266,7 @@ Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpo
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
-  if (source == lineage.id) co_return co_await CheckSamePast(client, backups, not_a_copy);
+  if (source == lineage.id) co_return co_await CheckSamePast(client, lineage, backups, not_a_copy);
   if (lineage.origin == Origin{backups.storage().cluster, newest.ts}) co_return kOk;
   // Rows are no proof here, since a cluster shares them with the one that has replaced it.
   if (source) co_return NotTheHeir(lineage, backups, *source);

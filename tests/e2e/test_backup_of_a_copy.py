@@ -41,3 +41,22 @@ def test_the_original_needs_the_operators_word_once(start_cluster, tmp_path):
     assert "--not-a-copy" in back_up(cluster.leader(), backups, check=False).stderr
     varve("backup", "--node", cluster.leader().address, "--to", backups, "--not-a-copy")
     back_up(cluster.leader(), backups)
+
+
+def test_a_copy_is_refused_by_its_rows_if_the_backup_names_no_leader(start_cluster, tmp_path):
+    """As for the backups of 0.1.0, or here one at a pin that is older than 32 leaders."""
+    store, backups = tmp_path / "store", tmp_path / "backups"
+    varve("init", "--store", store)
+    first = start_cluster(1, store=store).leader()
+    first.call("PUT", "key", "value")
+    first.stop()
+    shutil.copytree(store, tmp_path / "copy")
+    original = start_cluster(2, store=store)
+    ts = wait_until(lambda: original.leader().call("PUT", "new", "value"), "a write")
+    change_leaders(original)
+    varve("backup", "--node", original.leader().address, "--to", backups, "--at", ts)
+
+    copy = start_cluster(1, store=tmp_path / "copy").leader()
+    result = back_up(copy, backups, check=False)
+    assert (result.returncode, "--not-a-copy" in result.stderr) == (2, True), result
+    back_up(original.leader(), backups)
