@@ -38,7 +38,8 @@ Duration TimeToBeginUpload(const Tuning& tuning) {
 }
 
 // A write's deadline rests on its node's last news of the leader's clock, and is early by as much
-// as the way delayed that news. A pause of the node counts only if it stopped the node's clock.
+// as the way delayed that news. A pause of the node counts only if it stopped the node's clock,
+// and no host clock says for how long.
 ErrorRule PastEarlyDeadline(std::string_view text, List excuses) {
   std::ranges::replace(excuses, kFrozen, kClockStopped);
   return {Code::kOverloaded, text, kWriter, std::move(excuses), kJudgeTimeout, kJudgeTimeout};

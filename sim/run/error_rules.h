@@ -57,7 +57,7 @@ inline constexpr auto kExcuseNames = std::to_array<std::string_view>({
     "noticed a freeze, or took a stalled log for one",
     "the cluster's clock has been at odds with the wall clocks",
     "frozen",
-    "frozen with its clock",
+    "frozen with its only clock",
     "a client hung up",
     "a read held",
     "a write held",

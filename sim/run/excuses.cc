@@ -66,6 +66,13 @@ bool IsData(const std::string& object) {
   return object.starts_with("tables/") || object.starts_with("blobs/");
 }
 
+bool HasHostClock(const Plan& plan, const std::string& node) {
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    if (NodeName(i) == node) return plan.nodes[i].host_clock;
+  }
+  return false;
+}
+
 // What a command takes in a queue, or nothing for a read.
 size_t QueuedBytes(const Operation& operation) {
   if (const auto* call = operation.As<CommitCall>()) {
@@ -109,7 +116,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
     }
   }
   for (const StoppedClock& freeze : history.stopped_clocks) {
-    At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
+    if (!HasHostClock(plan, freeze.node)) At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
   }
   AddFills();
   for (const auto& [node, spans] : spans_) {
@@ -320,10 +327,7 @@ void Excuses::AddRecoveries(const std::string& node, const History& history, con
   At(node, kCatchingUp) = Prolonged(behind, reading, redial_time_) - setbacks;
   // To a starting node with no host clock, a log that has stalled can look like a freeze.
   // So can the stamps that follow those of a leader that has thawed.
-  Spans stalls;
-  for (size_t i = 0; i < plan.nodes.size(); ++i) {
-    if (NodeName(i) == node && !plan.nodes[i].host_clock) stalls = At(node, kDown);
-  }
+  Spans stalls = HasHostClock(plan, node) ? Spans() : At(node, kDown);
   for (const StoppedClock& freeze : history.stopped_clocks) {
     if (freeze.led || freeze.node == node) stalls += Between(freeze.from, freeze.to + usual_time_);
   }

@@ -139,6 +139,7 @@ struct History {
   std::deque<Write> writes;
   std::list<Trouble> troubles;
   std::vector<StoppedClock> stopped_clocks;
+  std::map<std::string, Duration> worst_wall_errors;  // So far, by node.
   std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;

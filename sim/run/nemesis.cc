@@ -59,19 +59,11 @@ Duration Nemesis::AtPausePoint(Process& process) {
   return random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
 }
 
-// The cluster's clock follows the nodes' wall clocks, and loses what their monotonic ones lose.
 void Nemesis::NoteClockErrors() {
-  int64_t drift_ppm = 0;
   for (Machine& machine : stage_.machines) {
-    const ClockError& error = machine.options().clock;
-    worst_wall_error_ = std::max(worst_wall_error_, std::chrono::abs(error.wall_offset));
-    drift_ppm = std::max(drift_ppm, std::abs(error.drift_ppm));
+    Duration& worst = stage_.history.worst_wall_errors[machine.name()];
+    worst = std::max(worst, std::chrono::abs(machine.options().clock.wall_offset));
   }
-  const Duration spare = kClockTolerance / 2 - worst_wall_error_ - frozen_time_;
-  const WorldTime drifted = drift_ppm == 0 ? kForever : spare * 1'000'000 / drift_ppm;
-  const WorldTime now = stage_.world().now();
-  const WorldTime from = spare <= 0s ? now : std::max(now, std::min(drifted, kForever));
-  stage_.history.troubles.push_back({Harm::kTimeInDoubt, "", "", from, kForever});
 }
 
 Task<> Nemesis::Kill(Machine& victim, Duration length) {
@@ -117,8 +109,6 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   const WorldTime now = stage_.world().now();
   stage_.Note(Harm::kFrozen, victim.name(), kForever);
   stage_.history.stopped_clocks.push_back({victim.name(), now, kForever, victim.view()->leading});
-  frozen_time_ += length;
-  NoteClockErrors();
   process.PauseWithClock();
   co_await Sleep(length);
   Thaw(victim, process);

@@ -49,8 +49,6 @@ class Nemesis {
   Random& random_;
   std::vector<Fault> kinds_;
   uint64_t faults_ = 0;
-  Duration worst_wall_error_{};
-  Duration frozen_time_{};  // In all, of machines with their clocks.
   bool striking_ = !stage_.plan.calm;
   TaskScope scope_;
 };

@@ -1,5 +1,7 @@
 #include "sim/run/stage.h"
 
+#include "base/limits.h"
+
 namespace varve::sim {
 namespace {
 
@@ -18,10 +20,26 @@ bool DoubtsTime(std::string_view branch) {
          branch == "clock.stood_still";
 }
 
-bool MayDoubtTime(const History& history, WorldTime now) {
-  return std::ranges::any_of(history.troubles, [now](const Trouble& trouble) {
-    return trouble.harm == Harm::kTimeInDoubt && trouble.from <= now;
-  });
+// The cluster's clock loses what its leaders' monotonic clocks lose, and follows the wall clocks.
+// One that is wrong can outvote the store only on a leader that has no other peer.
+bool MayDoubtTime(const History& history, const Plan& plan, WorldTime now) {
+  const auto has_led = [&](const std::string& node) {
+    return std::ranges::any_of(history.candidacies,
+                               [&](const auto& entry) { return entry.second.node == node; });
+  };
+  std::vector<Duration> wall_errors = {0s};
+  int64_t drift_ppm = 0;
+  for (size_t i = 0; i < plan.nodes.size(); ++i) {
+    const bool led = has_led(NodeName(i));
+    wall_errors.insert(wall_errors.end(), led ? 2 : 1, history.worst_wall_errors.at(NodeName(i)));
+    drift_ppm = std::max(drift_ppm, std::abs(plan.nodes[i].clock.drift_ppm));
+  }
+  std::ranges::sort(wall_errors, std::greater());
+  WorldTime error = wall_errors.at(1) + now / 1'000'000 * drift_ppm;
+  for (const StoppedClock& freeze : history.stopped_clocks) {
+    if (has_led(freeze.node)) error += std::min(freeze.to, now) - freeze.from;
+  }
+  return error >= kClockTolerance / 2;
 }
 
 }  // namespace
@@ -37,9 +55,12 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-    if (DoubtsTime(branch) && !MayDoubtTime(history, world().now())) {
-      history.Violate("{} was reached at {} ns with no faulty clock", branch,
-                      world().now().count());
+    if (DoubtsTime(branch)) {
+      Note(Harm::kTimeInDoubt, "", kForever);
+      if (!MayDoubtTime(history, plan, world().now())) {
+        history.Violate("{} was reached at {} ns with no faulty clock", branch,
+                        world().now().count());
+      }
     }
     // A small window may let only one commit go in each round trip.
     if (const Duration latency = network().conditions().most_latency;

@@ -29,7 +29,7 @@ enum class Harm : uint8_t {
   kOutdated,     // No fault: some node has a newer checkpoint.
   kAsking,       // No fault: a question for a peer's cache, or its answer, is on its way.
   kAlarmed,      // No fault: it has just concluded that its machine was frozen for long.
-  kTimeInDoubt,  // Wrong, drifting or frozen clocks can have put the cluster's at odds with others.
+  kTimeInDoubt,  // A leader has found the cluster's clock at odds with others, and had cause to.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.
   kWatchFailed,  // A request of its watch on the store was slow, failed or was garbled.
