@@ -116,7 +116,8 @@ Excuses::Excuses(const History& history, const Plan& plan)
     }
   }
   for (const StoppedClock& freeze : history.stopped_clocks) {
-    if (!HasHostClock(plan, freeze.node)) At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
+    if (!HasHostClock(plan, freeze.node))
+      At(freeze.node, kClockStopped) += Between(freeze.from, freeze.to + usual_time_);
   }
   AddFills();
   for (const auto& [node, spans] : spans_) {

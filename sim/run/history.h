@@ -140,7 +140,7 @@ struct History {
   std::list<Trouble> troubles;
   std::vector<StoppedClock> stopped_clocks;
   std::map<std::string, Duration> worst_wall_errors;  // So far, by node.
-  std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
+  std::map<uint64_t, Candidacy> candidacies;          // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;
   std::map<CheckpointId, Timestamp> cuts;

@@ -149,6 +149,17 @@ TEST(SimulationFindings, LeadDoesNotGoRoundWhileLinksTakeOverASecondToOpen) {
   EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, 2);
 }
 
+TEST(SimulationFindings, AgeOnAnIdleLeaderWaitsForNoRecord) {
+  TestCluster cluster({.nodes = 1, .settings = {.lease = 3s}, .node = {.trust_clock = false}});
+  cluster.Put("k", "v");
+  cluster.RunFor(2s);
+  for (int round = 0; round < 5; ++round, cluster.RunFor(130ms)) {
+    const WorldTime began = cluster.world().now();
+    ASSERT_EQ(cluster.leader().Get("k", When::Ago(1s)), "v");
+    EXPECT_LT((cluster.world().now() - began) / 1ms, 20);
+  }
+}
+
 // Seeds reach this branch often, but hardly ever in a way that a client could notice.
 TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
   TestCluster cluster;
