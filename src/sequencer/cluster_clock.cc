@@ -25,6 +25,7 @@ constexpr Duration kLatelyHeard = 500ms;
 // The store's dates may be too coarse for each one to show that the clock is off, so an objection
 // stands for this long.
 constexpr Duration kObjectionLife = 3s;
+constexpr Duration kWarningInterval = 10s;
 
 // How far the wall clocks are ahead of the cluster's.
 struct Votes {
@@ -188,13 +189,16 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   Adjust(std::clamp(error, -most_slew, most_slew));
 
   const std::tuple before(disputed_since, doubtful, lag);
+  // While most nodes abstain, as when they are stopped before the leader, nothing shows the lag.
   if (const Duration now_behind = std::clamp(error, {}, kClockTolerance);
+      votes.most_at_least != Duration::min() &&
       std::chrono::abs(now_behind - lag) > kLagResolution) {
     lag = now_behind;
   }
+  const bool store_objects = StoreObjects();
   if (votes.half_at_least > kClockTolerance) {
     Dispute("half of the nodes' and store's clocks", state);
-  } else if (StoreObjects()) {
+  } else if (store_objects) {
     Dispute("the store's clock", state);
   } else if (votes.most_at_most <= kClockTolerance) {
     in_time_ts_ = std::max(in_time_ts_, store_heard_ts_);
@@ -222,7 +226,12 @@ void ClusterClock::OnConfirmed(Timestamp closed, Instant began) {
 bool ClusterClock::NoteLoss(ClusterState& state) {
   if (!has_loss()) return false;
   REACHED("clock.stood_still");
-  spdlog::warn("the cluster's clock may have stood still, so no age is counted past now");
+  if (Now() >= warned_at_ + kWarningInterval) {
+    warned_at_ = Now();
+    spdlog::warn(
+        "the cluster's clock may have stood still, so no age is counted past now. If no machine "
+        "was frozen, check that the store's servers agree on the time");
+  }
   frozen_ = false;
   watch_.ForgetLoss();
   state.added->ages_from = Read().ts;

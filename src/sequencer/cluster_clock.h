@@ -56,6 +56,7 @@ class ClusterClock {
   // The store has given its date since this.
   Timestamp store_heard_ts_;
   Instant store_objected_at_ = kLongAgo;
+  Instant warned_at_ = kLongAgo;
   bool frozen_ = false;
 };
 

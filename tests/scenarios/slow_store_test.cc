@@ -1,9 +1,5 @@
 // A leader holds a lease on any store whose requests take less than the lease (F12).
-#include <sstream>
-
-#include <spdlog/sinks/ostream_sink.h>
-#include <spdlog/spdlog.h>
-
+#include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -112,13 +108,8 @@ TEST(TooSlowStore, IsServedOnceTheLeaseIsRaised) {
   TestCluster cluster;
   cluster.Put("k", "v");
   SetLatency(cluster, 1100ms);
-  std::ostringstream log;
-  const auto usual_logger = spdlog::default_logger();
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
-  cluster.RunFor(40s);
-  spdlog::set_default_logger(usual_logger);
-  EXPECT_THAT(log.str(), testing::HasSubstr("CONFIG SET lease 5s"));
+  const std::string log = CaptureLog([&] { cluster.RunFor(40s); });
+  EXPECT_THAT(log, testing::HasSubstr("CONFIG SET lease 5s"));
   for (TestNode& node : cluster.nodes()) {
     if (node.view()->leading) std::ignore = node.Submit(Configure{{{"lease", 5s}}});
   }

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/limits.h"
+#include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -338,6 +339,42 @@ TEST_F(DateAtTheEndOfTheLog, OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws) {
   leader_.Kill();
   const std::string found = follower_.Get("k", date);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR", "LAGGING")), R"(Actual: "new")");
+}
+
+// The freeze is too short for a step, so the cluster's clock stays behind.
+TEST(ColdStartAfterAShortFreeze, GivesNoAgeTooYoungIfTheFollowersStoppedFirst) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  cluster.RunFor(3s);
+  for (TestNode& node : cluster.nodes()) node.FreezeWithClock();
+  cluster.RunFor(800ms);
+  for (TestNode& node : cluster.nodes()) node.Thaw();
+  leader.Put("k", "old");
+  cluster.RunFor(3s);
+  leader.Put("k", "new");
+  const WorldTime written = cluster.world().now();
+  for (TestNode& node : cluster.nodes()) {
+    if (&node != &leader) node.Kill();
+  }
+  cluster.RunFor(700ms);
+  leader.Kill();
+  cluster.RunFor(5s);
+  RestartAll(cluster);
+  const auto age = std::chrono::ceil<Duration>(cluster.world().now() - written);
+  EXPECT_EQ(cluster.leader().Get("k", When::Ago(age + 200ms)), "old");
+}
+
+TEST(StoreWhoseServersDisagree, DoesNotFloodTheLog) {
+  TestCluster cluster({.nodes = 1});
+  const std::string log = CaptureLog([&] {
+    for (int i = 0; i < 40; ++i) {
+      cluster.store().StepWallClock(i % 2 == 0 ? 3s : -3s);
+      cluster.Put("k", "v");
+      cluster.Put("k", "v");
+    }
+  });
+  EXPECT_THAT(log, testing::HasSubstr("may have stood still"));
+  EXPECT_LE(std::ranges::count(log, '\n'), 2);
 }
 
 }  // namespace
