@@ -1,5 +1,7 @@
 #include "admin/backup.h"
 
+#include <spdlog/spdlog.h>
+
 #include "admin/backup_store.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
@@ -27,16 +29,6 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
     CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(value));
   }
   co_return settings;
-}
-
-// How far the cluster's clock is ahead of the date. A cluster that agrees with its machines and its
-// store has more witnesses than a backup has, so a slow clock here does not count against it.
-Task<Result<Duration>> MeasureLead(client::Client& client, const Store& backups) {
-  CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-  CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
-  const Duration lead = std::max(Timestamp{now} - EarlierDate(backups), Duration{});
-  const bool in_doubt = info.Integer("varve_clock_in_doubt") != 0;
-  co_return in_doubt || lead <= kClockTolerance ? lead : Duration{};
 }
 
 // Each root closes this many tickets. An attempt draws one of them at random, so it can tell its
@@ -172,8 +164,16 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await Sweep(before.checkpoint));
-  CO_ASSIGN_OR_RETURN(const Duration lead, co_await MeasureLead(client, *last.storage().store));
-  const Request request{lineage.id, ts, settings, options.keep, lead};
+  CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
+  const Duration lead = Timestamp{now} - EarlierDate(*last.storage().store);
+  if (lead > 2 * kClockTolerance) {
+    spdlog::warn(
+        "the cluster's clock is {} ms ahead of this machine's or the backup store's, so a restored "
+        "cluster would start that far ahead and refuse reads by date. If a clock here is slow, set "
+        "it and back up again",
+        lead / 1ms);
+  }
+  const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
 
   Result<CopyCounts> counts = co_await Attempt(client, request, before);
   if (counts.Is(ErrorCode::kFull)) {

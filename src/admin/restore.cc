@@ -161,10 +161,10 @@ Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups) {
   co_return source.timestamps;
 }
 
-Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& store,
+Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
                                     Identity identity) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.timestamps, when));
+  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.timestamps, options.at));
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
@@ -177,14 +177,17 @@ Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& sto
   CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
   const Cut& newest = source.checkpoint->manifest().cut;
+  const Duration old_lead = options.backup_clock_was_slow ? 0s : newest.time.gained;
   // The clock of the cluster that was backed up may have come this far.
-  const Timestamp reached = std::max(LaterDate(store), LaterDate(backups)) + newest.time.gained;
+  const Timestamp reached = std::max(LaterDate(store), LaterDate(backups)) + old_lead;
   if (const Duration lead = reached - EarlierDate(store); lead > 2 * kClockTolerance) {
     spdlog::warn(
         "the clocks of this machine, the stores and the old cluster differ by {} ms. The new "
         "cluster starts from the latest, and refuses reads by date while it is ahead. If a clock "
-        "is wrong, set it and restore again",
-        lead / 1ms);
+        "is wrong, set it and restore again{}",
+        lead / 1ms,
+        old_lead > kClockTolerance ? ". If the old cluster's was right, add --backup-clock-was-slow"
+                                   : "");
   }
   CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
                                              restored->manifest().tree, reached));

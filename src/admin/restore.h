@@ -17,10 +17,16 @@ struct RestoreReport {
 // none.
 Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups);
 
-// Makes a new cluster in an empty store, from the backup at `when`: LATEST, a timestamp or a date
-// (G3). Rows keep their versions, the horizon is the backup's timestamp, and the root is written
-// last.
-Task<Result<RestoreReport>> Restore(Store& backups, std::string when, Store& store,
+struct RestoreOptions {
+  // Which backup: LATEST, a timestamp or a date.
+  std::string at = "LATEST";
+  // The operator knows that the cluster only seemed ahead at its newest backup.
+  bool backup_clock_was_slow = false;
+};
+
+// Makes a new cluster in an empty store, from a backup (G3). Rows keep their versions, the horizon
+// is the backup's timestamp, and the root is written last.
+Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
                                     Identity identity);
 
 }  // namespace varve

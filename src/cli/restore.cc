@@ -19,7 +19,7 @@ namespace {
 struct Options {
   StoreOptions from;
   StoreOptions store{.create_directory = true};
-  std::string at = "LATEST";
+  RestoreOptions restore;
   bool list = false;
 };
 
@@ -36,8 +36,9 @@ Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options)
   if (options.store.url.empty()) return Error{ErrorCode::kInvalid, "--store is required"};
   ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
   const Identity identity{.id = {loop.Random()}, .secret = NewSecret()};
-  ASSIGN_OR_RETURN(const RestoreReport report,
-                   BlameSettings(*store, loop.Run(Restore(backups, options.at, *store, identity))));
+  ASSIGN_OR_RETURN(
+      const RestoreReport report,
+      BlameSettings(*store, loop.Run(Restore(backups, options.restore, *store, identity))));
   fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
              client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
   return kOk;
@@ -52,9 +53,12 @@ Action DefineRestore(CLI::App& command) {
       ->type_name("URL")
       ->required();
   AddStoreOption(command, options->store.url);
-  command.add_option("--at", options->at, "LATEST, or a timestamp or date that --list prints")
+  command
+      .add_option("--at", options->restore.at, "LATEST, or a timestamp or date that --list prints")
       ->type_name("WHEN")
       ->capture_default_str();
+  command.add_flag("--backup-clock-was-slow", options->restore.backup_clock_was_slow,
+                   "The old cluster's clock was right, though its newest backup found it ahead");
   command.add_flag("--list", options->list, "Only print the backups' timestamps");
   return [options]() -> Status {
     EventLoop loop;

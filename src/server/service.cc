@@ -115,10 +115,6 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   }
   varve.Add("varve_reigns", reigns,
             "The latest epochs' nonces, and the timestamps that they follow");
-  const AddedState& added = view->state->added.fields;
-  varve.Add("varve_clock_in_doubt",
-            int64_t{added.disputed_since || added.doubtful_dates.until == Timestamp::Max()},
-            "1 while the cluster's clock is at odds with the machines' or the store's");
   varve.Add("varve_applied_ts", view->applied_ts().value, "The newest timestamp applied here");
   varve.Add("varve_lag_ms", lag_ms(view->Lag(Now())),
             "Milliseconds since this node last knew that it was current");

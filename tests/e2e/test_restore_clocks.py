@@ -52,7 +52,6 @@ def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
     clock.set_wall_error(3600)
     node, *_ = [ahead.add_node(prefix=clock.prefix) for _ in range(2)]
     wait_until(lambda: node.call("NOW") / 1e6 > time.time() + 3000, "a step")
-    wait_until(lambda: node.client().info()["varve_clock_in_doubt"], "the store's veto")
     backups, store = new_store(), new_store()
     wait_until(lambda: node.call("PUT", "stock", 10), "a write")
     varve("backup", "--node", node.address, "--to", backups)
@@ -68,16 +67,23 @@ def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
     assert refusal.text.startswith("TOOOLD")
 
 
-def test_a_slow_clock_at_the_backup_puts_no_restored_cluster_ahead(start_cluster, new_store):
-    cluster, backups, store = start_cluster(nodes=1), new_store(), new_store()
+def test_only_the_operator_can_blame_the_backups_clock_for_a_lead(start_cluster, new_store):
+    """A backup on a slow clock sees just what it would of a cluster and a store that are fast."""
+    cluster, backups = start_cluster(nodes=1), new_store()
     [node] = cluster.nodes
     wait_until(lambda: node.call("PUT", "stock", 10), "a write")
     clock = Clock(cluster.directory / "clock")
     clock.set_wall_error(-3600)
     backup = [*clock.prefix, BINARY, "backup", "--node", node.address, "--to", backups]
-    subprocess.run(backup, check=True)
-    varve("restore", "--from", backups, "--store", store)
+    assert "back up again" in subprocess.run(backup, capture_output=True, text=True).stderr
 
-    [first] = start_cluster(nodes=1, store=store).nodes
-    written = wait_until(lambda: first.call("PUT", "stock", 11), "a write")
-    assert written / 1e6 < time.time() + 5
+    def restore(*options):
+        store = new_store()
+        said = varve("restore", "--from", backups, "--store", store, *options).stderr
+        [first] = start_cluster(nodes=1, store=store).nodes
+        return said, wait_until(lambda: first.call("PUT", "stock", 11)) / 1e6 - time.time()
+
+    said, lead = restore()
+    assert "--backup-clock-was-slow" in said
+    assert lead > 3590
+    assert restore("--backup-clock-was-slow")[1] < 5
