@@ -9,6 +9,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
+| [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
@@ -37,6 +38,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
 | [On a full link, a child left a sound relay and never joined another](child-never-rejoins-a-relay.md) | fixed | A follower that is changing over to a relay may hold up to 64 MiB of its records. The leader looks at its links again after each push of 32 KiB or more. |
 | [A slow peer could fail a read on a node that was still warming](cold-node-waits-for-slow-peer.md) | fixed | a warming node asks a late home one more small question, and may have 8 more gets under way at a busy store. The cache's protocol has a new question. |
+| [Ages across a cold start were too young if the followers stopped first](cold-start-forgets-the-lag.md) | fixed | none |
 | [A follower paused for half a second when the checkpoint that it wanted was collected](collected-manifest-delays-jump.md) | fixed | none |
 | [A leader collected a checkpoint under a node that was still joining](collection-passes-joining-node.md) | fixed | collection waits up to 2 s after a node has asked to join |
 | [redis-py could not parse COMMAND in RESP3](command-fails-in-resp3.md) | fixed | none |
@@ -45,6 +47,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
+| [A cut that began inside a handshake was not noticed](cut-in-handshake.md) | fixed | a system call for each accepted connection; after a handshake that had to be resent, the first writes wait 0.25 s |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
 | [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
 | [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
@@ -55,6 +58,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An empty certificate option turned TLS off](empty-tls-cert-turns-tls-off.md) | fixed | an empty `VARVE_TLS_CERT`, `VARVE_TLS_KEY`, `VARVE_TLS_CA` or `VARVE_NODE` is now an error |
 | [An empty value turned a flag on](empty-value-sets-flag.md) | fixed | none |
 | [A large transaction that waited through a long pause was applied](exec-outlives-long-pause.md) | fixed | after a pause of over 5 s, a connection with 16 KiB waiting rests for 0.25 to 1 s, and a transaction that was open across the pause gets `LAGGING` |
+| [A leader that stopped on a rollback left a record beyond the gap](exit-on-rollback-spoils-snapshot.md) | fixed | A node that must stop waits up to 2 s for its creates. A create is followed by another reading of the id if it takes 250 ms longer than the last reading did. |
 | [Over a narrow link an export let its pin expire](export-loses-pin.md) | fixed | one short connection for each renewal |
 | [A paused terminal stopped an export and lost its pin](export-paused-terminal.md) | fixed | none |
 | [An export could not pass a value that took over 6 s to fetch](export-slow-store.md) | fixed | a read on a dead connection to a live node waits 134 s, not 6 s |
@@ -69,6 +73,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
 | [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
+| [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
 | [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
@@ -79,6 +84,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store with room stayed full while a job hung](hung-job-keeps-store-full.md) | fixed | a job that shows no progress for 20 s in a full store may lose its room and start again. The wait doubles each time. |
 | [The Python client gave up beside healthy nodes](idle-client-forgets-healthy-nodes.md) | fixed | none |
 | [Idle connections on all three ports took the store's descriptors](idle-connections-starve-store.md) | fixed | under a hard limit of 6,144 open files, fewer links may await their proof at once |
+| [`import` still dropped that character in a file of one column](import-drops-mark-in-only-column.md) | fixed | none |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
@@ -129,6 +135,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A file system that ran out of inodes left no leader](out-of-inodes.md) | fixed | 256 more objects of one byte in the reserve; a candidate in a full store lists it every 5 s |
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
+| [A node did not notice a cut if its own link was down](own-link-down-hides-cut.md) | fixed | none |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
@@ -175,9 +182,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [A pin that forked processes shared was lost, or left behind](shared-pin-gaps.md) | fixed | a test of a flag for each row of a Python scan; a connection for removing a pin after the last child |
+| [After a short pause, bulk loaders slowed a node's writes 300 times](short-pause-collapses-bulk-load.md) | fixed | with over a quarter of `--client-buffers` in use, a close behind a large backlog is seen only when its writes have begun to run |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
-| [One slow clock at a backup put every restored cluster ahead](slow-clock-at-backup.md) | fixed | one more field in `INFO` |
+| [One slow clock at a backup put every restored cluster ahead, with no way back](slow-clock-at-backup.md) | fixed | After a backup on a slow clock, the operator must back up again or tell `restore`. |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
 | [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
@@ -190,6 +198,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
+| [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
 | [A TLS client past `--max-connections` was not told why](tls-client-past-the-limit.md) | fixed | up to 32 descriptors beyond the limit, and a handshake for each refusal |
@@ -208,6 +217,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
+| [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [Collection of the log slowed down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | fixed | While the whole log cannot be listed, what earlier leaders left uncollected stays. |
 | [A connection that waited at a paused node's port was closed for silence](waiting-connection-taken-for-silent.md) | fixed | the kernel also probes connections that wait to be accepted, on every port, and resets one that is cut off for 6 s |
@@ -215,3 +225,4 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
 | [A missing bucket or a wrong key gave exit code 1](wrong-bucket-exit-code.md) | fixed | none |
+| [Leaders that died young left a full store with no leader for good](young-leaders-wedge-full-store.md) | fixed | A candidate that finds no room may collect a checkpoint that slow nodes still hold. They find the newest (V6). |
