@@ -211,6 +211,11 @@ bool ReadPipeline::OpenNext(SearchGroup& group, const ViewPtr& view, Instant now
   ++next_;
   if (snapshot.ok()) {
     read.Open(*std::move(snapshot), RoomFor(read));
+    // A date settles sooner than this, so the node was paused, and did not lag.
+    if (turn_ && std::exchange(turn_->settling, false) && open_ == 0 &&
+        Elapsed(turn_->began, now) > kRequestTimeout / 2) {
+      turn_.reset();
+    }
     if (open_++ == 0 && turn_ && !turn_->opened) {
       turn_->opened = now;
       // Earlier failures may have been forgotten while it caught up.
@@ -407,6 +412,8 @@ void ReadPipeline::CheckTime(Instant now) {
     turn_ = {unplaced_since_.value_or(now), patience_.For(ReadPatience::kCatchUp, now),
              patience_.For(ReadPatience::kFetch, now)};
     if (running || read.tripped_) turn_->opened = now;
+    turn_->settling =
+        !turn_->opened && read.when.is_date && read.when.ts <= gateway_.TakeView()->applied_ts();
   }
   const Turn turn = *turn_;
   Instant deadline = turn.began + turn.to_catch_up;

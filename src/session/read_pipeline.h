@@ -90,6 +90,7 @@ class ReadPipeline final : public Gateway::Customer {
     Duration to_catch_up;
     Duration to_fetch;
     std::optional<Instant> opened;
+    bool settling = false;  // It began with a wait only for a date to grow old enough.
   };
 
   void OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) override;

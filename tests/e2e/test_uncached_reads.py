@@ -2,9 +2,10 @@
 
 import random
 import time
+from datetime import UTC, datetime, timedelta
 
 from harness import varve
-from rig.resp import Failure
+from rig.resp import Failure, frames
 
 
 def stored(cluster, rows):
@@ -93,3 +94,18 @@ def test_uncached_reads_between_writes_see_just_the_writes_before_them(start_clu
             expected.append([rows[key], rows[other]])
     distant = connect(cluster.add_node(store_delay="10ms", cache_disk=0, cache_memory="64KiB"))
     assert distant.pipeline(*commands) == expected
+
+
+def test_a_pause_while_a_date_settles_is_not_taken_for_lag(start_cluster, connect):
+    cluster, value = start_cluster(nodes=1), random.Random(1).randbytes(75_000)
+    stored(cluster, {"k": value})
+    node = cluster.add_node(cache_disk=0, never_lead=True)
+    db = connect(node)
+    date = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=db("NOW"))
+    db.send(frames([["PING"], ("GETAT", date.isoformat(), "k")]))
+    assert db.read() == "PONG"
+    time.sleep(0.1)  # The read's turn begins.
+    node.pause()
+    time.sleep(4.5)  # Longer than a read may take.
+    node.resume()
+    assert db.read()[1][0][0] == value
