@@ -12,6 +12,15 @@ constexpr Duration kStayTime = 15s;
 // The promise in docs/guarantees.md.
 Duration TimeToSettle(Duration latency) { return 10s + (latency > 300ms ? 20 * latency : 0s); }
 
+// The promise counts one round of creates for a batch that holds the cluster's state, as on any
+// real node. Some plans have records of a few dozen bytes, and take up to ten.
+bool WritesStateInOneRound(const Plan& plan) {
+  constexpr size_t kStateBatchBytes = 512;
+  return std::ranges::all_of(plan.nodes, [](const NodeOptions& node) {
+    return node.tuning.record_bytes * node.tuning.records_in_flight >= kStateBatchBytes;
+  });
+}
+
 // Faults that hold for as long as it lives: cut links, dead nodes, and a store that some nodes have
 // lost and that may be slow for all.
 class LastingPartition {
@@ -20,7 +29,7 @@ class LastingPartition {
     Random& random = stage.random();
     // A slow store leaves time for only one change of leader, so only the leader's links are cut.
     // See journal/bugs/two-handovers-on-a-slow-store.md.
-    const bool slow = random.Chance(0.25);
+    const bool slow = random.Chance(0.25) && WritesStateInOneRound(stage.plan);
     if (slow) SlowStore(random.Between(100ms, 900ms));
     const double density = slow ? 0 : random.OneOf({0.0, 0.15, 0.3});
     const Machine& leader = stage.Leader();
