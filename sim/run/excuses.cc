@@ -106,6 +106,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
     // The redial time also stands for other short waits, which a quicker tuning does not shorten.
     : redial_time_(std::max(plan.Range(RedialTime).max, RedialTime({}))),
       passed_over_time_(plan.Range(PassedOverTime).max),
+      store_latency_(plan.store.most_latency),
       usual_time_(redial_time_ + 8 * (plan.store.most_latency + plan.network.most_latency)) {
   for (size_t i = 0; i < plan.nodes.size(); ++i) spans_[NodeName(i)];
   for (const Trouble& trouble : history.troubles) {
@@ -163,7 +164,8 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kTaskHeld:
       if (subject.starts_with("read.")) return add(kReadHeld);
       if (subject.starts_with("write.")) return add(kWriteHeld);
-      if (subject.starts_with("election.")) return add(kFrozen);
+      // The candidate sends its fence before it reads the log again.
+      if (subject.starts_with("election.")) return add(kFrozen, 2 * store_latency_);
       if (subject.starts_with("pickup.")) return add(kPickupHeld);
       return;
     case Harm::kLinkCut:  // It depends on who leads.

@@ -49,6 +49,7 @@ class Excuses {
 
   Duration redial_time_;
   Duration passed_over_time_;
+  Duration store_latency_;
   Duration usual_time_;
   std::map<std::string, std::array<Spans, kExcuses>> spans_;
   // From a node's winning fence until its successor's.
