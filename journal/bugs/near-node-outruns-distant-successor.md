@@ -18,7 +18,10 @@ successor's fence. Every node waits at least so long.
 **A wrong guess.** I took every node to know its distance from its last look at the log. One that has always been pushed the log has
 never looked, so it now times one get before its first complaint.
 
+**A bug in the fix,** found by its review. The time was that of the node's last complaint, however old, so one that had taken 0.85 s made a
+failover on a quick store take 8 s. It is now no more than the node's last whole look at the log.
+
 **What is left.** A node's first complaint has only the time of its last look at the log. If it has become distant since, a near node can win
 once, which is the case of [two handovers](two-handovers-on-a-slow-store.md).
 
-**Test.** `Succession.LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin`
+**Tests.** `Succession.LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin` and `LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint`

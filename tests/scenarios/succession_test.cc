@@ -185,6 +185,29 @@ TEST(Succession, LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin) {
   }
 }
 
+TEST(Succession, LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& leader = cluster.leader();
+  TestNode& heir = cluster.follower();
+  cluster.AddNode({.may_lead = false});
+  cluster.RunFor(3s);
+  SimStore::Trap slow(cluster.store(), Creates("complaints/", heir), Fate::kHold);
+  cluster.Block(leader, heir);
+  WaitUntilCaught(cluster, slow);
+  cluster.Heal();
+  cluster.RunFor(850ms);
+  slow.Release();
+  cluster.RunFor(20s);
+  ASSERT_EQ(EpochOf(cluster.leader()), 1);
+
+  const SimStore::Trap fence(cluster.store(), Creates("log/", heir), Fate::kHold);
+  leader.Isolate();
+  WaitUntilCaught(cluster, fence);
+  heir.Kill();
+  cluster.RunFor(1500ms);
+  EXPECT_TRUE(leader.view()->leading);
+}
+
 TEST(Succession, OpenBugTakesTooLongOverTwoChangesOfLeaderOnASlowStore) {
   Partition partition(5, 2);
   TestCluster& cluster = partition.cluster();

@@ -243,6 +243,8 @@ Task<> Follower::SendComplaint() {
   const View& later = node_.replica.view();
   complaint.may_lead = self.may_lead && !node_.retiring &&
                        !StorePace::IsTooSlow(complaint.request, later.state->settings.lease);
+  // The last complaint may be old, and others would wait for nine of its kind.
+  if (look_time_ > 0s) complaint.request = std::min(complaint.request, look_time_);
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
