@@ -15,4 +15,7 @@ started named none, so each of the two seemed to be reached by three.
 
 **Rejected.** Presuming that a way to a node is also a way back. A node whose peer port is blocked can dial everyone, and would seem the best.
 
-**Test.** `Succession.CountsANodeThatStartedDuringThePartition`
+**What the fix broke.** A starting node that had been called, and was then asked for a survey before it knew of any leader, crashed.
+Seed 908005701 showed that, and it is fixed too.
+
+**Tests.** `Succession.CountsANodeThatStartedDuringThePartition` and `Survey.IsAnsweredByANodeThatKnowsACallerButHasYetToReadTheStore`

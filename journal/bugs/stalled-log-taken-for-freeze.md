@@ -26,3 +26,6 @@ by a node that has yet to pass `/readyz`, for a write that is applied twice.
 
 `StalledLog.IsNoFreezeTo...` and `Refusals.SpareTheWritesOfANodeThatIsSlowToFindItsLeader` show the cure.
 `StalledLog.OpenBugIsTakenForAFreezeByAnyOtherNode` and `StalledLog.HidesNoFreeze` are the two runs.
+
+Drift can raise the same alarm on any node. In seed 908008418 two clocks were 2% apart, and a node had no word from a leader for 350 s, so the
+next stamp was 7 s ahead and one write was refused. Allowing for drift would hide a real freeze of that length. The simulator does not excuse this.

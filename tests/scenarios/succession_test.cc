@@ -4,6 +4,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "cluster/context/scout.h"
 #include "sim/world/random.h"
 #include "tests/scenarios/stories.h"
 
@@ -97,6 +98,23 @@ TEST(Succession, CountsANodeThatStartedDuringThePartition) {
   partition.Block(2, 4);
   cluster.node("n4").Restart();
   partition.ExpectSoundNodeLeadsAndStays();
+}
+
+TEST(Survey, IsAnsweredByANodeThatKnowsACallerButHasYetToReadTheStore) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& starter = cluster.follower();
+  starter.Kill();
+  const SimStore::Trap unread(cluster.store(), {.process = starter.name()}, Fate::kHold);
+  starter.Start();
+  const std::unique_ptr<Transport> transport = cluster.network().Listen(cluster.outside());
+  const Member target{.name = starter.name(), .peer_address = starter.name()};
+  const Member caller{.name = "caller", .peer_address = cluster.outside().name()};
+  Scout scout(*transport, caller,
+              {.peers = [&] { return std::vector{target}; }, .on_caller = [](const Member&) {}});
+  TaskScope scope;
+  Pending(cluster, Start(scope, scout.Survey())).get();
+  EXPECT_EQ(Pending(cluster, Start(scope, scout.AskForSurvey(target))).get(),
+            (Reach{{"caller", true}}));
 }
 
 TEST(Succession, GoesToAContentFollowerIfNoComplainerMayLead) {

@@ -80,8 +80,10 @@ NodeContext::NodeContext(NodeShared& shared)
 
 std::vector<Member> NodeContext::OtherFollowers() const {
   std::vector<Member> peers = shared.recent_members();
+  // A starting node may be asked before it has read the store.
+  const auto& leader = replica.view().leadership;
   std::erase_if(peers, [&](const Member& member) {
-    return member.name == shared.self.name || member.name == replica.view().leadership->name;
+    return member.name == shared.self.name || (leader && member.name == leader->name);
   });
   return peers;
 }
