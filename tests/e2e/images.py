@@ -6,10 +6,10 @@ import pytest
 from rig.nodes import BINARY
 
 
-def on_image(image, point, *command):
+def on_image(image, point, *command, options="defaults"):
     """Runs a subcommand with the image mounted, in a mount namespace of its own."""
     point.mkdir(exist_ok=True)
-    script = f'mount -o loop {image} {point} && echo mounted && exec "$@"'
+    script = f'mount -o loop,{options} {image} {point} && echo mounted && exec "$@"'
     wrapped = ["unshare", "--mount", "sh", "-c", script, "sh", BINARY, *command]
     result = subprocess.run(wrapped, capture_output=True, check=False, text=True)
     if not result.stdout.startswith("mounted"):

@@ -1,4 +1,4 @@
-"""Stores on ext4 with no journal, whose repair after a power cut can destroy synced files."""
+"""Stores on ext4 with no journal or no barriers, where a power cut can destroy synced files."""
 
 import os
 import subprocess
@@ -23,7 +23,7 @@ def run(tmp_path, disk):
         pytest.skip("mounting an image takes root")
     image = tmp_path / "image"
     subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", image, "2G"], check=True)
-    yield lambda *command: on_image(image, disk, *command)
+    yield lambda *command, **how: on_image(image, disk, *command, **how)
     image.unlink()
 
 
@@ -53,6 +53,17 @@ def test_ext4_with_no_journal_is_refused(
         assert run("verify", "--store", disk / name).returncode == 0
     subprocess.run(["tune2fs", "-j", tmp_path / "image"], check=True)
     assert run("init", "--store", disk / "new").returncode == 0
+
+
+@pytest.mark.parametrize("options", ["nobarrier", "barrier=0", "defaults"])
+def test_ext4_with_no_barriers_is_refused(run, disk, tmp_path, monkeypatch, options):
+    default = "nobarrier" if options == "defaults" else "^nobarrier"
+    subprocess.run(["tune2fs", "-j", "-o", default, tmp_path / "image"], check=True)
+    assert run("init", "--store", disk / "accepted", options=options).returncode == 0
+    monkeypatch.delenv(ACCEPT)
+    result = run("init", "--store", disk / "new", options=options)
+    assert (result.returncode, "with nobarrier" in result.stderr) == (2, True), result
+    assert run("init", "--store", disk / "new", options="barrier").returncode == 0
 
 
 def test_a_trial_in_tmp_is_not_refused(run, disk, tmp_path, monkeypatch):

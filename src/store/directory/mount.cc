@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <sstream>
 #include <vector>
 
@@ -17,21 +18,35 @@
 namespace varve {
 namespace {
 
-bool LacksJournal(const File& directory) {
+// The name of the device, such as "sda1", if the directory is on an ext file system.
+std::optional<std::filesystem::path> ExtDevice(const File& directory) {
   struct statfs file_system{};
   const Result<struct stat> status = directory.Stat();
   if (!status.ok() || fstatfs(directory.fd(), &file_system) != 0 ||
       file_system.f_type != EXT4_SUPER_MAGIC) {
-    return false;
+    return std::nullopt;
   }
   std::error_code unknown;
   const std::filesystem::path device = std::filesystem::read_symlink(
       fmt::format("/sys/dev/block/{}:{}", major(status->st_dev), minor(status->st_dev)), unknown);
-  if (unknown) return false;
+  if (unknown) return std::nullopt;
+  return device.filename();
+}
+
+bool LacksJournal(const std::filesystem::path& device) {
   std::string task;
-  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task;
+  std::ifstream("/sys/fs/ext4" / device / "journal_task") >> task;
   // The old ext2 driver, which has the same magic number, has no such file.
   return task.empty() || task == "<none>";
+}
+
+// Unlike the list of mounts, this file also shows an option that the superblock makes the default.
+bool LacksBarriers(const std::filesystem::path& device) {
+  std::ifstream options("/proc/fs/ext4" / device / "options");
+  for (std::string option; options >> option;) {
+    if (option == "nobarrier") return true;
+  }
+  return false;
 }
 
 // A start of the machine empties /tmp, though not what is mounted under it.
@@ -73,13 +88,20 @@ Status CheckJournal(const File& directory) {
     return MakeError(ErrorCode::kInvalid, "VARVE_ACCEPT_NO_JOURNAL is {}, not yes or no",
                      Quoted(word));
   }
-  if (accepted || IsTemporary(directory) || !LacksJournal(directory)) return kOk;
-  return MakeError(ErrorCode::kInvalid,
-                   "{} is on a file system that has no journal, where a power cut can lose "
-                   "acknowledged writes. Use another disk, or add a journal with `tune2fs -j` and "
-                   "mount it again. To accept the risk, as for a trial or to back up a store that "
-                   "is there, set VARVE_ACCEPT_NO_JOURNAL=yes",
-                   directory.path());
+  const std::optional<std::filesystem::path> device = ExtDevice(directory);
+  if (accepted || !device || IsTemporary(directory)) return kOk;
+  const auto refuse = [&](std::string_view fault, std::string_view remedy) {
+    return MakeError(ErrorCode::kInvalid,
+                     "{} is on a file system that {}, where a power cut can lose acknowledged "
+                     "writes. Use another disk, or {}. To accept the risk, as for a trial or to "
+                     "back up a store that is there, set VARVE_ACCEPT_NO_JOURNAL=yes",
+                     directory.path(), fault, remedy);
+  };
+  if (LacksJournal(*device)) {
+    return refuse("has no journal", "add a journal with `tune2fs -j` and mount it again");
+  }
+  if (LacksBarriers(*device)) return refuse("is mounted with nobarrier", "mount it with `barrier`");
+  return kOk;
 }
 
 bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device) {

@@ -13,8 +13,9 @@ namespace varve {
 Status CheckMount(const File& directory);
 
 // Refuses a directory on an ext file system with no journal, whose repair after a power cut can
-// destroy files that were synced, unless VARVE_ACCEPT_NO_JOURNAL accepts that. A directory in /tmp
-// is not refused, since no journal would make it outlast a power cut.
+// destroy files that were synced, or with `nobarrier`, where a sync does not flush the disk.
+// VARVE_ACCEPT_NO_JOURNAL accepts both. A directory in /tmp is not refused, since nothing would
+// make it outlast a power cut.
 Status CheckJournal(const File& directory);
 
 // Whether the text of /proc/self/mountinfo shows that the NFS mount of `device` asks its server
