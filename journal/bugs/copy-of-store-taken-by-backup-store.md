@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once.
+Cost: The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed.
 
 The documents listed this as a limit. A staging copy has the same id, and rows that it lacked passed for deleted. Its backups then pushed out the original's.
 
@@ -15,7 +15,8 @@ A cluster that had forgotten that leader was at first taken too. It is now refus
 
 A tester of the operator's tools then found the other side open: a backup that recorded no leader took any copy. That is every backup of c7f69b5, and one at a
 pin that is older than 32 leaders. The rows must now show it, as for a backup that names no cluster, which costs one scan of the keys. That is exact while the
-backup is above the horizon. Below it, a row that the copy lacks looks the same as one that the original has deleted, so a copy passes if it shares any row that
-was new in that backup. Asking every upgraded cluster for `--not-a-copy` would close that, and was rejected since it would stop every scheduled backup.
+backup is above the horizon. Below it, a row that the copy lacks looks the same as one that the original has deleted, so at first a copy passed if it shared any row that
+was new in that backup. Now the cluster must still have the backup's newest row, since whoever has that has had all the others. Otherwise it needs `--not-a-copy` once.
+Asking every upgraded cluster for the flag was rejected, since it would stop every scheduled backup, also where the rows leave no doubt.
 
 Tests: `test_copy_of_the_clusters_store_is_refused` in `tests/e2e/test_backup_lineage.py`, and `tests/e2e/test_backup_of_a_copy.py`.

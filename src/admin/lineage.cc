@@ -112,9 +112,16 @@ Timestamp Inherited(Lineage lineage, const Checkpoint& backups, Timestamp newest
   return inherited;
 }
 
+enum class Proof : uint8_t {
+  kNone,
+  // It has some of the backup's own rows, as a copy of the store from before the backup may too.
+  kSameOrCopy,
+  kSame,
+};
+
 // Whether the cluster's rows show that its past includes the backup.
-Task<Result<bool>> RowsProve(client::Client& client, Lineage lineage, const Checkpoint& backups,
-                             Pin backup) {
+Task<Result<Proof>> RowsProve(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                              Pin backup) {
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp at, co_await PinOldest(client, pin, backup.ts));
   Comparison comparison(backups, backup.ts);
@@ -125,11 +132,15 @@ Task<Result<bool>> RowsProve(client::Client& client, Lineage lineage, const Chec
   const Manifest& manifest = backups.manifest();
   const Timestamp newest = comparison.newest();
   // It has nothing to lose.
-  if (newest == Timestamp{} && !SourceOf(backup, manifest)) co_return true;
-  if (comparison.contradicted() || (at == backup.ts && comparison.keys_were_deleted())) {
-    co_return false;
+  if (newest == Timestamp{} && !SourceOf(backup, manifest)) co_return Proof::kSame;
+  if (comparison.contradicted() || (at == backup.ts && comparison.keys_were_deleted()) ||
+      comparison.newest_shared() <= Inherited(lineage, backups, newest)) {
+    co_return Proof::kNone;
   }
-  co_return comparison.newest_shared() > Inherited(lineage, backups, newest);
+  // Below the horizon, a row that a copy never had looks like one that has since been changed. But
+  // whoever has the backup's newest row has had all the others.
+  co_return at == backup.ts || comparison.newest_shared() == newest ? Proof::kSame
+                                                                    : Proof::kSameOrCopy;
 }
 
 // Whether a backup keeps one of the rows of the one before it, or else all of its keys.
@@ -156,8 +167,8 @@ Task<Status> CheckEarlierBackups(client::Client& client, Lineage lineage,
     CO_ASSIGN_OR_RETURN(const bool carries_on,
                         co_await CarriesOn(backups, backup.ts, kept[next].ts));
     if (carries_on) continue;
-    CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, backup));
-    if (!proved) {
+    CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, backup));
+    if (proof == Proof::kNone) {
       co_return Refuse(
           "the one at {} has no row in common with the next, at {}, or with cluster {:016x}",
           backup.ts, kept[next].ts, lineage.id.value);
@@ -202,17 +213,21 @@ Epoch WitnessIn(const client::Info& info, Timestamp ts) {
   return witness;
 }
 
-// For a backup that recorded no leader, as none of release 0.1.0 did.
-Task<Status> CheckSameRows(client::Client& client, Lineage lineage, const Checkpoint& backups) {
-  const Pin& newest = backups.manifest().cut.state.pins.back();
-  CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, newest));
-  if (proved) co_return kOk;
-  co_return MakeError(
+Error MayBeACopy(Timestamp backup_ts) {
+  return MakeError(
       ErrorCode::kInvalid,
       "the cluster's rows do not show that it made the last backup, at {}, so it may run on a copy "
       "of the store that was backed up. Nothing was changed. If it is the original, back it up "
       "once with --not-a-copy",
-      newest.ts);
+      backup_ts);
+}
+
+// For a backup that recorded no leader, as none of release 0.1.0 did.
+Task<Status> CheckSameRows(client::Client& client, Lineage lineage, const Checkpoint& backups) {
+  const Pin& newest = backups.manifest().cut.state.pins.back();
+  CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, newest));
+  if (proof != Proof::kSame) co_return MayBeACopy(newest.ts);
+  co_return kOk;
 }
 
 // A copy of the cluster's store has its id, but from the moment of copying has had other leaders.
@@ -271,13 +286,14 @@ Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpo
   // Rows are no proof here, since a cluster shares them with the one that has replaced it.
   if (source) co_return NotTheHeir(lineage, backups, *source);
 
-  CO_ASSIGN_OR_RETURN(const bool proved, co_await RowsProve(client, lineage, backups, newest));
-  if (!proved) {
+  CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, newest));
+  if (proof == Proof::kNone) {
     co_return Refuse(
         "the last, at {}, names no cluster, and the rows of cluster {:016x} do not show that it "
         "comes from that backup",
         newest.ts, lineage.id.value);
   }
+  if (proof == Proof::kSameOrCopy && !not_a_copy) co_return MayBeACopy(newest.ts);
   co_return co_await CheckEarlierBackups(client, lineage, backups);
 }
 

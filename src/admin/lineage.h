@@ -24,7 +24,7 @@ Task<Result<Epoch>> WitnessOf(client::Client& client, Timestamp ts);
 
 // Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.
 // Where release 0.1.0 made that backup, and so named no cluster, the cluster's rows must prove it.
-// A cluster that has forgotten who led it then could be a copy, and needs `not_a_copy`.
+// Where neither its leaders nor its rows tell it from a copy of its store, it needs `not_a_copy`.
 // Fails with kInvalid, giving the cause and the remedy.
 Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups,
                           bool not_a_copy);

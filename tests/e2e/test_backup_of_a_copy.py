@@ -60,3 +60,24 @@ def test_a_copy_is_refused_by_its_rows_if_the_backup_names_no_leader(start_clust
     result = back_up(copy, backups, check=False)
     assert (result.returncode, "--not-a-copy" in result.stderr) == (2, True), result
     back_up(original.leader(), backups)
+
+
+def test_a_copy_is_refused_once_that_backup_is_below_the_horizon(start_cluster, tmp_path):
+    store, backups = tmp_path / "store", tmp_path / "backups"
+    varve("init", "--store", store)
+    first = start_cluster(1, store=store).leader()
+    first.call("PUT", "key", "value")
+    first.stop()
+    shutil.copytree(store, tmp_path / "copy")
+    original = start_cluster(2, store=store)
+    ts = wait_until(lambda: original.leader().call("PUT", "new", "value"), "a write")
+    change_leaders(original)
+    varve("backup", "--node", original.leader().address, "--to", backups, "--at", ts)
+
+    copy = start_cluster(1, store=tmp_path / "copy").leader()
+    for node in (copy, original.leader()):
+        node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
+        wait_until(lambda node=node: node.info()["varve_horizon_ts"] > ts, "the horizon to move")
+    result = back_up(copy, backups, check=False)
+    assert (result.returncode, "--not-a-copy" in result.stderr) == (2, True), result
+    back_up(original.leader(), backups)
