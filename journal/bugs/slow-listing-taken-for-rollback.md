@@ -12,6 +12,7 @@ read was collected before it could be shown, the newer ones had not been there t
 
 An empty listing now counts only if the floor is the same after it as before. Otherwise the node looks again. So that this ends where every
 listing is slow, it first asks for the record that the newest root names, which is there if the epoch still lives.
+That [could go on for ever](rollback-missed-while-floor-moves.md), and now serves only for the roots of earlier releases.
 
 The other listings of the log were checked for the same mistake. A look past the tail is followed by a check of the floor (L5). The looks for
 a successor and a rival could be outrun in the same way, but they are a second defence, which matters only once the store has replaced a fence.

@@ -37,21 +37,6 @@ Task<Result<std::vector<ObjectId>>> ListObjects(Store& store, ObjectKind kind, s
   co_return ids;
 }
 
-// Oldest first.
-Task<Result<std::vector<CheckpointRef>>> ListManifestsBefore(Store& store, CheckpointId id) {
-  constexpr std::string_view kPrefix = "manifests/";
-  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
-                      co_await store.List(std::string(kPrefix), "", Lane::kBulk));
-  std::vector<CheckpointRef> refs;
-  for (const ObjectInfo& object : objects) {
-    const CheckpointRef ref{
-        {static_cast<int64_t>(HexField(object.name, kPrefix.size()).value_or(0))},
-        HexField(object.name, kPrefix.size() + 17).value_or(0)};
-    if (ManifestName(ref) == object.name && ref.id < id) refs.push_back(ref);
-  }
-  co_return refs;
-}
-
 bool ListsAllBlobs(const Manifest& kept, CheckpointRef swept) {
   return kept.tree.blobs.size() <= kFewBlobs || swept.id.value / kCheckpointsBetweenListings !=
                                                     kept.ref.id.value / kCheckpointsBetweenListings;
@@ -114,8 +99,8 @@ Task<Status> Delete(Store& store, Names names) {
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept) {
   const Manifest& kept = oldest_kept->manifest();
   Store& store = *oldest_kept->storage().store;
-  CO_ASSIGN_OR_RETURN(const std::vector<CheckpointRef> older,
-                      co_await ListManifestsBefore(store, kept.ref.id));
+  CO_ASSIGN_OR_RETURN(std::vector<CheckpointRef> older, co_await ListManifests(store, Lane::kBulk));
+  std::erase_if(older, [&](CheckpointRef ref) { return ref.id >= kept.ref.id; });
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectId> tables,
                       co_await ListObjects(store, ObjectKind::kTable, ""));
   CO_ASSIGN_OR_RETURN(

@@ -6,6 +6,7 @@
 
 #include "base/envelope.h"
 #include "store/create.h"
+#include "store/object_id.h"
 
 namespace varve {
 namespace {
@@ -61,6 +62,20 @@ Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
   }
   CO_RETURN_IF_ERROR(CheckTree(manifest.tree, name));
   co_return manifest;
+}
+
+Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane) {
+  constexpr std::string_view kPrefix = "manifests/";
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                      co_await store.List(std::string(kPrefix), "", lane));
+  std::vector<CheckpointRef> refs;
+  for (const ObjectInfo& object : objects) {
+    const CheckpointRef ref{
+        {static_cast<int64_t>(HexField(object.name, kPrefix.size()).value_or(0))},
+        HexField(object.name, kPrefix.size() + 17).value_or(0)};
+    if (ManifestName(ref) == object.name) refs.push_back(ref);
+  }
+  co_return refs;
 }
 
 Task<Status> SaveManifest(Storage storage, const Manifest& manifest) {

@@ -17,6 +17,8 @@ namespace varve {
 // Fails with kNotFound, kUnavailable or kCorrupt.
 Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref);
 Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
+// Oldest first. Some may never have been committed.
+Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane);
 
 // A manifest, open for reading through the cache. All threads share it, and what it
 // answers never changes.

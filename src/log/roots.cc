@@ -134,6 +134,17 @@ Task<Result<Root>> Roots::Newest() {
   co_return known_;
 }
 
+Task<Result<Root>> Roots::LastListed() {
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> later,
+                      co_await ListRoots(store_, owner_, known_.number));
+  answered_at_ = Now();
+  if (later.empty()) co_return co_await Newest();
+  const Result<Root> last = co_await LoadRoot(store_, cluster_, later.back(), owner_);
+  if (!last.ok()) co_return co_await Newest();
+  if (last->number > known_.number) known_ = *last;
+  co_return known_;
+}
+
 Task<Result<Root>> Roots::AdvanceFrom(Root start) {
   CO_RETURN_IF_ERROR(co_await LearnOwner());
   // Gallop, then bisect. A deleted root looks like one that is yet to be written, and a late create

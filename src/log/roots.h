@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/added.h"
 #include "base/envelope.h"
 #include "base/task.h"
 #include "layers/manifest.h"
@@ -11,10 +12,18 @@
 
 namespace varve {
 
+struct AddedToRoot {
+  // The epoch of the checkpoint's cut. Unset in root 1, in a backup store and by earlier releases.
+  Epoch cut_epoch;
+
+  friend bool operator==(const AddedToRoot&, const AddedToRoot&) = default;
+};
+
 // Where a node starts reading. Roots are written in order of number, from 1. A milestone is never
 // deleted, and any other root only once the next milestone exists (L4). A store that loses old ones
 // has further gaps, which must not hide the newest.
 struct Root {
+  Added<AddedToRoot> added;  // The number, which comes next, is never zero in the store.
   int64_t number = 0;
   CheckpointRef checkpoint;
   // The checkpoint's cut. Replay starts at the next slot.
@@ -72,6 +81,10 @@ class Roots {
   // The newest root that comes before a lost one, or root 0. It takes two gets if nothing has
   // changed. Decide nothing on it that a higher floor would forbid.
   Task<Result<Root>> Advance() { return AdvanceFrom(known_); }
+
+  // The last root that a listing shows after those found so far, or else the newest. It takes two
+  // requests however many have been written, but may miss one that existed when the call began.
+  Task<Result<Root>> LastListed();
 
   // Makes `root` the newest, numbering it and raising its floor as needed, unless a root already
   // names a later checkpoint, or that one with as high a floor. Returns the root that stands.

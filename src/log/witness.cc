@@ -54,9 +54,14 @@ Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirme
   CO_ASSIGN_OR_RETURN(Root root, co_await roots.Newest());
   if (confirmed.slot > root.cut_slot) co_return true;
   for (;;) {
+    const Epoch cut_epoch = root.added->cut_epoch;
+    if (cut_epoch == confirmed.epoch) co_return false;
     CO_ASSIGN_OR_RETURN(const bool went_on, co_await WentOn(store, confirmed, root));
     if (went_on) co_return false;
-    // A listing is no snapshot: all that it was about to show may have been collected meanwhile.
+    // The epoch had ended before the listing, which cannot have missed its fence.
+    if (cut_epoch != Epoch{}) co_return true;
+    // An earlier release's root does not say so. In a live epoch, all that a listing was about to
+    // show may have been collected meanwhile.
     const Slot floor = root.floor;
     CO_ASSIGN_OR_RETURN(root, co_await roots.Newest());
     if (root.floor == floor) co_return true;

@@ -48,7 +48,8 @@ Task<> Collector::RootLoop() {
     const Manifest& newest = kept_.back().checkpoint->manifest();
     const Slot oldest_needed =
         (reserve_.full() ? newest : kept_.front().checkpoint->manifest()).cut.slot;
-    const Root root{.checkpoint = newest.ref,
+    const Root root{.added = {{.cut_epoch = newest.cut.leadership.epoch}},
+                    .checkpoint = newest.ref,
                     .cut_slot = newest.cut.slot,
                     .confirmed = kept_.back().confirmed,
                     .floor = inherited_retired_ ? oldest_needed : Slot{}};

@@ -73,7 +73,7 @@ TEST(LogFormat, FrameThatIsCutShortOrTooLargeIsCorrupt) {
 
 TEST(LogFormat, RootAndIdentity) {
   EXPECT_EQ(RootName(26), "roots/000000000000001a");
-  EXPECT_EQ(Hex(Encode(Root{1, {{2}, 3}, {5}, {6}, {4}})), "010203050604");
+  EXPECT_EQ(Hex(Encode(Root{{}, 1, {{2}, 3}, {5}, {6}, {4}})), "010203050604");
   EXPECT_EQ(Hex(Seal({}, "cluster", Identity{{1}, "s"})), "564152564501ce968ac2f6ac8ae0010173");
 }
 

@@ -150,7 +150,7 @@ TEST_F(Rollback, IsNotSuspectedOfAListingThatCollectionOutruns) {
   int64_t number = 1;
   const auto collect = [&] {
     const Slot cut{10 * ++number};
-    const Root root{number, {{number}}, cut, cut + 1, cut};
+    const Root root{{}, number, {{number}}, cut, cut + 1, cut};
     objects_.Write(RootName(number), Seal(kCluster, RootName(number), root));
     for (const std::string& name : objects_.Names(kLogPrefix)) objects_.Remove(name);
     Write({.position = {kOld, root.confirmed}});
@@ -162,6 +162,31 @@ TEST_F(Rollback, IsNotSuspectedOfAListingThatCollectionOutruns) {
   OutrunListings store(box_.store(), collect);
   EXPECT_FALSE(*box_.Run(HasLost(store, kCluster, {kOld, {1}})));
 }
+
+// The leader of `epoch` checkpoints and collects during each listing, up to a hundred times.
+class MovingFloor : public Rollback {
+ protected:
+  bool HasLostWhileLedBy(Epoch epoch) {
+    const auto collect = [&] {
+      if (++roots_written_ > 100) return;
+      const Slot cut{10 * roots_written_};
+      const Root root{{{epoch}}, roots_written_, {{roots_written_}}, cut, cut + 1, cut};
+      objects_.Write(RootName(root.number), Seal(kCluster, RootName(root.number), root));
+    };
+    collect();
+    OutrunListings store(box_.store(), collect);
+    return *box_.Run(HasLost(store, kCluster, {kOld, {1}}));
+  }
+
+  int64_t roots_written_ = 1;
+};
+
+TEST_F(MovingFloor, DoesNotPutOffTheReportOfARollback) {
+  EXPECT_TRUE(HasLostWhileLedBy({2, 20}));
+  EXPECT_EQ(roots_written_, 3);
+}
+
+TEST_F(MovingFloor, IsNotTakenForARollback) { EXPECT_FALSE(HasLostWhileLedBy(kOld)); }
 
 TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
   Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});

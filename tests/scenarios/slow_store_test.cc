@@ -1,4 +1,6 @@
 // A leader holds a lease on any store whose requests take less than the lease (F12).
+#include <gtest/gtest-spi.h>
+
 #include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/stories.h"
 
@@ -145,6 +147,40 @@ TEST(ManyRoots, DoNotKeepANodeFromStartingOnASlowStore) {
   SetLatency(cluster, 950ms);
   node.Restart();
   EXPECT_EQ(cluster.leader().Get("k"), "v");
+}
+
+class FrequentCheckpoints : public testing::Test {
+ protected:
+  // Starts a node this far from the store, and gives what is logged until it serves, or for 2 min.
+  std::string StartAt(Duration delay) {
+    newcomer_.Kill();
+    cluster_.RunFor(20s);
+    cluster_.store().SetDelay(newcomer_.name(), delay);
+    return CaptureLog([&] {
+      newcomer_.Start();
+      for (int i = 0; i < 2400 && !newcomer_.serving(); ++i, cluster_.RunFor(50ms)) {
+        leader_.Put("k", "v");
+      }
+    });
+  }
+
+  TestCluster cluster_{{.nodes = 1, .settings = {.retention = 1s, .checkpoint_interval = 1s}}};
+  TestNode& leader_ = cluster_.leader();
+  TestNode& newcomer_ = cluster_.AddNode({.may_lead = false});
+};
+
+TEST_F(FrequentCheckpoints, DoNotKeepADistantNodeFromStarting) {
+  StartAt(700ms);
+  ASSERT_TRUE(newcomer_.serving());
+  const Timestamp ts = leader_.Put("k", "last");
+  cluster_.WaitUntil([&] { return newcomer_.view()->applied_ts() >= ts; }, "it to catch up");
+}
+
+// See journal/bugs/start-chases-checkpoints.md.
+TEST_F(FrequentCheckpoints, OpenBugKeepANodeFromStartingIfOneRequestOutlastsThem) {
+  cluster_.Set("checkpoint-interval", 100ms);
+  EXPECT_THAT(StartAt(300ms), testing::HasSubstr("Raise `checkpoint-interval`"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(newcomer_.serving()), "serving");
 }
 
 TEST(ManyRoots, DoNotDelayASuccessor) {

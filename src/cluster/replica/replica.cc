@@ -16,6 +16,8 @@ Counter jumps("checkpoint_jumps",
               "Times this node skipped part of the log by loading a checkpoint");
 
 constexpr Duration kRescuePatience = 10s;
+// How many checkpoints in a row may be collected before they are read, until that is an error.
+constexpr int kMostCheckpointsMissed = 30;
 
 // Another handle on `object`, with its own count. When the last copy goes, `executor` lets go of
 // the object, so that no serving thread pays for freeing it (V3).
@@ -30,6 +32,15 @@ std::shared_ptr<T> ReleasedOn(Executor& executor, std::shared_ptr<T> object) {
 Task<> LoadHashIndexes(CheckpointPtr checkpoint) {
   // After a failure, the next pickup tries again.
   std::ignore = co_await checkpoint->LoadHashIndexes();
+}
+
+// Null after any failure. The checkpoint may never be committed.
+Task<CheckpointPtr> ReadLastManifest(Storage storage) {
+  const auto refs = co_await ListManifests(*storage.store, Lane::kLog);
+  if (!refs.ok() || refs->empty()) co_return nullptr;
+  Result<Manifest> manifest = co_await LoadManifest(storage, refs->back());
+  if (!manifest.ok()) co_return nullptr;
+  co_return std::make_shared<const Checkpoint>(storage, *std::move(manifest));
 }
 
 // `prepared` and `previous` may be null.
@@ -190,15 +201,15 @@ Task<Status> Replica::Rescue(Misses::Miss miss) {
     REACHED("rescue.from_log");
     if ((co_await LoadCommitted()).ok()) co_return kOk;
   }
-  CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
-  if (root.checkpoint.id <= view_.checkpoint->id()) {
+  CO_ASSIGN_OR_RETURN(const Rooted newest, co_await LoadNewest());
+  const auto& [root, checkpoint] = newest;
+  if (!checkpoint) {
     // A root is written before the deletes that it allows (L4).
     view_.last_loss = miss.number;
     Publish();
     co_return kOk;
   }
   REACHED("rescue.from_root");
-  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await Load(root.checkpoint, /*warm=*/false));
   // A leader that has not heard of this checkpoint is deposed, as its next record will tell it.
   while (!following_ && root.checkpoint.id > view_.committed_checkpoint.id) {
     co_await role_changed_.Wait();
@@ -213,18 +224,33 @@ Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
   });
 }
 
-Task<Status> Replica::LoadNewestRoot() {
-  for (CheckpointId missing;;) {
-    CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Newest());
-    if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return kOk;
+Task<Result<Replica::Rooted>> Replica::LoadNewest() {
+  CO_ASSIGN_OR_RETURN(Root root, co_await roots_.Newest());
+  for (int missed = 0; missed < kMostCheckpointsMissed; ++missed) {
+    if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return Rooted{root};
     const auto checkpoint = co_await Load(root.checkpoint, /*warm=*/false);
-    if (checkpoint.ok()) co_return MoveTo(*checkpoint, root);
+    if (checkpoint.ok()) co_return Rooted{root, *checkpoint};
+    if (!checkpoint.Is(ErrorCode::kNotFound)) co_return checkpoint.error();
+
     // A manifest may be collected before it has been read, but only after a later root is written.
-    if (!checkpoint.Is(ErrorCode::kNotFound) || root.checkpoint.id == missing) {
-      co_return checkpoint.error();
-    }
-    missing = root.checkpoint.id;
+    // Another search could be outrun as well, so the last root and manifest are read side by side.
+    const CheckpointId missing = root.checkpoint.id;
+    TaskScope scope;
+    const Future<CheckpointPtr> last = Start(scope, ReadLastManifest(environment_.storage));
+    CO_ASSIGN_OR_RETURN(root, co_await roots_.LastListed());
+    if (root.checkpoint.id == missing) co_return checkpoint.error();
+    Prepare(co_await last);
   }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} checkpoints in a row were collected before this node could read them. "
+                      "Raise `checkpoint-interval` to several times as long as a request to the "
+                      "store takes",
+                      kMostCheckpointsMissed);
+}
+
+Task<Status> Replica::LoadNewestRoot() {
+  CO_ASSIGN_OR_RETURN(const Rooted newest, co_await LoadNewest());
+  co_return newest.checkpoint ? MoveTo(newest.checkpoint, newest.root) : kOk;
 }
 
 Task<Status> Replica::LoadCommitted() {

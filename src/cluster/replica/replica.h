@@ -67,6 +67,11 @@ class Replica {
   void Publish();
 
  private:
+  struct Rooted {
+    Root root;
+    CheckpointPtr checkpoint;  // Null if the View's is as new.
+  };
+
   Status Apply(const Record& record, Instant read_at);
   void ApplyBatch(Batch& batch);
   void StartGeneration(std::shared_ptr<const Cut> cut);
@@ -75,6 +80,7 @@ class Replica {
   Task<> RescueLoop();
   Task<Status> Rescue(Misses::Miss miss);
   Future<Result<CheckpointPtr>> Load(CheckpointRef ref, bool warm);
+  Task<Result<Rooted>> LoadNewest();
   Status MoveTo(const CheckpointPtr& checkpoint, const Root& root);
   Status Adopt(const CheckpointPtr& checkpoint);
   void Jump(const CheckpointPtr& checkpoint, const Root& root);
