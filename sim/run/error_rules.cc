@@ -62,7 +62,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
   const List fetch = {kFrozen, kReadHeld, kDataSlow, kFetching, kAskingPeers, kSeekingCheckpoint};
   const List upload = {kFrozen, kDataSlow, kDataFailed};
   const List judge = {kLeaderIngestFull, kLeaderFetching};
-  const List jump = {kLogGarbled, kSeekingCheckpoint};
+  const List jump = {kLogGarbled, kOutrun};
   const List write = lag + upload + judge + List{kWriteHeld, kFetching, kAskingPeers};
   const auto unsent = [&](Code code, std::string_view text) {
     return ErrorRule{code, text, kWriter, write, kJudgeTimeout, 0s, {}, passed};

@@ -128,6 +128,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
     // V6: only the time that the store takes, from a miss on, and none spent waiting for a pickup.
     At(node, kSeekingCheckpoint) = Prolonged(
         At(node, kSeekingCheckpoint), At(node, kLogFaulty) & At(node, kOutdated), usual_time_);
+    At(node, kOutrun) &= At(node, kSeekingCheckpoint);
   }
   AddElections(history, plan);
   AddLinks(history);
@@ -188,8 +189,9 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kStoreFull:
       return add(kStoreFull);
     case Harm::kWatchFailed:
-      // It says so until its next reading is answered, a second later.
-      return add(kStoreLost, 1s + usual_time_);
+      return add(kStoreLost, usual_time_);
+    case Harm::kOutrun:
+      return add(kOutrun);
     case Harm::kStoreSlow:
       return add(IsData(subject) ? kDataSlow : kLogFaulty);
     case Harm::kStoreFailed:

@@ -4,6 +4,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
+#include "log/batch.h"
+
 namespace varve::sim {
 namespace {
 
@@ -12,13 +15,16 @@ constexpr Duration kStayTime = 15s;
 // The promise in docs/guarantees.md.
 Duration TimeToSettle(Duration latency) { return 10s + (latency > 300ms ? 20 * latency : 0s); }
 
-// The promise counts one round of creates for a batch that holds the cluster's state, as on any
-// real node. Some plans have records of a few dozen bytes, and take up to ten.
-bool WritesStateInOneRound(const Plan& plan) {
-  constexpr size_t kStateBatchBytes = 512;
-  return std::ranges::all_of(plan.nodes, [](const NodeOptions& node) {
-    return node.tuning.record_bytes * node.tuning.records_in_flight >= kStateBatchBytes;
-  });
+// How many rounds of creates it takes to write a batch that holds the cluster's state. A real node
+// needs one, but some plans have records of a few dozen bytes.
+int64_t RoundsForState(Stage& stage) {
+  const size_t bytes = Encode(Batch{.state = *stage.Leader().view()->state}).size();
+  size_t rounds = 1;
+  for (const NodeOptions& node : stage.plan.nodes) {
+    const size_t in_flight = node.tuning.record_bytes * node.tuning.records_in_flight;
+    rounds = std::max(rounds, (bytes + in_flight - 1) / in_flight);
+  }
+  return static_cast<int64_t>(rounds);
 }
 
 // Faults that hold for as long as it lives: cut links, dead nodes, and a store that some nodes have
@@ -29,7 +35,7 @@ class LastingPartition {
     Random& random = stage.random();
     // A slow store leaves time for only one change of leader, so only the leader's links are cut.
     // See journal/bugs/two-handovers-on-a-slow-store.md.
-    const bool slow = random.Chance(0.25) && WritesStateInOneRound(stage.plan);
+    const bool slow = random.Chance(0.25);
     if (slow) SlowStore(random.Between(100ms, 900ms));
     const double density = slow ? 0 : random.OneOf({0.0, 0.15, 0.3});
     const Machine& leader = stage.Leader();
@@ -54,7 +60,7 @@ class LastingPartition {
   void Check() {
     const auto is_sound = std::bind_front(&LastingPartition::IsSound, this);
     if (std::ranges::none_of(stage_.machines, is_sound)) return;
-    const Duration limit = TimeToSettle(stage_.store().conditions().most_latency);
+    const Duration limit = TimeToSettle(stage_.store().conditions().most_latency * rounds_);
     stage_.world().RunFor(limit);
     const Machine& leader = stage_.Leader();
     if (!leader.serving() || !leader.view()->leading || !ServesMost(leader)) {
@@ -72,6 +78,7 @@ class LastingPartition {
   // The rule is for a cluster that runs on such a store, so it gets time to adapt.
   void SlowStore(Duration latency) {
     spdlog::info("FAULT: the store takes up to {} ms", latency / 1ms);
+    rounds_ = RoundsForState(stage_);
     stage_.store().conditions().most_latency = latency;
     stage_.store().conditions().least_latency = latency * stage_.random().OneOf({5, 9}) / 10;
     stage_.world().RunFor(2 * TimeToSettle(latency));
@@ -118,6 +125,7 @@ class LastingPartition {
   }
 
   Stage& stage_;
+  int64_t rounds_ = 1;  // On a slow store, those for a batch count as one request.
   std::set<std::pair<const Machine*, const Machine*>> cuts_;
   std::set<const Machine*> disabled_;
 };

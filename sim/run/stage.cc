@@ -68,6 +68,8 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
         HasSmallWindow(plan)) {
       Note(Harm::kWindowFull, Process::Current().name(), 2 * latency);
     }
+    if (branch == "rescue.from_root" || branch == "pickup.jumped")
+      NoteRescue(branch == "pickup.jumped");
     // A tiny ingest can fill and be pruned between two looks.
     if (branch == "follower.ingest_full")
       Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
@@ -98,6 +100,18 @@ Machine& Stage::Leader() {
 void Stage::Note(Harm harm, std::string node, WorldTime length, std::string subject) {
   history.troubles.push_back(
       {harm, std::move(node), std::move(subject), world().now(), world().now() + length});
+}
+
+void Stage::NoteRescue(bool jumped) {
+  const Machine& machine = *std::ranges::find(machines, Process::Current().name(), &Machine::name);
+  if (!machine.serving()) return;
+  const ViewPtr view = machine.view();
+  if (!jumped) {
+    rescued_from_[&Process::Current()] = view->applied_ts();
+  } else if (const auto from = rescued_from_.extract(&Process::Current());
+             from && from.mapped() < view->checkpoint->cut_ts()) {
+    Note(Harm::kOutrun, machine.name(), 0s);
+  }
 }
 
 Task<> Stage::Watch() {

@@ -33,11 +33,14 @@ class Stage : public Deployment {
   std::deque<Machine> machines;
 
  private:
+  // Call as the current process looks to the roots for a reader's sake, and as it jumps.
+  void NoteRescue(bool jumped);
   void Inspect(Machine& machine);
 
   std::map<const Process*, Timestamp> horizons_;
   std::map<const Process*, Instant> alarms_;
   std::map<const Process*, int> paced_fills_;
+  std::map<const Process*, Timestamp> rescued_from_;  // What each had applied then.
 };
 
 }  // namespace varve::sim

@@ -1,5 +1,6 @@
 #include "sim/run/store_witness.h"
 
+#include "log/identity.h"
 #include "log/record.h"
 
 namespace varve::sim {
@@ -7,6 +8,9 @@ namespace {
 
 // Covers the time to move the largest object of a run.
 constexpr Duration kTransferSlack = 10ms;
+// A watch reads the store's id this often, and gives a reading this long, on the fastest clock.
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kWatchPatience = 2970ms;
 
 }  // namespace
 
@@ -66,6 +70,9 @@ class StoreWitness::WatchTap : public Store {
       : witness_(witness), node_(std::move(node)), store_(std::move(store)) {}
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
+    if (name == kIdentityName) {
+      *reading_ = {.doubted_from = witness_.now() + (reading_->failed ? 0s : kWatchPatience)};
+    }
     return Follow({node_, name, witness_.now(), witness_.deployment_.store().Read(name), options},
                   store_->Get(name, options));
   }
@@ -88,9 +95,10 @@ class StoreWitness::WatchTap : public Store {
   Future<Result<T>> Follow(Request request, Future<Result<T>> answer) {
     const Executor::Enter enter(witness_.deployment_.outside().executor());
     return Start(witness_.requests_,
-                 witness_.NoteWatchAnswer(std::move(request), std::move(answer)));
+                 witness_.NoteWatchAnswer(std::move(request), reading_, std::move(answer)));
   }
 
+  std::shared_ptr<Reading> reading_ = std::make_shared<Reading>();
   StoreWitness& witness_;
   std::string node_;
   std::unique_ptr<Store> store_;
@@ -145,16 +153,17 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
 }
 
 template <typename T>
-Task<Result<T>> StoreWitness::NoteWatchAnswer(Request request, Future<Result<T>> answer) {
-  const auto trouble = history_.troubles.insert(
-      history_.troubles.end(), {Harm::kWatchFailed, request.node, "", request.sent, kForever});
+Task<Result<T>> StoreWitness::NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
+                                              Future<Result<T>> answer) {
   Result<T> result = co_await answer;
-  trouble->to = now();
-  bool sound = !WasSlow(request) && (result.ok() || result.Is(ErrorCode::kNotFound));
-  if constexpr (std::is_same_v<T, Bytes>) {
-    if (result.ok() && IsGarbled(request, *result)) sound = false;
+  bool failed = !result.ok() && !result.Is(ErrorCode::kNotFound);
+  if constexpr (std::is_same_v<T, Bytes>) failed |= result.ok() && IsGarbled(request, *result);
+  if (failed) *reading = {.doubted_from = std::min(reading->doubted_from, now()), .failed = true};
+  if (reading->failed || (WasSlow(request) && now() > reading->doubted_from)) {
+    history_.troubles.push_back({Harm::kWatchFailed, request.node, "",
+                                 std::max(request.sent, reading->doubted_from),
+                                 now() + (reading->failed ? kWatchInterval : 0s)});
   }
-  if (sound) history_.troubles.erase(trouble);
   co_return result;
 }
 

@@ -28,6 +28,12 @@ class StoreWitness {
   class Tap;
   class WatchTap;
 
+  // A watch's latest reading of the store's id and records.
+  struct Reading {
+    WorldTime doubted_from{};  // If it has not succeeded by then, the store counts as lost.
+    bool failed = false;
+  };
+
   struct Request {
     std::string node;
     std::string name;
@@ -44,7 +50,8 @@ class StoreWitness {
   template <typename T>
   Task<Result<T>> NoteAnswer(Request request, Future<Result<T>> answer);
   template <typename T>
-  Task<Result<T>> NoteWatchAnswer(Request request, Future<Result<T>> answer);
+  Task<Result<T>> NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
+                                  Future<Result<T>> answer);
   bool WasSlow(const Request& request) const;
   bool IsGarbled(const Request& get, const Bytes& bytes) const;
   void NoteBytes(const Request& get, const Bytes& bytes);

@@ -32,7 +32,8 @@ enum class Harm : uint8_t {
   kTimeInDoubt,  // A leader has found the cluster's clock at odds with others, and had cause to.
   kHungUp,       // A client closed its connections.
   kStoreFull,    // Somebody else has taken the store's room.
-  kWatchFailed,  // A request of its watch on the store was slow, failed or was garbled.
+  kWatchFailed,  // A reading by its watch on the store has failed, or is overdue.
+  kOutrun,       // It jumped to a checkpoint whose cut it had not reached when a reader needed one.
   // The subject of these is an object's name.
   kStoreSlow,    // A request took longer than a sound store takes.
   kStoreFailed,  // A request failed. It lasts until the node's next try.
