@@ -1,11 +1,21 @@
-/* Elections in a store that may let any create replace a fence or a record (L8, L10, L12).
+/* Elections in a store that once lets a create replace what a name holds (L8, L10, L12).
  *
- * The first leader has one record under way, and each candidate stands once. Whoever
- * acknowledges a record relies on all that it read on the way there, and no two may disagree. Each
- * WITHOUT_ macro removes one rule.
+ * The first leader has one record under way, and each candidate stands once. Any of them may die at
+ * any step, and a second copy of a create may land at any later time. Whoever acknowledges a record,
+ * or shows one by L11, relies on all that it read on the way there. No two may disagree, and a node
+ * that starts afresh must always find all of it, and be able to go on. Each WITHOUT_ macro removes
+ * one rule.
+ *
+ * With -DFAULTS=n the store fails that often, at any name but a twin's. With -DFULL it has no room
+ * for a candidate's twins, and only agreement is checked.
  */
 
+#ifndef CANDIDATES
 #define CANDIDATES 3
+#endif
+#ifndef FAULTS
+#define FAULTS 1
+#endif
 #define SLOTS 4
 
 /* Directory 0 is the first leader's, and each candidate has one. A fence is the one that it names. */
@@ -13,12 +23,15 @@
 #define RECORD 255
 #define AT(d, s) ((d) * SLOTS + (s))
 
-byte object[(CANDIDATES + 1) * SLOTS];
-bool twin[(CANDIDATES + 1) * SLOTS];
-byte number[CANDIDATES + 1]; /* Of each directory's epoch. */
-bool lapsed[CANDIDATES + 1]; /* Its lease has run out. Until then its leader looks for no other. */
-byte history[SLOTS];         /* For checking only: what each slot was relied on to be. */
-byte i;                      /* Scratch, and 0 between steps. */
+byte object[4 * SLOTS];
+byte twin[4 * SLOTS];
+byte number[4];      /* Of each directory's epoch. */
+bool lapsed[4];      /* Its lease has run out. Until then its leader looks for no other. */
+byte faults;
+byte late_name, late_content; /* A second copy that is on its way. */
+bool copied;
+byte history[SLOTS]; /* For checking only: what each slot was relied on to be. */
+byte i, j;           /* Scratch, and 0 between steps. */
 
 #define USED(d) (object[AT(d, 0)] + object[AT(d, 1)] + object[AT(d, 2)] + object[AT(d, 3)] > 0)
 #define LATER(d, own) (USED(d) && number[d] > number[own])
@@ -28,13 +41,34 @@ byte i;                      /* Scratch, and 0 between steps. */
 #ifdef WITHOUT_L12_TWIN_OUTRANKS
 #define READ(name) object[name]
 #else
-#define READ(name) (object[name] != MISSING && twin[name] -> RECORD : object[name])
+#define READ(name) (object[name] != MISSING && twin[name] != MISSING -> twin[name] : object[name])
 #endif
 
+/* Its writer goes no further if the name holds something else. */
+inline create(name, content) {
+  atomic {
+    if
+    :: object[name] == MISSING || object[name] == content
+    :: object[name] != MISSING && object[name] != content && faults < FAULTS -> faults++
+    fi;
+    object[name] = content;
+    if
+    :: !copied -> copied = true; late_name = name; late_content = content
+    :: true
+    fi
+  }
+}
+
+/* A second copy of this changes nothing. Only a store that failed twice could let it replace
+ * another, since two twins differ only after a failure. */
+inline create_twin(name, content) {
+  atomic { twin[name] == MISSING || twin[name] == content -> twin[name] = content }
+}
+
 inline append(d, s) {
-  object[AT(d, s)] = RECORD;
-#ifndef WITHOUT_L12_TWIN
-  if :: lapsed[d] -> twin[AT(d, s)] = true :: else fi
+  create(AT(d, s), RECORD);
+#ifndef WITHOUT_L12_LEADER_TWINS
+  if :: lapsed[d] -> create_twin(AT(d, s), RECORD) :: else fi
 #endif
 }
 
@@ -56,24 +90,42 @@ active [CANDIDATES] proctype Candidate() {
   byte directory, slot, k;
   byte name[SLOTS], seen[SLOTS];
 
+  /* A node that misses the twin of a record learns of it when it tries to create that itself. */
   do
-  :: d_step {
+  :: atomic {
        slot < SLOTS - 2 && object[AT(directory, slot)] != MISSING ->
        name[slot] = AT(directory, slot);
-       seen[slot] = READ(name[slot]);
+       if
+       :: seen[slot] = READ(name[slot])
+       :: object[name[slot]] == RECORD -> seen[slot] = RECORD
+       fi;
        if :: seen[slot] != RECORD -> directory = seen[slot] :: else fi;
        slot++
      }
   :: d_step { object[AT(directory, slot)] == MISSING -> lapsed[directory] = true };
      break
   od;
+#if !defined(WITHOUT_L12_ADOPTER_TWINS) && !defined(FULL)
+  for (k : 0 .. slot - 1) { create_twin(name[k], seen[k]) }
+#endif
+#ifndef FULL
+  if /* It may be a node that never leads (L11). */
+  :: d_step { slot == 1 && seen[0] == RECORD && own == 1 -> rely_on(0, RECORD) };
+     false
+  :: true
+  fi;
+#endif
   atomic {
-    object[AT(directory, slot)] = own;
+    create(AT(directory, slot), own);
     name[slot] = AT(directory, slot);
     seen[slot] = own;
     number[own] = number[directory] + 1
   }
+#if !defined(WITHOUT_L12_FENCE_TWINS) && !defined(FULL)
+  create_twin(name[slot], own);
+#else
   READ(name[slot]) == own;
+#endif
 #ifndef WITHOUT_L10_RECORD_FIRST
   append(own, slot + 1);
 #endif
@@ -103,6 +155,35 @@ active [CANDIDATES] proctype Candidate() {
   false;
 
 withdraw:
-  object[AT(own, slot + 1)] = MISSING;
-  twin[AT(own, slot + 1)] = false
+#ifndef FULL
+  assert(false); /* With twins, a loser never gets as far as its first record. */
+#endif
+  atomic { object[AT(own, slot + 1)] = MISSING; twin[AT(own, slot + 1)] = MISSING }
 }
+
+active proctype SecondCopy() {
+  d_step {
+    copied && object[late_name] != late_content && faults < FAULTS ->
+    faults++;
+    object[late_name] = late_content
+  }
+}
+
+#ifndef FULL
+/* At any moment it finds all that was relied on, no rival, and no sign of a lost fence (L6). */
+active proctype FreshNode() {
+  d_step {
+    do
+    :: i < SLOTS && object[AT(j, i)] != MISSING ->
+       assert(history[i] == MISSING || history[i] == READ(AT(j, i)));
+       if :: READ(AT(j, i)) != RECORD -> j = READ(AT(j, i)); assert(!HAS_RIVAL(j)) :: else fi;
+       i++
+    :: else -> break
+    od;
+    assert(i == SLOTS || history[i] == MISSING);
+    assert(!SUCCEEDED(j));
+    i = 0;
+    j = 0
+  }
+}
+#endif

@@ -48,6 +48,8 @@ regained its lease. The twin's create now counts as a second timing of the store
 A wrong guess: the first scenario expected `CORRUPT` and got the right value, since a new leader checkpoints at once. And with the
 check sent after the look for a successor, and not beside it, a store that takes 1.1 s over a request had no leader.
 
+That first form of L12 had four bugs of its own. [The first twin now decides](late-twin-blocks-the-log-for-good.md), and candidates write twins after all.
+
 Tests: `tests/scenarios/overwritten_fence_test.cc`, `tests/scenarios/overwritten_record_test.cc`,
 `RecordInThePlaceOfAFenceIsNeverDelivered` and
 `FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt`.

@@ -38,17 +38,14 @@ Task<Status> CheckNoRival(Store& store, ClusterId cluster, std::vector<Record> f
 // A slot can hold its leader's one record or a fence, and each leads to a different place.
 Task<Result<bool>> StillStands(Store& store, ClusterId cluster, const Record& record) {
   const auto read = store.Get(RecordName(record.position), {.lane = Lane::kLog});
-  if (record.fence() != nullptr) {
-    CO_ASSIGN_OR_RETURN(const bool outranked, co_await HasTwin(store, record.position));
-    if (outranked) co_return false;
-  }
+  const Result<std::optional<Record>> twin = co_await ReadTwin(store, cluster, record.position);
+  if (!twin.Is(ErrorCode::kCorrupt)) CO_RETURN_IF_ERROR(twin);
   const Result<Bytes> object = co_await read;
   if (object.Is(ErrorCode::kNotFound)) co_return false;
   CO_RETURN_IF_ERROR(object);
+  if (twin.ok() && *twin) co_return (*twin)->next() == record.next();
   const Result<Record> found = UnsealRecord(cluster, record.position, *object);
-  if (!found.ok() || found->next() == record.next()) co_return true;
-  if (record.fence() != nullptr) co_return false;
-  co_return co_await HasTwin(store, record.position);
+  co_return !found.ok() || found->next() == record.next();
 }
 
 }  // namespace

@@ -11,7 +11,7 @@
 namespace varve {
 
 // The index of the first of `records` whose slot is now empty or holds something else, or their
-// count if there is none. A damaged object shows neither, and a twin outranks a fence (L12).
+// count if there is none. A damaged object shows neither, and a twin outranks its slot (L12).
 Task<Result<size_t>> FirstReplaced(Store& store, ClusterId cluster, std::vector<Record> records);
 
 // Takes fences of which each ends the epoch that the one before began. Fails with kCorrupt if one

@@ -51,7 +51,8 @@ Task<Result<bool>> HoldsRecord(Store& store, ClusterId cluster, LogPosition posi
   CO_RETURN_IF_ERROR(object);
   CO_ASSIGN_OR_RETURN(const Record record, UnsealRecord(cluster, position, *object));
   if (record.fence() == nullptr) co_return true;
-  co_return co_await HasTwin(store, position);
+  CO_ASSIGN_OR_RETURN(const auto twin, co_await ReadTwin(store, cluster, position));
+  co_return twin && twin->fence() == nullptr;
 }
 
 }  // namespace varve

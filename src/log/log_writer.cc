@@ -137,19 +137,19 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
 
 // Once the lease has lapsed there may be a fence, and a store with a failing drive can let a create
 // replace it. Looking first spares the fence, and looking afterwards spares the clients (L8).
-// A fence that is still on its way may replace the record, which its twin then survives (L12).
-Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
-                              Instant unfenced_until) {
+// A fence that is still on its way may replace the record, so the twin decides between them (L12).
+Task<Status> LogWriter::Write(Record record, Bytes object, Instant unfenced_until) {
+  const std::string name = RecordName(record.position);
   const auto may_be_fenced = [&] { return Now() >= std::max(leased_until_, unfenced_until); };
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
     Status created = kOk;
     if (may_be_fenced()) created = co_await LookForSuccessor();
-    if (created.ok()) created = co_await TimedCreate(name, object);
+    if (created.ok()) created = co_await Timed(CreateExactly(store_, name, object, Lane::kLog, 0s));
     if (created.ok() && may_be_fenced()) {
       REACHED("log.twin_written");
-      created = co_await TimedCreate(TwinName(name), object);
+      created = co_await Timed(CreateTwin(store_, cluster_, record, object));
     }
-    if (may_be_fenced()) wary_until_ = Now() + lease;
+    if (may_be_fenced()) wary_until_ = Now() + record.lease;
     if (created.ok() && options_.check_fences) {
       created = co_await CheckFirstRecord(name);
     } else if (created.ok() && Now() <= wary_until_) {
@@ -165,10 +165,9 @@ Task<Status> LogWriter::Write(std::string name, Bytes object, Duration lease,
   }
 }
 
-Task<Status> LogWriter::TimedCreate(std::string name, Bytes object) {
+Task<Status> LogWriter::Timed(Task<Status> create) {
   const Instant began = Now();
-  CO_RETURN_IF_ERROR(
-      co_await CreateExactly(store_, std::move(name), std::move(object), Lane::kLog, 0s));
+  CO_RETURN_IF_ERROR(co_await std::move(create));
   pace_.Note(began);
   co_return kOk;
 }
@@ -193,7 +192,8 @@ Task<Status> LogWriter::CheckFirstRecord(std::string name) {
   if (Now() <= wary_until_) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
   const Status checked = co_await check;
   if (checked.ok()) options_.check_fences = nullptr;
-  // If it stayed, the other branch of the log would take it for proof of a lost fence (L6).
+  // Twins settle a slot before this, unless the store was full or has lost one. If the record then
+  // stayed, the other branch of the log would take it for proof of a lost fence (L6).
   if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({name, TwinName(name)});
   co_return checked;
 }
@@ -201,8 +201,7 @@ Task<Status> LogWriter::CheckFirstRecord(std::string name) {
 Task<> LogWriter::Create(Attempt& attempt) {
   attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
   const Record& record = attempt.confirmation.record;
-  auto creation = Start(tasks_, Write(RecordName(record.position), attempt.confirmation.object,
-                                      record.lease, attempt.unfenced_until));
+  auto creation = Start(tasks_, Write(record, attempt.confirmation.object, attempt.unfenced_until));
   // A confirmation must not run inside Append.
   co_await Yield();
   const Status created = PLANTED_BUG("acknowledged_before_sync") ? kOk : co_await creation;

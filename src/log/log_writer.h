@@ -81,8 +81,8 @@ class LogWriter {
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
-  Task<Status> Write(std::string name, Bytes object, Duration lease, Instant unfenced_until);
-  Task<Status> TimedCreate(std::string name, Bytes object);
+  Task<Status> Write(Record record, Bytes object, Instant unfenced_until);
+  Task<Status> Timed(Task<Status> create);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
   Task<Status> CheckFirstRecord(std::string name);

@@ -36,6 +36,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   tail_ = {.read_at = Now()};
   unconfirmed_.clear();
   fences_.clear();
+  new_fence_.reset();
   absences_.clear();
   trail_ = {};
   behind_.reset();
@@ -143,6 +144,7 @@ Task<Done> Tailer::LookFor(LogPosition position) {
 
 // Only the store can say that a record is missing or damaged.
 Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
+  if (new_fence_ && new_fence_->position == position) co_return *std::exchange(new_fence_, {});
   const std::string name = RecordName(position);
   if (far_behind) {
     if (const std::optional<Bytes> shared = co_await cache_->FindRecord(name)) {
@@ -166,12 +168,12 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
     CO_ASSIGN_OR_RETURN(record, std::move(read));
   }
 
-  if ((!record || record->fence() != nullptr) && !PLANTED_BUG("floor_check_skipped")) {
+  const bool in_doubt = !record || record->fence() != nullptr || position == doubted_;
+  if (in_doubt && !PLANTED_BUG("floor_check_skipped")) {
     // L5: a collected slot looks unwritten, and a paused candidate may have fenced it.
     // Nobody acts on an unwritten slot without looking past it (L6), so the cheap search will do.
-    CO_ASSIGN_OR_RETURN(
-        const Root root,
-        co_await (record ? PreferTwin(store_, cluster_, roots_, *record) : roots_.Advance()));
+    CO_ASSIGN_OR_RETURN(const Root root,
+                        co_await (record ? PreferTwin(*record) : roots_.Advance()));
     if (position != next_) co_return Found::kMore;
     if (position.slot <= root.floor) {
       REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
@@ -192,6 +194,48 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
   }
   Deliver();
   co_return position == next_ && !has_gap() ? Found::kTail : Found::kMore;
+}
+
+// Replaces `record` by the twin in its slot, if there is one. This node's own fence gets its twin
+// here. Gives the newest root, by whose floor the caller must judge the result (L5).
+Task<Result<Root>> Tailer::PreferTwin(Record& record) {
+  TaskScope scope;
+  const Future<Result<Root>> search = Start(scope, roots_.Newest());
+  // The read comes first, since the drive that let one create through may well let another.
+  CO_ASSIGN_OR_RETURN(auto twin, co_await ReadTwin(store_, cluster_, record.position));
+  if (twin) {
+    record = *std::move(twin);
+  } else if (record.fence() != nullptr && record.next().epoch == own_epoch_) {
+    const Status twinned = co_await Twin(record);
+    if (!twinned.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(twinned);
+  }
+  // A collected twin looks absent too. This shorter search ends about when the other does.
+  CO_ASSIGN_OR_RETURN(const Root later, co_await roots_.Advance());
+  CO_ASSIGN_OR_RETURN(const Root newest, co_await search);
+  co_return later.number > newest.number ? later : newest;
+}
+
+Task<Status> Tailer::Twin(Record record) {
+  if (store_full_) co_return kOk;
+  co_return co_await CreateTwin(store_, cluster_, record, SealRecord(cluster_, record));
+}
+
+Task<Status> Tailer::TwinUnconfirmed() {
+  TaskScope scope;
+  std::vector<std::pair<LogPosition, Future<Status>>> creates;
+  creates.reserve(unconfirmed_.size());
+  for (const Unconfirmed& held : unconfirmed_) {
+    creates.emplace_back(held.record.position, Start(scope, Twin(held.record)));
+  }
+  const LogPosition end = next_;
+  for (const auto& [position, create] : creates) {
+    const Status created = co_await create;
+    if (created.ok()) continue;
+    if (!created.Is(ErrorCode::kExists)) co_return created;
+    if (next_ == end) GoBackTo(position);
+    break;
+  }
+  co_return kOk;
 }
 
 Task<Status> Tailer::LookBeyond() {
@@ -234,23 +278,24 @@ Task<Status> Tailer::Reread() {
 // The tail stays, since its lease covers those of the records before it (F2).
 void Tailer::GoBackTo(LogPosition position) {
   if (position.slot <= confirmed_) return;
-  next_ = position;
+  next_ = doubted_ = position;
   const auto dropped = [&](const Record& record) { return record.position.slot >= position.slot; };
   std::erase_if(unconfirmed_, [&](const Unconfirmed& held) { return dropped(held.record); });
   std::erase_if(fences_, dropped);
   absences_.clear();
 }
 
-void Tailer::OnOwnFence(const Record& fence) {
+void Tailer::OnOwnFence(const Record& fence, bool is_new) {
   own_epoch_ = fence.next().epoch;
-  if (next_ != fence.next()) return;
-  confirmed_ = std::max(confirmed_, fence.position.slot);
-  Deliver();
+  if (next_ == fence.next()) GoBackTo(fence.position);
+  if (is_new && next_ == fence.position) new_fence_ = fence;
 }
 
 Task<Status> Tailer::ConfirmUpTo(LogPosition end) {
   CO_RETURN_IF_ERROR(co_await LookBeyond());
-  if (next_ != end || !ends_unconfirmed()) co_return kOk;
+  const auto still_ends = [&] { return next_ == end && ends_unconfirmed(); };
+  if (still_ends()) CO_RETURN_IF_ERROR(co_await TwinUnconfirmed());
+  if (!still_ends()) co_return kOk;
   REACHED("tailer.confirmed_without_fence");
   confirmed_ = std::max(confirmed_, end.slot - 1);
   Deliver();
@@ -298,6 +343,7 @@ void Tailer::Deliver() {
       return;
     }
     trail_.OnApplied(record);
+    store_full_ = false;
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

@@ -68,12 +68,20 @@ class Tailer {
   // that a power cut has taken. Otherwise it does as CheckFences.
   Task<Status> LookBeyond();
 
+  // Gives each unconfirmed record its twin, or goes back to the first whose twin is something else.
+  // It follows LookBeyond, and comes before anything is built on those records (L12).
+  Task<Status> TwinUnconfirmed();
+  // No twins are written until the log moves on. The room that a candidate makes is needed for a
+  // leader, who alone can make more (G4), so L8 and L10 guard that election by themselves.
+  void OnStoreFull() { store_full_ = true; }
+
   // The records that have been read and not delivered. The next leader's fence will confirm them.
   const std::deque<Unconfirmed>& unconfirmed() const { return unconfirmed_; }
 
   // Says that the store has answered this node's create of `fence`. If it is the one in its slot,
-  // it is durable, and confirms the records before it.
-  void OnOwnFence(const Record& fence);
+  // it is durable, and the next poll gives it its twin and confirms the records before it. `is_new`
+  // says that the create found the slot empty.
+  void OnOwnFence(const Record& fence, bool is_new = false);
 
   // Whether a leader's last records are all that is undelivered.
   bool ends_unconfirmed() const { return !unconfirmed_.empty() && fences_.empty() && !has_gap(); }
@@ -118,6 +126,8 @@ class Tailer {
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
   Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
                              Slot reached_then);
+  Task<Result<Root>> PreferTwin(Record& record);
+  Task<Status> Twin(Record record);
   Task<Status> Reread();
   // Forgets the records from this one on, unless it is confirmed.
   void GoBackTo(LogPosition position);
@@ -142,6 +152,9 @@ class Tailer {
   std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.
   std::vector<Record> fences_;           // For CheckFences.
   Epoch own_epoch_;                      // From OnOwnFence.
+  std::optional<Record> new_fence_;      // Likewise. It spares the next poll its read.
+  LogPosition doubted_;                  // Where it last went back to. A twin may say why.
+  bool store_full_ = false;
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;

@@ -1,15 +1,9 @@
 #include "log/twin.h"
 
-#include "base/async.h"
-
 namespace varve {
 namespace {
 
 constexpr std::string_view kSuffix = ".twin";
-
-Future<Result<Bytes>> GetTwin(Store& store, LogPosition position) {
-  return store.Get(TwinName(RecordName(position)), {.lane = Lane::kLog, .durable = true});
-}
 
 }  // namespace
 
@@ -23,25 +17,30 @@ std::optional<LogPosition> ParseTwinName(std::string_view name) {
   return ParseRecordName(name);
 }
 
-Task<Result<bool>> HasTwin(Store& store, LogPosition position) {
-  const Result<Bytes> object = co_await GetTwin(store, position);
-  if (object.Is(ErrorCode::kNotFound)) co_return false;
+Task<Result<std::optional<Record>>> ReadTwin(Store& store, ClusterId cluster,
+                                             LogPosition position) {
+  const std::string name = TwinName(RecordName(position));
+  const Result<Bytes> object = co_await store.Get(name, {.lane = Lane::kLog, .durable = true});
+  if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(object);
-  co_return true;
+  Result<Record> twin = UnsealRecord(cluster, position, *object);
+  // That error would name the record, which may be sound.
+  if (twin.Is(ErrorCode::kCorrupt)) co_return MakeError(ErrorCode::kCorrupt, "{} is damaged", name);
+  CO_RETURN_IF_ERROR(twin);
+  co_return *std::move(twin);
 }
 
-Task<Result<Root>> PreferTwin(Store& store, ClusterId cluster, Roots& roots, Record& fence) {
-  TaskScope scope;
-  const Future<Result<Root>> search = Start(scope, roots.Newest());
-  const Result<Bytes> object = co_await GetTwin(store, fence.position);
-  if (!object.Is(ErrorCode::kNotFound)) {
-    CO_RETURN_IF_ERROR(object);
-    CO_ASSIGN_OR_RETURN(fence, UnsealRecord(cluster, fence.position, *object));
-  }
-  // A collected twin looks absent too. This shorter search ends about when the other does.
-  CO_ASSIGN_OR_RETURN(const Root later, co_await roots.Advance());
-  CO_ASSIGN_OR_RETURN(const Root newest, co_await search);
-  co_return later.number > newest.number ? later : newest;
+Task<Status> CreateTwin(Store& store, ClusterId cluster, Record record, Bytes object) {
+  const std::string name = TwinName(RecordName(record.position));
+  const Status created = co_await store.Create(name, std::move(object), Lane::kLog);
+  if (!created.Is(ErrorCode::kExists)) co_return created;
+  const Result<std::optional<Record>> twin = co_await ReadTwin(store, cluster, record.position);
+  // A damaged twin speaks for nobody, and must not keep a sound record from being confirmed.
+  if (twin.Is(ErrorCode::kCorrupt)) co_return kOk;
+  CO_RETURN_IF_ERROR(twin);
+  if (!*twin) co_return MakeError(ErrorCode::kUnavailable, "{} has just been collected", name);
+  // The bytes may differ, since only a leader compresses.
+  co_return (*twin)->next() == record.next() ? kOk : created;
 }
 
 }  // namespace varve

@@ -172,9 +172,14 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   TestCluster cluster({.nodes = 4});
   cluster.Put("k", "v");
   cluster.RunFor(3s);
-  // With the leader gone, the next object in the log is a fence.
-  if (GetParam() == "log/") cluster.leader().Kill();
-  SimStore::Trap unsynced(cluster.store(), {StoreOp::kCreate, GetParam(), "", 1}, Fate::kHoldSync);
+  std::string prefix = GetParam();
+  if (prefix == "log/") {
+    // With the leader gone, the next slot of the log gets a fence.
+    cluster.leader().Kill();
+    const LogPosition last = *ParseRecordName(cluster.store().Names(prefix).back());
+    prefix = RecordName({last.epoch, last.slot + 1});
+  }
+  SimStore::Trap unsynced(cluster.store(), {StoreOp::kCreate, prefix, "", 1}, Fate::kHoldSync);
   if (GetParam() == "roots/") cluster.Checkpoint();
   WaitUntilCaught(cluster, unsynced);
   cluster.RunFor(10ms);

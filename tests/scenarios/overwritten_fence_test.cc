@@ -1,4 +1,5 @@
 // A store that, for a moment, lets a create replace the fence that ended an epoch.
+#include "log/twin.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -7,7 +8,16 @@ namespace {
 std::string LogOfEpoch(int64_t number) { return fmt::format("log/{:016x}-", number); }
 
 std::string FenceOfEpoch(TestCluster& cluster, int64_t number) {
-  return cluster.store().Names(LogOfEpoch(number)).back();
+  std::vector<std::string> names = cluster.store().Names(LogOfEpoch(number));
+  std::erase_if(names, [](const std::string& name) { return !ParseRecordName(name); });
+  return names.back();
+}
+
+// A fence has no twin if the store was full. L8 and L10 must then do alone.
+void LoseFenceAndTwin(TestCluster& cluster, int64_t number) {
+  const std::string fence = FenceOfEpoch(cluster, number);
+  cluster.store().Remove(fence);
+  cluster.store().Remove(TwinName(fence));
 }
 
 // To the deposed leader, a store that cannot read the fence is the same as one that has none.
@@ -42,7 +52,7 @@ TEST(OverwrittenFence, ByACreateThatWasUnderWayIsNeitherAcknowledgedNorReplayed)
   auto lock = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
   cluster.WaitUntil([&] { return EpochOf(next) > epoch; }, "a failover");
   const Timestamp locked = next.Put("lock", "new");
-  cluster.store().Remove(FenceOfEpoch(cluster, epoch));
+  LoseFenceAndTwin(cluster, epoch);
   creates.Release();
 
   EXPECT_NE(Outcome(lock.get()), "OK");
@@ -70,7 +80,7 @@ TEST(OverwrittenFence, BeforeItsWinnersFirstRecordLetsOnlyOneNodeAcknowledge) {
   auto first = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
   WaitUntilCaught(cluster, next_records);
 
-  cluster.store().Remove(FenceOfEpoch(cluster, epoch));
+  LoseFenceAndTwin(cluster, epoch);
   old_records.Release();
   EXPECT_EQ(Outcome(first.get()), "OK");
   next_records.Release();
@@ -99,7 +109,7 @@ TEST(OverwrittenFence, ByAnotherCandidatesLetsOnlyOneNodeAcknowledge) {
   quick_fence.Release();
   quick.Put("lock", "quick");
 
-  cluster.store().Remove(FenceOfEpoch(cluster, epoch));
+  LoseFenceAndTwin(cluster, epoch);
   slow_fence.Release();
   EXPECT_NE(Outcome(slow.Submit(Write(OpKind::kInsert, "lock", "slow"))), "OK");
 
@@ -108,6 +118,40 @@ TEST(OverwrittenFence, ByAnotherCandidatesLetsOnlyOneNodeAcknowledge) {
   EXPECT_EQ(slow.Get("lock"), "quick");
   cluster.ExpectMatchesOracle();
 }
+
+// The loser is the old leader's record, or the fence of a second candidate.
+class FenceWithATwin : public testing::TestWithParam<bool> {};
+
+TEST_P(FenceWithATwin, IsFollowedByNodesThatStartAfterItWasReplaced) {
+  TestCluster cluster({.nodes = 3});
+  TestNode& old = cluster.leader();
+  TestNode& quick = cluster.follower(0);
+  TestNode& slow = cluster.follower(1);
+  const int64_t epoch = EpochOf(old);
+  cluster.Put("before", "v");
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  SimStore::Trap record(cluster.store(), Creates(LogOfEpoch(epoch), old, 1), Fate::kHold);
+  WaitUntilCaught(cluster, record);
+  const std::string slot = record.caught().front();
+  SimStore::Trap quick_fence(cluster.store(), Creates(slot, quick), Fate::kHold);
+  SimStore::Trap slow_fence(cluster.store(), Creates(slot, slow), Fate::kHold);
+  WaitUntilCaught(cluster, quick_fence);
+  WaitUntilCaught(cluster, slow_fence);
+  old.Kill();
+  slow.Kill();
+  quick_fence.Release();
+  quick.Put("lock", "quick");
+  quick.Kill();
+
+  cluster.store().Remove(slot);
+  (GetParam() ? record : slow_fence).Release();
+  cluster.WaitUntil([&] { return cluster.store().Read(slot).has_value(); }, "the late create");
+  RestartAll(cluster);
+  EXPECT_EQ(slow.Get("lock"), "quick");
+  cluster.ExpectMatchesOracle();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, FenceWithATwin, testing::Bool());
 
 }  // namespace
 }  // namespace varve::sim

@@ -31,6 +31,18 @@ class OverwrittenRecord : public testing::Test {
     cluster.WaitUntil([&] { return cluster.store().Read(slot).has_value(); }, "the fence");
   }
 
+  // With no new checkpoint, the second start too must pass the slot.
+  void ExpectAfterRestarts(std::string_view value) {
+    const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+    next_record.reset();
+    cluster.Heal();
+    for (int start = 0; start < 2; ++start) {
+      RestartAll(cluster);
+      EXPECT_EQ(next.Get("lock"), value);
+      cluster.ExpectMatchesOracle();
+    }
+  }
+
   TestCluster cluster{{.nodes = 2}};
   TestNode& old = cluster.leader();
   TestNode& next = cluster.follower();
@@ -58,15 +70,8 @@ TEST_F(OverwrittenRecord, IsReplayedByNodesThatStartAfterwards) {
   old.Kill();
   LetTheFenceReplaceIt();
   next.Kill();
-  cluster.Heal();
 
-  // With no new checkpoint, the second start too must pass the slot.
-  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
-  for (int start = 0; start < 2; ++start) {
-    RestartAll(cluster);
-    EXPECT_EQ(next.Get("lock"), "old");
-    cluster.ExpectMatchesOracle();
-  }
+  ExpectAfterRestarts("old");
 }
 
 TEST_F(OverwrittenRecord, IsNotAcknowledgedWithoutItsTwin) {
@@ -85,45 +90,98 @@ TEST_F(OverwrittenRecord, IsNotAcknowledgedWithoutItsTwin) {
 
 TEST_F(OverwrittenRecord, IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked) {
   SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
-  SimStore::Trap first_record(
-      cluster.store(), Creates(fmt::format("log/{:016x}-", EpochOf(old) + 1), next), Fate::kHold);
+  // Whatever the candidate writes after its fence.
+  SimStore::Trap next_create(cluster.store(), Creates("log/", next), Fate::kHold);
+  const SimStore::Trap deletes(cluster.store(), {StoreOp::kDelete, "log/"}, Fate::kFail);
   record->Release();
   WaitUntilCaught(cluster, twin);
   LetTheFenceReplaceIt();
   next.Thaw();
-  WaitUntilCaught(cluster, first_record);
+  WaitUntilCaught(cluster, next_create);
   twin.Release();
   ASSERT_EQ(Outcome(write->get()), "OK");
   old.Kill();
-  first_record.Release();
-  cluster.RunFor(2s);
-  EXPECT_EQ(next.Get("lock"), "CORRUPT");
+  next_create.Release();
+  cluster.RunFor(3s);
 
-  cluster.Heal();
-  next.Restart();
-  EXPECT_EQ(cluster.leader().Get("lock"), "old");
-  cluster.ExpectMatchesOracle();
+  EXPECT_EQ(next.Get("lock"), "old");
+  ExpectAfterRestarts("old");
 }
 
-// Only a leader writes twins, so here the store destroys the one copy.
-TEST_F(OverwrittenRecord, ThatASuccessorAdoptedWithNoTwinIsMissedUntilItsCheckpoint) {
-  const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kFail);
+TEST_F(OverwrittenRecord, LosesToAFenceThatHasItsTwinFirst) {
+  SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  next.Put("lock", "new");
+  next.Kill();
+  twin.Release();
+  cluster.RunFor(100ms);
+
+  ExpectAfterRestarts("new");
+  EXPECT_NE(Outcome(write->get()), "OK");
+}
+
+TEST_F(OverwrittenRecord, ThatASuccessorAdoptedIsNotLost) {
+  const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old, 1), Fate::kHold);
   record->Release();
   WaitUntilCaught(cluster, twin);
   old.Kill();
-  SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kHold);
-  TestNode& successor = cluster.AddNode();
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  cluster.AddNode();
   ASSERT_EQ(cluster.leader().Get("lock"), "old");
   LetTheFenceReplaceIt();
   next.Thaw();
   cluster.RunFor(3s);
-  EXPECT_EQ(next.Get("lock"), "CORRUPT");
 
-  roots.Release();
+  EXPECT_EQ(next.Get("lock"), "old");
+  cluster.Heal();
+  RestartAll(cluster);
+  EXPECT_EQ(next.Get("lock"), "old");
+}
+
+// The adopter applies the record, and so answers any write of its own in it, once its fence is in.
+TEST_F(OverwrittenRecord, IsNotLostIfItsAdoptersFenceLandsAfterTheOther) {
+  const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  old.Kill();
+  const LogPosition position = *ParseRecordName(slot);
+  SimStore::Trap adopting(
+      cluster.store(), {StoreOp::kCreate, RecordName({position.epoch, position.slot + 1}), "", 1},
+      Fate::kHold);
+  TestNode& adopter = cluster.AddNode();
+  WaitUntilCaught(cluster, adopting);
+  adopter.Freeze();
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  cluster.RunFor(5s);
+  adopting.Release();
+  adopter.Thaw();
   cluster.Heal();
   cluster.CatchUp();
+
+  EXPECT_EQ(adopter.Get("lock"), "old");
   EXPECT_EQ(next.Get("lock"), "old");
-  EXPECT_TRUE(successor.view()->leading);
+}
+
+TEST_F(OverwrittenRecord, ThatANodeWhichNeverLeadsHasShownIsNotLost) {
+  const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  old.Kill();
+  TestNode& reader = cluster.AddNode({.may_lead = false});
+  cluster.RunFor(5s);
+  const Timestamp shown = reader.view()->applied_ts();
+  ASSERT_EQ(reader.Get("lock", shown), "old");
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  cluster.RunFor(5s);
+
+  EXPECT_EQ(next.Get("lock", shown), "old");
+  EXPECT_EQ(Outcome(next.Submit(Write(OpKind::kInsert, "lock", "new"))), "CONFLICT");
 }
 
 TEST_F(OverwrittenRecord, HasItsTwinCollected) {

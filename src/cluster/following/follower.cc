@@ -312,7 +312,14 @@ Task<Status> Follower::Campaign() {
   const Instant looked_at = Now();
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   node_.election_pace.Note(looked_at);
-  if (tailer_.next() != position || tailer_.has_gap()) co_return kOk;
+  const auto at_end = [&] { return tailer_.next() == position && !tailer_.has_gap(); };
+  if (!at_end()) co_return kOk;
+  if (const Status twinned = co_await tailer_.TwinUnconfirmed(); twinned.Is(ErrorCode::kFull)) {
+    tailer_.OnStoreFull();
+  } else {
+    CO_RETURN_IF_ERROR(twinned);
+  }
+  if (!at_end()) co_return kOk;
 
   if (!HasTimeLeft(node_.replica.view().applied)) {
     co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
@@ -343,12 +350,13 @@ Task<Status> Follower::SendFence() {
   PAUSE_POINT("election.fenced");
   if (created.Is(ErrorCode::kFull)) {
     REACHED("election.made_room");
+    tailer_.OnStoreFull();
     co_await salvage_.MakeRoom();
   }
-  // Whatever the store said, only reading the slot back, under L5, tells who won.
+  // Whatever the store said, only the next poll, under L5 and L12, tells who won.
   if (created.Is(ErrorCode::kExists)) REACHED("election.slot_taken");
   if (!created.Is(ErrorCode::kExists)) CO_RETURN_IF_ERROR(created);
-  tailer_.OnOwnFence(*fence_);
+  tailer_.OnOwnFence(*fence_, created.ok());
   co_return kOk;
 }
 
