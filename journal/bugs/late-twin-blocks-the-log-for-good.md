@@ -38,3 +38,4 @@ It allows one failure, where the earlier model allowed any number: with three, t
 
 Tests: `LosesToAFenceThatHasItsTwinFirst`, `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` and `ThatASuccessorAdoptedIsNotLost` in
 `tests/scenarios/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/overwritten_fence_test.cc`.
+The two limits have `OpenBug` tests in the first of those files.

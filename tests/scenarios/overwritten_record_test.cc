@@ -1,4 +1,6 @@
 // A store that, for a moment, lets a candidate's fence replace a record (L12).
+#include <gtest/gtest-spi.h>
+
 #include "log/twin.h"
 #include "tests/scenarios/stories.h"
 
@@ -182,6 +184,45 @@ TEST_F(OverwrittenRecord, ThatANodeWhichNeverLeadsHasShownIsNotLost) {
 
   EXPECT_EQ(next.Get("lock", shown), "old");
   EXPECT_EQ(Outcome(next.Submit(Write(OpKind::kInsert, "lock", "new"))), "CONFLICT");
+}
+
+TEST_F(OverwrittenRecord, OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo) {
+  SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  SimStore::Trap other_twin(cluster.store(), Creates(TwinName(slot), next), Fate::kHold);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  WaitUntilCaught(cluster, other_twin);
+  twin.Release();
+  ASSERT_EQ(Outcome(write->get()), "OK");
+  old.Kill();
+  cluster.store().Remove(TwinName(slot));
+  other_twin.Release();
+  cluster.RunFor(3s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
+}
+
+TEST_F(OverwrittenRecord, OpenBugCutsOffASuccessorThatWasElectedInAFullStore) {
+  SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  SimStore::Trap first_record(
+      cluster.store(), Creates(fmt::format("log/{:016x}-", EpochOf(old) + 1), next), Fate::kHold);
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  LetTheFenceReplaceIt();
+  cluster.store().SetCapacity(cluster.store().UsedBytes());
+  next.Thaw();
+  WaitUntilCaught(cluster, first_record);
+  cluster.store().SetCapacity(UINT64_MAX);
+  first_record.Release();
+  next.Put("lock", "new");
+  next.Kill();
+  twin.Release();
+  cluster.RunFor(5s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(old.Get("lock"), "new"), "CORRUPT");
 }
 
 TEST_F(OverwrittenRecord, HasItsTwinCollected) {
