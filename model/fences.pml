@@ -6,8 +6,10 @@
  * that starts afresh must always find all of it, and be able to go on. Each WITHOUT_ macro removes
  * one rule.
  *
- * With -DFAULTS=n the store fails that often, at any name but a twin's. With -DFULL it has no room
- * for a candidate's twins, and only agreement is checked.
+ * With -DFAULTS=n the store fails that often, at any name but a twin's. With -DLOST_TWINS it keeps
+ * no twin of a candidate's, so L8 and L10 stand alone, and only agreement is checked.
+ *
+ * A leader is taken to know when its lease has run out. One whose clock stood still does not.
  */
 
 #ifndef CANDIDATES
@@ -105,10 +107,10 @@ active [CANDIDATES] proctype Candidate() {
   :: d_step { object[AT(directory, slot)] == MISSING -> lapsed[directory] = true };
      break
   od;
-#if !defined(WITHOUT_L12_ADOPTER_TWINS) && !defined(FULL)
+#if !defined(WITHOUT_L12_ADOPTER_TWINS) && !defined(LOST_TWINS)
   for (k : 0 .. slot - 1) { create_twin(name[k], seen[k]) }
 #endif
-#ifndef FULL
+#ifndef LOST_TWINS
   if /* It may be a node that never leads (L11). */
   :: d_step { slot == 1 && seen[0] == RECORD && own == 1 -> rely_on(0, RECORD) };
      false
@@ -121,7 +123,7 @@ active [CANDIDATES] proctype Candidate() {
     seen[slot] = own;
     number[own] = number[directory] + 1
   }
-#if !defined(WITHOUT_L12_FENCE_TWINS) && !defined(FULL)
+#if !defined(WITHOUT_L12_FENCE_TWINS) && !defined(LOST_TWINS)
   create_twin(name[slot], own);
 #else
   READ(name[slot]) == own;
@@ -155,7 +157,7 @@ active [CANDIDATES] proctype Candidate() {
   false;
 
 withdraw:
-#ifndef FULL
+#ifndef LOST_TWINS
   assert(false); /* With twins, a loser never gets as far as its first record. */
 #endif
   atomic { object[AT(own, slot + 1)] = MISSING; twin[AT(own, slot + 1)] = MISSING }
@@ -169,7 +171,7 @@ active proctype SecondCopy() {
   }
 }
 
-#ifndef FULL
+#ifndef LOST_TWINS
 /* At any moment it finds all that was relied on, no rival, and no sign of a lost fence (L6). */
 active proctype FreshNode() {
   d_step {

@@ -192,8 +192,8 @@ Task<Status> LogWriter::CheckFirstRecord(std::string name) {
   if (Now() <= wary_until_) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
   const Status checked = co_await check;
   if (checked.ok()) options_.check_fences = nullptr;
-  // Twins settle a slot before this, unless the store was full or has lost one. If the record then
-  // stayed, the other branch of the log would take it for proof of a lost fence (L6).
+  // Twins settle a slot before this, unless one is missing. If the record then stayed,
+  // the other branch of the log would take it for proof of a lost fence (L6).
   if (checked.Is(ErrorCode::kCorrupt)) std::ignore = co_await store_.Delete({name, TwinName(name)});
   co_return checked;
 }

@@ -206,8 +206,7 @@ Task<Result<Root>> Tailer::PreferTwin(Record& record) {
   if (twin) {
     record = *std::move(twin);
   } else if (record.fence() != nullptr && record.next().epoch == own_epoch_) {
-    const Status twinned = co_await Twin(record);
-    if (!twinned.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(twinned);
+    CO_RETURN_IF_ERROR(co_await Twin(record));
   }
   // A collected twin looks absent too. This shorter search ends about when the other does.
   CO_ASSIGN_OR_RETURN(const Root later, co_await roots_.Advance());
@@ -216,7 +215,7 @@ Task<Result<Root>> Tailer::PreferTwin(Record& record) {
 }
 
 Task<Status> Tailer::Twin(Record record) {
-  if (store_full_) co_return kOk;
+  if (store_full_ && record.fence() == nullptr) co_return kOk;
   co_return co_await CreateTwin(store_, cluster_, record, SealRecord(cluster_, record));
 }
 

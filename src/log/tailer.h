@@ -60,7 +60,8 @@ class Tailer {
   // Takes a record that a leader has confirmed. `spare_bytes` more may be kept ahead of a gap.
   void Offer(Record record, size_t spare_bytes = 0);
 
-  // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
+  // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost,
+  // and with kFull if the twin of this node's own fence does not fit.
   Task<Result<Found>> Poll();
 
   // Looks in the store for records that prove that the next slot was written (L6). If there are
@@ -71,8 +72,8 @@ class Tailer {
   // Gives each unconfirmed record its twin, or goes back to the first whose twin is something else.
   // It follows LookBeyond, and comes before anything is built on those records (L12).
   Task<Status> TwinUnconfirmed();
-  // No twins are written until the log moves on. The room that a candidate makes is needed for a
-  // leader, who alone can make more (G4), so L8 and L10 guard that election by themselves.
+  // Only fences get twins until the log moves on. Records may be large, and the little room that a
+  // candidate can make is needed to get a leader (G4).
   void OnStoreFull() { store_full_ = true; }
 
   // The records that have been read and not delivered. The next leader's fence will confirm them.

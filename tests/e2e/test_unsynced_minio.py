@@ -69,6 +69,8 @@ def test_a_follower_waits_for_a_sync_of_minio(store, proxy, start_cluster, monke
         """Records still show, as they do before MinIO has synced them."""
         if b"unconfirmed" in body:
             sent.set()
+        if request.path.endswith(".twin"):  # Or the candidate would never get to its fence.
+            return ask_store(request, body)
         if request.command != "PUT" or not sent.is_set() or healed.is_set():
             return ask_store(request, body)
         if "/log/" in request.path:

@@ -13,7 +13,7 @@ std::string FenceOfEpoch(TestCluster& cluster, int64_t number) {
   return names.back();
 }
 
-// A fence has no twin if the store was full. L8 and L10 must then do alone.
+// L8 and L10 must do alone if a twin is gone too.
 void LoseFenceAndTwin(TestCluster& cluster, int64_t number) {
   const std::string fence = FenceOfEpoch(cluster, number);
   cluster.store().Remove(fence);

@@ -204,25 +204,56 @@ TEST_F(OverwrittenRecord, OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
 }
 
-TEST_F(OverwrittenRecord, OpenBugCutsOffASuccessorThatWasElectedInAFullStore) {
+TEST_F(OverwrittenRecord, DoesNotCutOffASuccessorThatWasElectedInAFullStore) {
   SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
-  SimStore::Trap first_record(
-      cluster.store(), Creates(fmt::format("log/{:016x}-", EpochOf(old) + 1), next), Fate::kHold);
   const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
   record->Release();
   WaitUntilCaught(cluster, twin);
   LetTheFenceReplaceIt();
   cluster.store().SetCapacity(cluster.store().UsedBytes());
   next.Thaw();
-  WaitUntilCaught(cluster, first_record);
+  cluster.WaitUntil([&] { return next.view()->leading; }, "the election");
   cluster.store().SetCapacity(UINT64_MAX);
-  first_record.Release();
   next.Put("lock", "new");
   next.Kill();
   twin.Release();
   cluster.RunFor(5s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(old.Get("lock"), "new"), "CORRUPT");
+  EXPECT_EQ(old.Get("lock"), "new");
+}
+
+// A leader knows that a fence may be on its way only by its own clock.
+TEST(FrozenLeader, OpenBugWritesNoTwinAndLosesItsRecordToALateFence) {
+  TestCluster cluster({.nodes = 2});
+  for (TestNode& node : cluster.nodes()) {
+    node.options().host_clock = node.options().trust_clock = false;
+  }
+  RestartAll(cluster);
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.follower();
+  cluster.Put("before", "v");
+  SimStore::Trap record(cluster.store(), Creates("log/", old, 1), Fate::kHold);
+  auto write = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
+  WaitUntilCaught(cluster, record);
+  const std::string slot = record.caught().front();
+  const LogPosition position = *ParseRecordName(slot);
+  const SimStore::Trap next_record(
+      cluster.store(), Creates(RecordName({position.epoch, position.slot + 1}), old), Fate::kFail);
+  SimStore::Trap fence(cluster.store(), Creates(slot, next), Fate::kHold);
+  old.FreezeWithClock();
+  WaitUntilCaught(cluster, fence);
+  next.Freeze();
+  next.Isolate();
+  record.Release();
+  old.Thaw();
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  old.Kill();
+  cluster.store().Remove(slot);
+  fence.Release();
+  next.Thaw();
+  cluster.RunFor(5s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
 }
 
 TEST_F(OverwrittenRecord, HasItsTwinCollected) {

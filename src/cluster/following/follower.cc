@@ -144,6 +144,7 @@ Task<Result<bool>> Follower::ReadStore() {
 
   const Instant asked_at = Now();
   const Result<Tailer::Found> found = co_await tailer_.Poll();
+  if (found.Is(ErrorCode::kFull) && fence_) co_await MakeRoom();
   if (found.Is(ErrorCode::kCorrupt)) replica.SetDamage(found.error());
   if (found.ok() && *found == Tailer::Found::kTail) replica.SetDamage(std::nullopt);
   // A checkpoint may cover a damaged record, as it does a collected one.
@@ -314,11 +315,9 @@ Task<Status> Follower::Campaign() {
   node_.election_pace.Note(looked_at);
   const auto at_end = [&] { return tailer_.next() == position && !tailer_.has_gap(); };
   if (!at_end()) co_return kOk;
-  if (const Status twinned = co_await tailer_.TwinUnconfirmed(); twinned.Is(ErrorCode::kFull)) {
-    tailer_.OnStoreFull();
-  } else {
-    CO_RETURN_IF_ERROR(twinned);
-  }
+  const Status twinned = co_await tailer_.TwinUnconfirmed();
+  if (twinned.Is(ErrorCode::kFull)) co_await MakeRoom();
+  CO_RETURN_IF_ERROR(twinned);
   if (!at_end()) co_return kOk;
 
   if (!HasTimeLeft(node_.replica.view().applied)) {
@@ -348,16 +347,18 @@ Task<Status> Follower::SendFence() {
       RecordName(fence_->position), SealRecord(storage.cluster, *fence_), Lane::kLog);
   if (created.ok()) node_.election_pace.Note(sent_at);
   PAUSE_POINT("election.fenced");
-  if (created.Is(ErrorCode::kFull)) {
-    REACHED("election.made_room");
-    tailer_.OnStoreFull();
-    co_await salvage_.MakeRoom();
-  }
+  if (created.Is(ErrorCode::kFull)) co_await MakeRoom();
   // Whatever the store said, only the next poll, under L5 and L12, tells who won.
   if (created.Is(ErrorCode::kExists)) REACHED("election.slot_taken");
   if (!created.Is(ErrorCode::kExists)) CO_RETURN_IF_ERROR(created);
   tailer_.OnOwnFence(*fence_, created.ok());
   co_return kOk;
+}
+
+Task<> Follower::MakeRoom() {
+  REACHED("election.made_room");
+  tailer_.OnStoreFull();
+  co_await salvage_.MakeRoom();
 }
 
 bool Follower::fence_unanswered() const {

@@ -52,6 +52,7 @@ class Follower : public Role {
   Task<Status> ConfirmEnd();
   Task<Status> Campaign();
   Task<Status> SendFence();
+  Task<> MakeRoom();
   // Whether it has read its own fence, but the store has yet to answer that create.
   bool fence_unanswered() const;
   bool elected() const;
