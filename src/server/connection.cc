@@ -68,6 +68,7 @@ Connection::Connection(Worker& worker, Descriptor socket)
 
 void Connection::DistrustInput() {
   stale_before_ = kOpenEnded;
+  stale_limit_ = received_ + stream_.UnreadBytes() + kLateReadAheadBytes;
   NoteIfSocketDrained();
 }
 
@@ -96,7 +97,7 @@ void Connection::NoteIfSocketDrained() {
 
 bool Connection::IsStale(const CommandSpec& spec) {
   worker_.pauses().Check();
-  return command_start_ < stale_before_ ||
+  return command_start_ < std::min(stale_before_, stale_limit_) ||
          (spec.Has(kTakesToken) && request_start_ < overdue_before_);
 }
 

@@ -88,6 +88,8 @@ class Connection final : private Stream::Handler {
   uint64_t request_start_ = 0;
   uint64_t command_start_ = 0;  // The same, or that of its transaction's MULTI.
   uint64_t stale_before_ = 0;
+  // Past what the client's machine could have held. A quick sender never lets the socket drain.
+  uint64_t stale_limit_ = 0;
   uint64_t overdue_before_ = 0;  // Stale only for a write that may carry a token.
   uint64_t serve_before_ = kOpenEnded;
 

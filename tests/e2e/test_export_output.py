@@ -4,6 +4,7 @@ import array
 import fcntl
 import os
 import pty
+import re
 import resource
 import socket
 import stat
@@ -129,8 +130,9 @@ def test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write(start
 
 @pytest.mark.parametrize("mode", ["wb", "ab"])
 @pytest.mark.parametrize("earlier", [b"", b"\n"], ids=["after-newline", "before-newline"])
-def test_import_refuses_a_redirected_export_that_was_cut_at_a_page(
-    start_cluster, tmp_path, mode, earlier
+@pytest.mark.parametrize("limit", [8192, 7168])
+def test_import_refuses_a_redirected_export_that_was_cut_at_a_block(
+    start_cluster, tmp_path, mode, earlier, limit
 ):
     node = start_cluster(1).nodes[0]
     node.client().mset({f"{key:06}": "v" * 73 for key in range(1000)})  # Lines of 128 bytes.
@@ -143,10 +145,13 @@ def test_import_refuses_a_redirected_export_that_was_cut_at_a_page(
         return (tmp_path / name).read_text()
 
     # The limit cuts a write where a kill or a full disk can.
-    cut = export("cut", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (8192, 8192)))
-    assert len(cut) == 8192
-    assert len(whole := export("whole")) == len(earlier) + 128 * 1000
-    assert whole == earlier.decode() + varve("export", option).stdout
+    cut = export("cut", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (limit, -1)))
+    assert len(cut) == limit
+    whole = export("whole")
+    assert whole.startswith(cut)  # So one who follows the file as it grows reads only rows.
+    piped = varve("export", option).stdout
+    assert len(piped) == 128 * 1000
+    assert re.sub("(?m)^{ +", "{", whole) == earlier.decode() + piped
     assert varve("import", option, input=cut, check=False).returncode == 2
 
 

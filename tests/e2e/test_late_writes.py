@@ -124,6 +124,31 @@ def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone, co
     assert lone.call("GET", "k") == b"kept"
 
 
+def test_a_loader_that_never_lets_its_socket_drain_is_served_again_after_a_long_pause(
+    lone, connect
+):
+    wire, write = connect(lone), frame("SET", "k", "v")
+    count = (200 << 20) // len(write)
+
+    def load():
+        with contextlib.suppress(OSError):
+            wire.socket.sendall(write * count)
+
+    wait_until(lambda: wire("SET", "k", "kept") == "OK")
+    lone.pause()
+    loader = threading.Thread(target=load)
+    loader.start()
+    time.sleep(5.5)  # The wait itself is what is tested.
+    lone.resume()
+    refused = 0
+    while b"+OK" not in (replies := wire.socket.recv(1 << 20)) and refused < count // 4:
+        assert replies
+        refused += replies.count(b"\n")
+    wire.socket.shutdown(socket.SHUT_RDWR)
+    loader.join()
+    assert 0 < refused < count // 4
+
+
 def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(lone, connect):
     wire = connect(lone)
     assert wire("SET", "k", "kept") == "OK"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <optional>
 
 #include "admin/transfer/json_lines.h"
 #include "admin/transfer/text.h"
@@ -31,12 +32,16 @@ class RowWriter {
       : json_(options.json),
         keys_only_(options.scan.keys_only),
         held_bytes_(json_ && !output.terminal() ? kRowEnd.size() : 0),
-        output_(output) {}
+        output_(output) {
+    if (json_ && output.in_place() && output.regular_file()) file_end_ = output.offset();
+  }
 
   // Gives whether anyone still reads the output.
   Task<Result<bool>> Write(client::Page page) {
     for (const client::Row& row : page.rows) {
+      const size_t start = text_.size();
       (json_ ? AppendJsonLine : AppendTextLine)(text_, row, keys_only_);
+      if (file_end_) KeepEndOffBlock(start);
       if (text_.size() >= kWriteBytes) CO_RETURN_IF_ERROR(Flush());
     }
     CO_RETURN_IF_ERROR(Flush());
@@ -50,31 +55,37 @@ class RowWriter {
 
   // No output at all would look like an export of no rows.
   void Abandon() {
-    if (guarded() && text_.empty()) std::ignore = output_.Write("{");
+    if (held_bytes_ > 0 && text_.empty() && output_.in_place()) std::ignore = output_.Write("{");
   }
 
  private:
   static constexpr std::string_view kRowEnd = "}\n";
+
+  // A kill, a full disk or a limit on size cuts a file where a block ends. So a row that would end
+  // there, with or without its newline, gets a space or two after its first brace.
+  void KeepEndOffBlock(size_t row_start) {
+    constexpr uint64_t kBlockBytes = 512;
+    for (*file_end_ += text_.size() - row_start; *file_end_ % kBlockBytes <= 1; ++*file_end_) {
+      text_.insert(row_start + 1, " ");
+    }
+  }
 
   Status Flush() {
     const size_t size = text_.size() - std::min(held_bytes_, text_.size());
     Status written = kOk;
     for (size_t done = 0; done < size && written.ok();) {
       const std::string_view piece = FirstPiece(std::string_view(text_).substr(done, size - done));
-      written = guarded() ? output_.WriteMidLine(piece) : output_.Write(piece);
+      written = output_.Write(piece);
       done += piece.size();
     }
     text_.erase(0, size);
     return written;
   }
 
-  // Whether a reader may get the output even if the export does not finish.
-  bool guarded() const { return held_bytes_ > 0 && output_.in_place(); }
-
-  // A kill can cut a long write at any page, which may be at the end of a row. So the text goes in
-  // short pieces that each end inside a row.
+  // A kill can cut a long write at any page, which may be at the end of a row. A pipe takes a short
+  // one whole or not at all, so the text goes in short pieces that each end inside a row.
   std::string_view FirstPiece(std::string_view text) const {
-    if (!guarded() || text.size() <= PIPE_BUF) return text;
+    if (held_bytes_ == 0 || !output_.in_place() || text.size() <= PIPE_BUF) return text;
     size_t size = PIPE_BUF;
     while (text[size - 1] == '\n' || text[size] == '\n') --size;
     return text.substr(0, size);
@@ -85,6 +96,8 @@ class RowWriter {
   const size_t held_bytes_;
   Output& output_;
   std::string text_;
+  // Where `text_` will end in a file that is written in place.
+  std::optional<uint64_t> file_end_;
 };
 
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,

@@ -18,8 +18,6 @@ namespace fs = std::filesystem;
 constexpr mode_t kFileMode = 0660;
 constexpr mode_t kOwnerOnly = 0600;
 constexpr int kMostLinks = 40;
-// Every size of page is a multiple of this.
-constexpr size_t kPageBytes = 4096;
 
 Error CannotWrite(ErrorCode code, std::string_view path) {
   return MakeError(code, "cannot write {}: {}", path, SystemMessage());
@@ -103,35 +101,6 @@ Status Output::Write(std::string_view bytes) {
   return kOk;
 }
 
-// A pipe takes such a write whole or not at all. A file's may be cut where a page ends.
-Status Output::WriteMidLine(std::string_view text) {
-  if (!regular_file()) return Write(text);
-  const off_t offset = lseek(file_.number(), 0, appends() ? SEEK_END : SEEK_CUR);
-  const size_t cut = kPageBytes - offset % kPageBytes;
-  const bool ends_line = cut < text.size() && (text[cut - 1] == '\n' || text[cut] == '\n');
-  return ends_line ? WriteOverZeros(text) : Write(text);
-}
-
-// Whatever part of the bytes is missing shows as zeros, which no reader takes for a row.
-Status Output::WriteOverZeros(std::string_view bytes) {
-  // A descriptor that appends does so at any offset.
-  const std::string name = fmt::format("/proc/self/fd/{}", file_.number());
-  const Descriptor placer(appends() ? open(name.c_str(), O_WRONLY | O_CLOEXEC)
-                                    : dup(file_.number()));
-  if (!placer.valid()) return Write(bytes);
-  RETURN_IF_ERROR(Write(std::string(bytes.size(), '\0')));
-  const off_t end = lseek(file_.number(), 0, SEEK_CUR);
-  while (!bytes.empty()) {
-    const ssize_t written =
-        pwrite(placer.number(), bytes.data(), bytes.size(), end - std::ssize(bytes));
-    if (written < 0) return CannotWrite(ErrorCode::kUnavailable, path_);
-    bytes.remove_prefix(written);
-  }
-  return kOk;
-}
-
-bool Output::appends() const { return (fcntl(file_.number(), F_GETFL) & O_APPEND) != 0; }
-
 Status Output::Finish() {
   if (partial_path_.empty()) return kOk;
   if (!CopyAccess(path_, file_.number()) || fsync(file_.number()) != 0 ||
@@ -145,6 +114,11 @@ Status Output::Finish() {
     return CannotWrite(ErrorCode::kUnavailable, path_);
   }
   return kOk;
+}
+
+uint64_t Output::offset() const {
+  const bool appends = (fcntl(file_.number(), F_GETFL) & O_APPEND) != 0;
+  return lseek(file_.number(), 0, appends ? SEEK_END : SEEK_CUR);
 }
 
 bool Output::regular_file() const {

@@ -20,24 +20,20 @@ class Output {
 
   // A pipe that nobody reads any more is no error: it becomes closed().
   Status Write(std::string_view bytes);
-  // For text that neither starts nor stops at the end of a line, and has at most PIPE_BUF bytes.
-  // Neither a kill nor a full disk leaves the output cut at a line's end inside it.
-  Status WriteMidLine(std::string_view text);
   Status Finish();
 
   bool closed() const { return closed_; }
   bool in_place() const { return partial_path_.empty(); }
   bool terminal() const { return isatty(file_.number()) != 0; }
   bool regular_file() const;
+  // Where in a regular file the next write goes.
+  uint64_t offset() const;
 
  private:
   Output(std::string path, std::string partial_path, Descriptor file)
       : path_(std::move(path)), partial_path_(std::move(partial_path)), file_(std::move(file)) {}
 
   static Result<Output> OpenPartial(const std::string& path);
-
-  bool appends() const;
-  Status WriteOverZeros(std::string_view bytes);
 
   std::string path_;
   std::string partial_path_;  // Empty if it is written in place.
