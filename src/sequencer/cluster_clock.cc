@@ -156,12 +156,12 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
     Adjust(lost);
   }
   in_time_ts_ = Read().ts;
-  if (state.added->disputed_since) store_objected_at_ = Now();
   // With no dispute open, time that all the nodes' clocks have lost will open one.
-  const std::optional<ClockLead> store = watch_.Lead(in_time_ts_);
-  const bool stood_still = state.added->disputed_since && store &&
-                           store->least - kClockTolerance > state.added->store_lead;
-  if (stood_still || (in_doubt && (cold || behind > kClockTolerance))) {
+  if (state.added->disputed_since) {
+    store_objected_at_ = Now();
+    watch_.Inherit(in_time_ts_ + state.added->store_lead);
+  }
+  if (in_doubt && (cold || behind > kClockTolerance)) {
     REACHED("clock.downtime_unknown");
     state.added->ages_from = in_time_ts_;
   }
@@ -248,8 +248,9 @@ bool ClusterClock::StoreObjects() {
 }
 
 bool ClusterClock::NoteStoreLead(ClusterState& state) const {
-  const std::optional<ClockLead> store = watch_.Lead(Read().ts);
-  const Duration lead = store && state.added->disputed_since ? store->most : 0s;
+  // The bound does not rise with a loss that is too short to show, so such losses add up.
+  const std::optional<Timestamp> bound = watch_.Bound();
+  const Duration lead = bound && state.added->disputed_since ? *bound - Read().ts : 0s;
   Duration& noted = state.added->store_lead;
   if (noted == lead ||
       (lead != 0s && noted > lead - kLeadResolution && noted < lead + kLeadResolution)) {

@@ -25,6 +25,16 @@ void StoreWatch::OnReply(Instant asked_at) {
   latest_at_ = now;
 }
 
+void StoreWatch::Inherit(Timestamp latest) {
+  if (!latest_) return;
+  latest_ = std::min(Latest(), latest);
+  latest_at_ = Now();
+}
+
+std::optional<Timestamp> StoreWatch::Bound() const {
+  return latest_ ? std::optional(Latest()) : std::nullopt;
+}
+
 bool StoreWatch::ShowsLoss() const {
   return latest_ && store_.date().value_or(Timestamp{}) > Latest() + kClockTolerance;
 }

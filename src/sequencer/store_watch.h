@@ -17,6 +17,12 @@ class StoreWatch {
   // Call when it has done so again.
   void OnReply(Instant asked_at);
 
+  // Goes on from an earlier leader's watch, by which the store's clock can now say `latest` at
+  // most.
+  void Inherit(Timestamp latest);
+  // The latest that the store's clock can say, unless there was a loss. Unset if it gives no date.
+  std::optional<Timestamp> Bound() const;
+
   // Whether the store's clock has run further than this machine's monotonic one allows: either it
   // was stepped, or the machine was frozen. That holds until ForgetLoss.
   bool ShowsLoss() const;
@@ -26,7 +32,6 @@ class StoreWatch {
   std::optional<ClockLead> Lead(Timestamp now) const;
 
  private:
-  // The latest that the store's clock can say, unless there was a loss.
   Timestamp Latest() const;
 
   const Store& store_;

@@ -275,6 +275,31 @@ TEST(TakeoverDuringADispute, LeavesAFreezeOutOfNoAge) {
   EXPECT_EQ(follower.Get("k", When::Ago(6s)), "new");
 }
 
+TEST(TakeoverDuringADispute, DoesNotForgiveShortFreezes) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  const auto freeze = [&](Duration time) {
+    for (TestNode& node : cluster.nodes()) {
+      node.FreezeWithClock();
+      node.StepWallClock(-time);
+    }
+    cluster.RunFor(time);
+    for (TestNode& node : cluster.nodes()) node.Thaw();
+    cluster.RunFor(400ms);
+    cluster.Promote(cluster.follower());
+  };
+  freeze(3s);
+  cluster.Put("k", "old");
+  cluster.RunFor(15s);
+  cluster.Put("k", "new");
+  for (int i = 0; i < 16; ++i) freeze(900ms);
+  for (TestNode& node : cluster.nodes()) {
+    EXPECT_THAT(node.Get("k", When::Ago(14s)), AnyOf("new", "ERR"));
+  }
+  cluster.RunFor(15s);
+  for (int i = 0; i < 6; ++i) cluster.Promote(cluster.follower());
+  EXPECT_EQ(cluster.leader().Get("k", When::Ago(14s)), "new");
+}
+
 // The parameter is whether the leader's wall clock stops too. The other nodes' clocks are right.
 class DateDuringAFreeze : public testing::TestWithParam<bool> {};
 
