@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: a store that stops answering during a start is given up on 10 s after its last answer, not 10 s after the first request.
+Cost: a store that stops answering during a start is given up on 10 s after its last answer (and [one more try](pause-during-start-ends-node.md)), not 10 s after the first request.
 
 **Found by** a tester of the fixes for slow stores.
 

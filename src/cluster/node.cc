@@ -53,7 +53,7 @@ Node::~Node() = default;
 
 Task<Status> Node::Start() {
   if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
-  const Instant deadline = Now() + kStartPatience;
+  Instant deadline = Instant::max();
   for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
     // A store that is only slow is waited for.
     const auto stalled_at = [this, began = Now()] {
@@ -62,6 +62,8 @@ Task<Status> Node::Start() {
     const Status loaded = co_await Within(stalled_at, LoadFirstCheckpoint(*context_));
     if (loaded.ok()) break;
     if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
+    // It runs from the first failure, which a pause of this process may have caused.
+    deadline = std::min(deadline, Now() + kStartPatience);
   }
   shared_->started_at = Now();
   // If all nodes are starting, none leads, and this is the one address that they all know.

@@ -149,6 +149,23 @@ TEST(ManyRoots, DoNotKeepANodeFromStartingOnASlowStore) {
   EXPECT_EQ(cluster.leader().Get("k"), "v");
 }
 
+TEST(PauseDuringAStart, DoesNotEndTheNode) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  node.Kill();
+  SimStore::Trap search(cluster.store(), {StoreOp::kGet, "roots/", node.name(), 1}, Fate::kHold);
+  const std::string log = CaptureLog([&] {
+    node.Start();
+    WaitUntilCaught(cluster, search);
+    node.Freeze();
+    cluster.RunFor(11s);
+    node.Thaw();
+    search.Release();
+    cluster.WaitUntil([&] { return node.serving(); }, "it to start");
+  });
+  EXPECT_THAT(log, testing::Not(testing::HasSubstr("failed to start")));
+}
+
 class FrequentCheckpoints : public testing::Test {
  protected:
   // Starts a node this far from the store, and gives what is logged until it serves, or for 2 min.
