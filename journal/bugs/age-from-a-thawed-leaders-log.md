@@ -3,7 +3,7 @@
 State: fixed
 
 Cost: on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one
-or two. With an idle leader and the default lease that is up to 1 s.
+or two. With an idle leader and the default lease that is up to 1 s. A slow store adds about ten of its requests, so at 0.3 s such an age gets `LAGGING`.
 
 **Found by** its developer, from reading the fix for [ages after a freeze](age-after-whole-cluster-freeze.md).
 
