@@ -14,6 +14,9 @@ in doubt, but nodes had already served them.
 
 **Fix.** A date is served only once it is 1.25 s old, by when a leader that lives has put the doubt in the log.
 
+A later tester froze the leader again 80 ms after its thaw, before its next comparison, and a follower served the date. So a leader now compares, and writes
+a record, as soon as an answer shows that the store's clock is over 1 s ahead.
+
 | Option | Verdict |
 | --- | --- |
 | Compare at once when the leader's wall clock jumps, as both testers suggested | Not enough. A frozen machine's wall clock often stops too, and the others' news comes after its first records. |
@@ -21,13 +24,14 @@ in doubt, but nodes had already served them.
 | Wait until the log itself is 1.25 s past the date | Built, and undone. Dates just before a stall then needed a leader, and the audit's `past-reads-go-on` broke 8 times in one run. |
 | Log how far the dates are settled | Not built. It would be exact, but puts the whole state in the log four times a second. |
 
-**What remains.** If the leader dies within about 250 ms of its thaw, or the node loses the log then, no doubt comes. The dates of those last records
+**What remains.** If the leader dies or stalls within two creates of its thaw, or the node loses the log then, no doubt comes. That is up to 250 ms where the store's date is too
+coarse to show the freeze, as S3's can be for one of under 2 s. The dates of those last records
 then show writes from after the thaw. Such a log is the same as that of a leader that died with no freeze, whose dates must be served. A node's own wall
 clock cannot settle it, since one wrong clock must not stop its reads.
 
 Also, from reading the code: if only the store's clock shows the freeze, and a create takes about a second or more, the doubt can still come later than that.
 It takes an S3 store, and a lease raised to suit it. A directory and the simulated store give their date when a request begins, and a scenario with 2 s did not show it.
 
-**Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped, and `DateAtTheEndOfTheLog.IsServedWithNoLeader`.
+**Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped, and `DateAtTheEndOfTheLog.IsServedWithNoLeader` and `ShowsNoLaterWriteIfTheLeaderFreezesAgain`.
 
 Expected to fail: `DateAtTheEndOfTheLog.OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws`.

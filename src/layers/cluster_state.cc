@@ -37,6 +37,9 @@ bool IsSound(const ClusterState& state) {
     return state.settings.*spec.field >= spec.least && state.settings.*spec.field <= spec.most;
   };
   const auto sound_span = [](TimeSpan span) { return IsSound(span.from) && IsSound(span.until); };
+  const auto sound_lead = [](Duration lead) {
+    return lead > Duration::min() / 4 && lead < Duration::max() / 4;
+  };
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
@@ -48,7 +51,8 @@ bool IsSound(const ClusterState& state) {
          state.added->made_up.size() <= kMostMadeUpSpans &&
          std::ranges::all_of(state.added->made_up, sound_span) &&
          IsSound(state.added->restored_on) && state.added->clock_lag >= 0s &&
-         state.added->clock_lag <= kClockTolerance &&
+         state.added->clock_lag <= kClockTolerance && sound_lead(state.added->store_lead) &&
+         sound_lead(state.added->moved_in_dispute) &&
          state.added->reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
          std::ranges::all_of(state.pins, sound);
 }

@@ -94,6 +94,9 @@ struct AddedState {
   // During a dispute, about the most by which the store's clock is ahead of the cluster's. A new
   // leader that finds it further ahead knows that time was lost.
   Duration store_lead{};
+  // About how far the cluster's clock was adjusted during the last dispute. It stays once it shows
+  // that this clock gave way.
+  Duration moved_in_dispute{};
 };
 
 struct ClusterState {

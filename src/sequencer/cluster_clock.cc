@@ -20,6 +20,8 @@ constexpr int kSlewDivisor = 200;
 constexpr Duration kLagResolution = 10ms;
 // The same for how far the store's clock is ahead, whose dates are coarse.
 constexpr Duration kLeadResolution = 250ms;
+// A clock that has moved further than this during a dispute may have been the one that was wrong.
+constexpr Duration kMostInnocentMove = 100ms;
 // A follower that is in touch asks the time several times in this.
 constexpr Duration kLatelyHeard = 500ms;
 // The store's dates may be too coarse for each one to show that the clock is off, so an objection
@@ -50,19 +52,36 @@ void JoinClosest(std::vector<TimeSpan>& spans) {
   spans.erase(spans.begin() + static_cast<ptrdiff_t>(i));
 }
 
-// Commits made while the clock was behind would be found at dates before they were made.
-void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
+// `span` must end no earlier than those before it.
+void DoubtDates(TimeSpan span, ClusterState& state) {
   AddedState& added = state.added.fields;
   std::vector<TimeSpan>& spans = added.earlier_doubts;
   spans.push_back(added.doubtful_dates);
-  std::erase_if(spans, [&](TimeSpan span) { return span.until <= state.horizon; });
-  for (; !spans.empty() && spans.back().until >= behind_since; spans.pop_back()) {
-    behind_since = std::min(behind_since, spans.back().from);
+  std::erase_if(spans, [&](TimeSpan earlier) { return earlier.until <= state.horizon; });
+  for (; !spans.empty() && spans.back().until >= span.from; spans.pop_back()) {
+    span.from = std::min(span.from, spans.back().from);
   }
   if (spans.size() > kMostEarlierDoubts) JoinClosest(spans);
-  added.doubtful_dates = {behind_since, state.last_step_ts};
-  added.disputed_since.reset();
-  added.ages_from = state.last_step_ts;
+  added.doubtful_dates = span;
+}
+
+// Commits made while the clock was behind would be found at dates before they were made.
+void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
+  DoubtDates({behind_since, state.last_step_ts}, state);
+  state.added->disputed_since.reset();
+  state.added->ages_from = state.last_step_ts;
+}
+
+bool GaveWay(const ClusterState& state) {
+  return std::chrono::abs(state.added->moved_in_dispute) > kMostInnocentMove;
+}
+
+// The dates are served again only if the other clocks came round to the cluster's.
+void EndDispute(Timestamp now, ClusterState& state) {
+  const std::optional<Timestamp> since = std::exchange(state.added->disputed_since, std::nullopt);
+  if (since && GaveWay(state) && state.added->doubtful_dates.until != Timestamp::Max()) {
+    DoubtDates({*since, now}, state);
+  }
 }
 
 // The last leader's clock may itself have been behind the one that was heard, so what it stamped
@@ -176,6 +195,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   if (may_step && votes.most_at_least > kClockTolerance) {
     REACHED("clock.majority_step");
     Adjust(votes.most_at_least);
+    unnoted_move_ = {};
     state.last_step_ts = Read().ts;
     DoubtUntilStep(disputed_since.value_or(in_time_ts_), state);
     in_time_ts_ = state.last_step_ts;
@@ -188,6 +208,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   const Duration error = std::clamp({}, votes.most_at_least, votes.most_at_most);
   Adjust(std::clamp(error, -most_slew, most_slew));
 
+  const bool moved = NoteMove(state);
   const std::tuple before(disputed_since, doubtful, lag);
   // While most nodes abstain, as when they are stopped before the leader, nothing shows the lag.
   if (const Duration now_behind = std::clamp(error, {}, kClockTolerance);
@@ -202,7 +223,7 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
     Dispute("the store's clock", state);
   } else if (votes.most_at_most <= kClockTolerance) {
     in_time_ts_ = std::max(in_time_ts_, store_heard_ts_);
-    disputed_since.reset();
+    EndDispute(Read().ts, state);
   }
 
   if (votes.most_at_most < -kClockTolerance && doubtful.until != Timestamp::Max()) {
@@ -215,12 +236,17 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   } else if (doubtful.until == Timestamp::Max() && votes.most_at_least > -kClockTolerance / 2) {
     doubtful.until = Read().ts;
   }
-  return NoteStoreLead(state) || std::tuple(disputed_since, doubtful, lag) != before;
+  return NoteStoreLead(state) || moved || std::tuple(disputed_since, doubtful, lag) != before;
 }
 
 void ClusterClock::OnConfirmed(Timestamp closed, Instant began) {
   watch_.OnReply(began);
   if (!has_loss()) store_heard_ts_ = closed;
+}
+
+bool ClusterClock::IsBehindStore() const {
+  const std::optional<ClockLead> lead = watch_.Lead(Read().ts);
+  return lead && lead->least > kClockTolerance;
 }
 
 bool ClusterClock::NoteLoss(ClusterState& state) {
@@ -260,16 +286,25 @@ bool ClusterClock::NoteStoreLead(ClusterState& state) const {
   return true;
 }
 
+bool ClusterClock::NoteMove(ClusterState& state) {
+  if (!state.added->disputed_since || GaveWay(state)) unnoted_move_ = {};
+  if (std::chrono::abs(unnoted_move_) < kLagResolution) return false;
+  state.added->moved_in_dispute += std::exchange(unnoted_move_, {});
+  return true;
+}
+
 void ClusterClock::Dispute(std::string_view witness, ClusterState& state) const {
   if (state.added->disputed_since) return;
   REACHED("clock.disputed");
   state.added->disputed_since = in_time_ts_;
+  state.added->moved_in_dispute = {};
   spdlog::warn("the cluster's clock is over {} ms off {}, so new dates are refused",
                kClockTolerance / 1ms, witness);
 }
 
 void ClusterClock::Adjust(Duration change) {
   origin_.ts = origin_.ts + change;
+  unnoted_move_ += change;
   origin_.gained += std::max(change, Duration{});
 }
 

@@ -35,14 +35,17 @@ class ClusterClock {
   void OnFrozen() { frozen_ = true; }
   // Whether the clock may have stood still, and NoteLoss has yet to say so.
   bool has_loss() const { return frozen_ || watch_.ShowsLoss(); }
+  // Whether the store's date is so far ahead that Follow would step, or open a dispute.
+  bool IsBehindStore() const;
   // Has ages stop here if it has a loss (F9). True if so.
   bool NoteLoss(ClusterState& state);
 
  private:
   void Adjust(Duration change);
   bool StoreObjects();
-  // True if it changed `state`.
+  // These are true if they changed `state`.
   bool NoteStoreLead(ClusterState& state) const;
+  bool NoteMove(ClusterState& state);
   void Dispute(std::string_view witness, ClusterState& state) const;
 
   const Store& store_;
@@ -57,6 +60,8 @@ class ClusterClock {
   Timestamp store_heard_ts_;
   Instant store_objected_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
+  // The sum of the adjustments that `moved_in_dispute` lacks.
+  Duration unnoted_move_{};
   bool frozen_ = false;
 };
 

@@ -273,7 +273,10 @@ void Sequencer::FollowWallClocks() {
     loss_ts_ = clock_.Next().ts;
   }
   // A dispute ends with the first batch after another node has joined.
-  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since) return;
+  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since &&
+      !clock_.IsBehindStore()) {
+    return;
+  }
   followed_at_ = sealed_at_;
   const Timestamp now = clock_.Read().ts;
   std::vector<ClockLead> leads = census_.clock_leads(now);
@@ -326,7 +329,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   clock_.OnConfirmed(batch.closed.ts, confirmation.began);
   if (part.last && loss_ts_ && batch.closed.ts > *loss_ts_) loss_ts_.reset();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
-  record_wanted_ |= clock_.has_loss();
+  record_wanted_ |= clock_.has_loss() || (!state_.added->disputed_since && clock_.IsBehindStore());
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
   reserve_.SetLastSlot(confirmation.record.position.slot);

@@ -69,6 +69,21 @@ TEST_P(StoreClockAndDates, AreServedAgainOnceAWrongStoreIsSetRight) {
   EXPECT_EQ(cluster_.follower().Get("k", date), "old");
 }
 
+TEST_P(StoreClockAndDates, StayRefusedOnceWrongNodesAreSlewedRight) {
+  const auto slew_nodes = [&](Duration change) {
+    for (int i = 0; i < 30; ++i, cluster_.RunFor(25s)) {
+      StepNodes(change / 30);
+      if (i % 4 == 0) cluster_.Promote(cluster_.follower());
+    }
+  };
+  slew_nodes(GetParam());
+  const When date = WriteAroundADate();
+  EXPECT_EQ(cluster_.follower().Get("k", date), "ERR");
+  slew_nodes(-GetParam());
+  EXPECT_EQ(cluster_.follower().Get("k", date), "ERR");
+  EXPECT_EQ(cluster_.follower().Get("k", WriteAroundADate()), "old");
+}
+
 INSTANTIATE_TEST_SUITE_P(All, StoreClockAndDates, testing::Values(-3s, 3s));
 
 // See journal/bugs/all-clocks-wrong-together.md.
@@ -349,8 +364,24 @@ TEST_F(DateAtTheEndOfTheLog, IsServedWithNoLeader) {
   EXPECT_EQ(follower_.Get("k", date), "v");
 }
 
+TEST_F(DateAtTheEndOfTheLog, ShowsNoLaterWriteIfTheLeaderFreezesAgain) {
+  cluster_.RunFor(3s);
+  const Timestamp before = leader_.view()->applied_ts();
+  cluster_.WaitUntil([&] { return leader_.view()->applied_ts() > before; }, "a heartbeat");
+  follower_.Put("k", "old");
+  leader_.FreezeWithClock();
+  cluster_.RunFor(1800ms);
+  leader_.Thaw();
+  const When date = When::Date(leader_.Put("k", "new"));
+  cluster_.RunFor(80ms);
+  leader_.FreezeWithClock();
+  EXPECT_THAT(follower_.Get("k", date), AnyOf("old", "ERR", "LAGGING"));
+}
+
 // See journal/bugs/date-just-after-a-thaw.md.
 TEST_F(DateAtTheEndOfTheLog, OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws) {
+  // Like a date that is cut to whole seconds, the store's then does not show the freeze.
+  cluster_.store().StepWallClock(-900ms);
   cluster_.RunFor(3s);
   // The leader compares clocks with a heartbeat, and so not again for a while.
   const Timestamp before = leader_.view()->applied_ts();
