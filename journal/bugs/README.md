@@ -17,6 +17,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
+| [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
@@ -25,7 +26,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [After a cold start with a slow clock, ages were wrong by the downtime](age-after-cold-start.md) | fixed | such ages get `ERR` with the cause, where the docs used to say that ages always work. |
 | [An age left out a freeze, if the lead changed at the thaw during a dispute](age-after-takeover-in-a-dispute.md) | fixed | one more field in the cluster's state. |
 | [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. |
-| [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. |
+| [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. A slow store adds about ten of its requests, so at 0.3 s such an age gets `LAGGING`. |
 | [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
 | [A cut-off follower's ages were too young after short freezes of the leader](age-too-young-on-a-cut-off-follower.md) | fixed | an age that counts from the newest batch is older by the time that the batch took to arrive. A follower with a trusted clock that hears its leader, but is over 5 s behind the log, now refuses ages, as one without always did. |
 | [Changes of leader made reads by age too young](age-too-young.md) | fixed | an age that reaches back past a step by the majority of clocks gets `ERR`. The cluster's state has one more added field. |
@@ -45,7 +46,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
-| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. |
+| [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
 | [A cut that began inside a handshake was not noticed](cut-in-handshake.md) | fixed | a system call for each accepted connection; after a handshake that had to be resent, the first writes wait 0.25 s |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
@@ -65,6 +66,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An export's pages outgrew a node's buffers](export-small-buffers.md) | fixed | pages are smaller for a while after `OVERLOADED` |
 | [An export through a link emptied the earlier file](export-through-link.md) | fixed | none |
 | [On ext4 with no journal, a power cut and `e2fsck` lost acknowledged writes](ext4-with-no-journal.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a disk, until it has a journal or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
+| [A store on a mount with `nobarrier` was accepted](ext4-with-nobarrier.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a mount of ext4, until it has `barrier` or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
@@ -72,6 +74,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
 | [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
+| [A follower acknowledged a write whose record a late fence then replaced](forwarded-write-acknowledged-without-twin.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
@@ -96,7 +99,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
 | [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
-| [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | three more system calls for each 4 KiB that goes to a redirected file, and a piece that has a line's end on a page boundary is written twice |
+| [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | about one row in 250 of a redirected file has a space or two after its brace, so its bytes differ from those of `export FILE` |
 | [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
@@ -104,8 +107,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A transaction had no time for its large values](large-values-outlast-a-transaction.md) | fixed | none |
 | [The wrong node kept the lead while a partition lasted](lasting-partitions.md) | fixed | a greeting takes a request and an answer. A leader in doubt waits up to 0.5 s for surveys, and four of the store's requests for late complaints. |
 | [After a transaction got UNKNOWN, the next read took over 6 s](late-read-after-unknown.md) | fixed | none |
+| [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed, for a store that fails to honour create-if-absent once at a slot | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
+| [After a long pause, a loader that kept its socket full was refused for as long as it went on](loader-refused-to-its-end.md) | fixed | A write that began over 8 MiB behind what the node's socket held is no longer taken for late. |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
 | [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
@@ -114,7 +119,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
-| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
+| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed, except for [a leader whose clock stood still](frozen-leader-writes-no-twin.md) | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
 | [Records that MinIO had shown, but not yet synced, were acknowledged or read](minio-unsynced-own-bytes.md) | fixed | On MinIO, a create that finds its name taken costs one more create and a delete. On every store, followers learn of a new leader one record later, and a candidate reads its unconfirmed records twice. |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
@@ -138,6 +143,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node did not notice a cut if its own link was down](own-link-down-hides-cut.md) | fixed | none |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
+| [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
+| [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
@@ -164,6 +171,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
+| [A node that never leads showed a record that a late fence then replaced](reader-shows-record-that-fence-replaces.md) | fixed | such a node copies a dead leader's unconfirmed records before it shows them, which takes one more round trip and needs room in the store |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
 | [After a refused DISCARD, a GET answered QUEUED](refused-discard-leaves-multi.md) | fixed | none |
@@ -177,20 +185,24 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |
 | [A cluster restored under a slow clock answered for a past that it never had](restored-under-slow-clock.md) | fixed | The cluster's state gains a field. A fast clock at the restore, or on the first leader, now moves the new cluster's clock. Reads by date are then refused until it is right again, or until the backup is restored again. |
 | [A pin that was sent again left a second pin](retried-pin-leaves-second-pin.md) | fixed | `PIN` takes a `TOKEN`, and the command between nodes has one more field |
+| [A rollback was never reported while the floor kept moving](rollback-missed-while-floor-moves.md) | fixed | a root grows by about 13 bytes. |
 | [Running nodes acknowledged writes in a store that had been rolled back](rollback-under-running-nodes.md) | fixed | Up to 20 more one-byte gets a second on the leader, and 2 on a follower. A create that is answered 250 ms after the id is followed by another reading. A node exits if its newest record alone is lost, where a checkpoint might have covered it. |
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
+| [A second copy of a deleted first record left a store that no node could lead](second-copy-of-deleted-first-record.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [A pin that forked processes shared was lost, or left behind](shared-pin-gaps.md) | fixed | a test of a flag for each row of a Python scan; a connection for removing a pin after the last child |
+| [Short freezes added up in reads by age, if the lead changed between them](short-freezes-add-up-across-leaders.md) | fixed | none |
 | [After a short pause, bulk loaders slowed a node's writes 300 times](short-pause-collapses-bulk-load.md) | fixed | with over a quarter of `--client-buffers` in use, a close behind a large backlog is seen only when its writes have begun to run |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
+| [Dates of a dispute were served wrongly once the clocks had been slewed right](slewed-dispute-is-forgotten.md) | fixed | if the cluster's clock moves by over 0.1 s during a dispute, those dates stay refused, even where it was the store's clock that was wrong. |
 | [One slow clock at a backup put every restored cluster ahead, with no way back](slow-clock-at-backup.md) | fixed | After a backup on a slow clock, the operator must back up again or tell `restore`. |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
 | [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
 | [Pipelined reads with a write behind them got LAGGING if the client read late](slow-reader-gets-lagging.md) | fixed | a pipelined write waits until the `LATEST`, `RECENT` and age reads before it have been fetched, unless they lie between two writes. |
-| [No node could start on a slow store](slow-store-no-node-starts.md) | fixed | a store that stops answering during a start is given up on 10 s after its last answer, not 10 s after the first request. |
+| [No node could start on a slow store](slow-store-no-node-starts.md) | fixed | a store that stops answering during a start is given up on 10 s after its last answer (and [one more try](pause-during-start-ends-node.md)), not 10 s after the first request. |
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
