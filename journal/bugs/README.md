@@ -8,6 +8,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
+| [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
@@ -15,7 +16,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
-| [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | partly fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
@@ -189,6 +189,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Running nodes acknowledged writes in a store that had been rolled back](rollback-under-running-nodes.md) | fixed | Up to 20 more one-byte gets a second on the leader, and 2 on a follower. A create that is answered 250 ms after the id is followed by another reading. A node exits if its newest record alone is lost, where a checkpoint might have covered it. |
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
 | [A second copy of a deleted first record left a store that no node could lead](second-copy-of-deleted-first-record.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
+| [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [A pin that forked processes shared was lost, or left behind](shared-pin-gaps.md) | fixed | a test of a flag for each row of a Python scan; a connection for removing a pin after the last child |

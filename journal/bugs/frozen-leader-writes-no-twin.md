@@ -2,6 +2,8 @@
 
 State: open
 
+Cost: none yet
+
 A tester found it on MinIO behind a proxy. A leader's machine was frozen with its clocks for 1.2 s while a record was on its way. It thawed, saw no lapse,
 acknowledged the write with no twin, and died before any push arrived. The store then let a candidate's fence replace the record. The write was gone, and
 `verify` passed. It takes all three: the store's failure, the freeze and the death.

@@ -1,6 +1,6 @@
 # MinIO at its defaults, and SeaweedFS, were used though they answer before they sync
 
-State: partly fixed
+State: fixed
 
 Cost: Users of MinIO must set `VARVE_S3_SYNCS=yes`.
 
@@ -9,4 +9,4 @@ does. SeaweedFS was tested only as a mock with its name.
 
 Tests: `test_minio_is_refused_until_it_is_said_to_sync` in `tests/e2e/test_unsafe_stores.py`, and `RefusesServersThatAnswerBeforeTheySync` in `tests/store/trial_test.cc`.
 
-A proxy that hides the server's name gets past this. Expected to fail: `test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync` in `tests/e2e/test_open_gaps.py`.
+A proxy that hid the server's name got past this, which has [its own fix](proxy-hides-minio.md).
