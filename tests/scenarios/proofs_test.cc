@@ -16,7 +16,7 @@ class UntrustedClocks : public testing::Test {
   }
 
   // They are frozen while the rest go on, and then hear of nobody but each other.
-  void FreezeAndOverwrite(std::initializer_list<TestNode*> frozen) {
+  void FreezeAndOverwrite(std::initializer_list<TestNode*> frozen, Duration then = 8s) {
     for (TestNode* node : frozen) {
       node->FreezeWithClock();
       for (const TestNode& other : cluster_.nodes()) {
@@ -26,7 +26,7 @@ class UntrustedClocks : public testing::Test {
       }
     }
     cluster_.Put("k", "new");
-    cluster_.RunFor(8s);
+    cluster_.RunFor(then);
   }
 
   static std::vector<Pending<std::string>> ReadInEveryWay(TestNode& node) {
@@ -47,6 +47,17 @@ TEST_F(UntrustedClocks, AThawedLeaderServesNothingStale) {
   auto reads = ReadInEveryWay(leader_);
   leader_.Thaw();
   for (auto& read : reads) EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
+}
+
+// The store's clock shows only a longer freeze, so here nothing but the fence can tell.
+TEST_F(UntrustedClocks, NorDoesOneThatWasFrozenJustLongEnoughToBeReplaced) {
+  cluster_.RunFor(3s);
+  ASSERT_EQ(leader_.Get("k"), "old");
+  FreezeAndOverwrite({&leader_}, /*then=*/0s);
+  const SimStore::Trap slow(cluster_.store(), Creates("log/", leader_), Fate::kHold);
+  auto read = leader_.GetAsync("k");
+  leader_.Thaw();
+  EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
 }
 
 TEST_F(UntrustedClocks, AThawedFollowerServesNothingStale) {

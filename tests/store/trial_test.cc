@@ -7,7 +7,6 @@ namespace {
 
 using testing::AllOf;
 using testing::HasSubstr;
-using testing::IsEmpty;
 using Request = MockS3::Request;
 using Response = MockS3::Response;
 
@@ -34,6 +33,7 @@ class Trial : public testing::Test {
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "POST") {
+        deletes_ += request.body;
         std::erase_if(objects_, [&](const auto& object) {
           return request.body.find(object.first) != std::string::npos;
         });
@@ -52,9 +52,13 @@ class Trial : public testing::Test {
     return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
   }
 
-  void TearDown() override { EXPECT_THAT(objects_, IsEmpty()); }
+  // A create that was slow is sent twice, and its other copy may land after the delete.
+  void TearDown() override {
+    for (const auto& [key, bytes] : objects_) EXPECT_THAT(deletes_, HasSubstr(key));
+  }
 
   std::map<std::string, std::string> objects_;
+  std::string deletes_;
   std::string name_ = "AmazonS3";
 };
 
