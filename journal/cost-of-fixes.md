@@ -16,4 +16,25 @@ has the command. No request failed, and no answer was wrong. Waits are in ms.
   slow on a directory, and 3 times on the distant store. Writes get quicker on a directory, since there are no lulls to wait for.
 - With trusted clocks, all the other fixes up to that commit together are within the old build's range, but for perhaps 2% more CPU. They
   include the get of the store's id beside each create, and tokens that live twice as long.
-- Not measured: the fixes after that commit, TLS, many idle connections, `import`, and a run of full size or length.
+
+## With the later fixes
+
+Commits c7f69b5 and 49816bf ran in the same way, on another such machine, where the old build was a little slower than above. No request
+failed, and no answer was wrong.
+
+| Store | Build | Reads: p50 | Reads: p99 | Worst second | Writes: p99 | Cores of all nodes |
+| --- | --- | --- | --- | --- | --- | --- |
+| A directory | c7f69b5 | 1.07, 1.17, 1.20 | 3.5, 3.7, 3.9 | 4.4, 5.1, 6.3 | 16, 17, 17 | 10.6, 11.2, 11.5 |
+| | New, trusted clocks | 1.09, 1.26, 1.20 | 3.2, 4.7, 3.8 | 3.7, 8.1, 5.8 | 15, 18, 17 | 10.9, 11.7, 11.6 |
+| | New, the default | 5.4, 6.4, 5.9 | 12, 15, 15 | 54, 53, 23 | 15, 19, 19 | 12.5, 13.2, 12.9 |
+
+| A million rows of 300 bytes, on one node | c7f69b5 | New |
+| --- | --- | --- |
+| `import` | 1.33, 1.41, 1.38 s | 1.47, 1.44, 1.45 s |
+| `export > FILE` | 0.63, 0.71, 0.65 s | 0.91, 0.94, 0.90 s |
+
+- With trusted clocks the fixes together cost about 3% more CPU. The default costs 15% more, and makes the median read 5 times as slow.
+- A redirected export takes 40% longer, since it is [written in pieces](bugs/killed-export-looks-whole.md).
+- A tenth of the peak on 4 nodes and a syncing MinIO showed nothing: it overloaded MinIO under both builds, and the median write took
+  from 18 to 369 ms with the old and from 102 to 324 ms with the new. So the get that follows each create there is not measured.
+- Also not measured: TLS, many idle connections, the time of a failover, and a run of full size or length.
