@@ -7,7 +7,8 @@
  * one rule.
  *
  * With -DFAULTS=n the store fails that often, at any name but a twin's. With -DLOST_TWINS it keeps
- * no twin of a candidate's, so L8 and L10 stand alone, and only agreement is checked.
+ * no twin of a candidate's, so L8 and L10 stand alone, and only agreement is checked. That holds for one
+ * failure, and not for three.
  *
  * A leader is taken to know when its lease has run out. One whose clock stood still does not.
  */

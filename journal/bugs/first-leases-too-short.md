@@ -18,6 +18,6 @@ so that a single stall still changes little. In 200 handovers, the median time w
 and the longest from 4 s to 1.6 s.
 
 **Wrong guess.** Seeds 902021185, 906026453 and 972599 looked the same, but their leaders had under 200 bytes of records in flight, so that one batch
-took several rounds of creates under one lease. No real node is set up so, and the simulator now counts those rounds as one request in the promised time.
+took several rounds of creates under one lease. No real node is set up so, and the simulator now adds the extra rounds of four batches to the promised time.
 
 **Test.** `UnevenStore.LetsANewLeaderServeFromItsFirstRecord`

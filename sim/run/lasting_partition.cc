@@ -60,7 +60,10 @@ class LastingPartition {
   void Check() {
     const auto is_sound = std::bind_front(&LastingPartition::IsSound, this);
     if (std::ranges::none_of(stage_.machines, is_sound)) return;
-    const Duration limit = TimeToSettle(stage_.store().conditions().most_latency * rounds_);
+    // The old leader may have two batches ahead of its handover, and the new one writes its first.
+    constexpr int kBatches = 4;
+    const Duration latency = stage_.store().conditions().most_latency;
+    const Duration limit = TimeToSettle(latency) + kBatches * (rounds_ - 1) * latency;
     stage_.world().RunFor(limit);
     const Machine& leader = stage_.Leader();
     if (!leader.serving() || !leader.view()->leading || !ServesMost(leader)) {
@@ -125,7 +128,7 @@ class LastingPartition {
   }
 
   Stage& stage_;
-  int64_t rounds_ = 1;  // On a slow store, those for a batch count as one request.
+  int64_t rounds_ = 1;  // For a batch. Counted only on a slow store.
   std::set<std::pair<const Machine*, const Machine*>> cuts_;
   std::set<const Machine*> disabled_;
 };

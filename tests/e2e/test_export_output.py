@@ -130,7 +130,7 @@ def test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write(start
 
 @pytest.mark.parametrize("mode", ["wb", "ab"])
 @pytest.mark.parametrize("earlier", [b"", b"\n"], ids=["after-newline", "before-newline"])
-@pytest.mark.parametrize("limit", [8192, 7168])
+@pytest.mark.parametrize("limit", [8192, 512])
 def test_import_refuses_a_redirected_export_that_was_cut_at_a_block(
     start_cluster, tmp_path, mode, earlier, limit
 ):

@@ -133,11 +133,13 @@ TEST_F(OverwrittenRecord, ThatASuccessorAdoptedIsNotLost) {
   old.Kill();
   const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
   cluster.AddNode();
-  ASSERT_EQ(cluster.leader().Get("lock"), "old");
+  TestNode& successor = cluster.leader();
+  ASSERT_EQ(successor.Get("lock"), "old");
   LetTheFenceReplaceIt();
   next.Thaw();
   cluster.RunFor(3s);
 
+  EXPECT_TRUE(successor.view()->leading);
   EXPECT_EQ(next.Get("lock"), "old");
   cluster.Heal();
   RestartAll(cluster);
