@@ -19,9 +19,11 @@ successor's fence. Every node waits at least so long.
 never looked, so it now times one get before its first complaint.
 
 **A bug in the fix,** found by its review. The time was that of the node's last complaint, however old, so one that had taken 0.85 s made a
-failover on a quick store take 8 s. It is now no more than the node's last whole look at the log.
+failover on a quick store take 8 s. I capped it by the node's last whole look at the log, and the next review found that a node
+whose reads are quick and whose creates are slow was then outrun again. So the cap applies only to a time that is over 5 s old.
 
 **What is left.** A node's first complaint has only the time of its last look at the log. If it has become distant since, a near node can win
 once, which is the case of [two handovers](two-handovers-on-a-slow-store.md).
 
-**Tests.** `Succession.LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin` and `LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint`
+**Tests.** `Succession.LeavesADistantSuccessorItsTimeThoughNearerNodesCouldWin`, `LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint` and
+`LeavesItsTimeToASuccessorThatReadsQuicklyAndCreatesSlowly`

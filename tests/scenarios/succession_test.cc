@@ -226,6 +226,22 @@ TEST(Succession, LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint) {
   EXPECT_TRUE(leader.view()->leading);
 }
 
+TEST(Succession, LeavesItsTimeToASuccessorThatReadsQuicklyAndCreatesSlowly) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& leader = cluster.leader();
+  TestNode& heir = cluster.follower();
+  cluster.AddNode({.may_lead = false});
+  cluster.RunFor(3s);
+  leader.Isolate();
+  const WorldTime limit = cluster.world().now() + 10s + 20 * 650ms;
+  while (!heir.view()->leading) {
+    ASSERT_LT(cluster.world().now(), limit);
+    const SimStore::Trap slow(cluster.store(), Creates("", heir), Fate::kHold);
+    cluster.WaitUntil([&] { return !slow.caught().empty() || heir.view()->leading; }, "a create");
+    cluster.RunFor(650ms);
+  }
+}
+
 TEST(Succession, OpenBugTakesTooLongOverTwoChangesOfLeaderOnASlowStore) {
   Partition partition(5, 2);
   TestCluster& cluster = partition.cluster();

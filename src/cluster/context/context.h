@@ -83,6 +83,7 @@ struct NodeContext {
   StorePace election_pace;
   // How long the store took over its last complaint. If too long, this node could hold no lease.
   Duration complaint_time{};
+  Instant complaint_timed_at = kLongAgo;
   // It has seen that its store is the one that its cluster's leader writes to (O5).
   bool shares_store = false;
   // The node is shutting down, and must not lead.

@@ -244,13 +244,17 @@ Task<> Follower::SendComplaint() {
   const View& later = node_.replica.view();
   complaint.may_lead = self.may_lead && !node_.retiring &&
                        !StorePace::IsTooSlow(complaint.request, later.state->settings.lease);
-  // The last complaint may be old, and others would wait for nine of its kind.
-  if (look_time_ > 0s) complaint.request = std::min(complaint.request, look_time_);
+  // Others will wait for nine such requests, so an old complaint's time gives way to a look's.
+  if (look_time_ > 0s && Now() > node_.complaint_timed_at + 5 * kComplaintInterval) {
+    complaint.request = std::min(complaint.request, look_time_);
+  }
   const Instant began = Now();
   // A failure does no harm, since the node soon complains again.
   const Status made = co_await Complain(*node_.shared.environment.storage.store, self.name,
                                         std::move(complaint), epoch, later.EstimateTime(began).ts);
-  if (made.ok()) node_.complaint_time = Elapsed(began, Now());
+  if (!made.ok()) co_return;
+  node_.complaint_timed_at = Now();
+  node_.complaint_time = Elapsed(began, Now());
 }
 
 void Follower::WithdrawIfHeard() {
