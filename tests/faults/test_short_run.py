@@ -44,7 +44,9 @@ def test_a_read_that_trips_over_collection_is_caught(command):
             timeout=900,
         )
         histories = (gzip.decompress(file.read_bytes()) for file in out.glob("*.jsonl.gz"))
-        if result.returncode != 0 or any(b"is missing" in history for history in histories):
+        # So short a run may be void, which says as little as one in which every promise held.
+        has_verdict = result.returncode != 0 and "\nVOID: " not in result.stdout
+        if has_verdict or any(b"is missing" in history for history in histories):
             break
     assert "FAILED: errors" in result.stdout, result.stdout
     assert "is missing" in result.stdout
