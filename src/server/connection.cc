@@ -248,8 +248,9 @@ void Connection::RunRequests(std::string_view& fresh) {
 }
 
 bool Connection::MayTakeInput() const {
-  // A request that followed a reply would be taken for stale too.
-  if (awaits_stale_input()) return false;
+  // A request that followed a reply would be taken for stale too. But a login must run, since
+  // nothing is read ahead before it, and the hold would pass with the stale input still unsent.
+  if (awaits_stale_input() && !interpreter_.client().needs_login()) return false;
   if (deadlocked_) return interpreter_.idle() && !interpreter_.client().quitting;
   return interpreter_.ready() && !replies_backed_up() && !interpreter_.owes_refusals();
 }

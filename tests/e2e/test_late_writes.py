@@ -15,7 +15,7 @@ from harness import PATIENCE, wait_until
 from rig.delay import delayed
 from rig.resp import frame, frames
 
-SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+SO_ATTACH_FILTER, SO_DETACH_FILTER, SO_MAX_PACING_RATE = 26, 27, 47
 
 
 class OverwrittenError(Exception):
@@ -122,6 +122,30 @@ def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone, co
     assert "waited" not in str(again)
     wait_until(lambda: lone.call("SET", "later", 1))
     assert lone.call("GET", "k") == b"kept"
+
+
+def test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause(start_cluster, tmp_path):
+    (tmp_path / "password").write_text("secret")
+    options = {"password_file": tmp_path / "password", "client_options": {"password": "secret"}}
+    node = start_cluster(nodes=1, **options).nodes[0]
+    wait_until(lambda: node.call("SET", "k", "kept"))
+    writes = [("SET", "k", bytes(1000))] * 400
+    with socket.socket() as client:
+        client.settimeout(PATIENCE)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        # A link that is slower than the node, so that the node's socket runs empty on the way.
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        client.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 1_000_000)
+        node.pause()
+        client.connect(("127.0.0.1", node.port))
+        client.sendall(frames([("AUTH", "secret"), *writes]))
+        time.sleep(6)  # The wait itself is what is tested.
+        node.resume()
+        with client.makefile("rb") as replies:
+            assert replies.readline() == b"+OK\r\n"
+            assert sum(b"waited" in replies.readline() for _ in writes) == len(writes)
+    wait_until(lambda: node.call("SET", "later", 1))
+    assert node.call("GET", "k") == b"kept"
 
 
 def test_a_loader_that_never_lets_its_socket_drain_is_served_again_after_a_long_pause(
