@@ -50,7 +50,15 @@ Duration SilenceOf(int socket) {
   const tcp_info info = InfoOf(socket);
   const bool shut = info.tcpi_snd_wnd == 0 ||
                     info.tcpi_snd_wnd < std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss);
-  return shut && info.tcpi_probes < kTellingProbes ? 0s : QuietOf(info).since_packet;
+  if (shut) return info.tcpi_probes < kTellingProbes ? 0s : QuietOf(info).since_packet;
+  // If the window shut on bytes in flight, their timer backs off with no resend counted. Once the
+  // window opens, the kernel asks nothing until that timer fires, so silence starts only then.
+  const bool backed_off = info.tcpi_unacked > 0 && info.tcpi_backoff > info.tcpi_retransmits;
+  if (backed_off && info.tcpi_retransmits < kTellingProbes) {
+    const Duration since_sent = 1ms * info.tcpi_last_data_sent;
+    return since_sent <= QuietOf(info).since_packet ? since_sent : 0s;
+  }
+  return QuietOf(info).since_packet;
 }
 
 bool WasSlowToOpen(int socket) { return InfoOf(socket).tcpi_total_retrans > 0; }
