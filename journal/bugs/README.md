@@ -6,10 +6,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
+| [At a cold start, an age is counted before the first batch says that it cannot be](age-before-the-first-batch.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
 | [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
+| [A MinIO that takes 0.5 to 1 s over a request serves nothing at the default lease](half-second-minio-serves-nothing.md) | open | none yet |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
@@ -19,6 +21,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | open | none yet |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
@@ -150,6 +153,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
+| [The tail of a pipeline behind AUTH committed after a long pause](pipeline-behind-auth-outlives-pause.md) | fixed | a write that follows the login's reply within the hold, which lasts 1 s at most, gets `LAGGING` |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
 | [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
@@ -180,6 +184,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
+| [A client that shrank its receive buffer and rested was reset](resting-reader-is-reset.md) | fixed | a cut that starts just as such a client reads again is noticed only after the kernel's next resend, or its third if the node's own link is down |
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |

@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/limits.h"
 #include "compaction/room.h"
 #include "sim/run/truth.h"
 
@@ -95,6 +96,19 @@ Task<Status> AwaitCollection(Stage& stage) {
   }
 }
 
+// A write that got UNKNOWN may still be in the leader's queue, where writes of other connections
+// can pass it. Its marker proves nothing until its time is up.
+Task<> OutlastUnknownWrites(Stage& stage) {
+  WorldTime settled{};
+  for (const Operation& operation : stage.history.operations) {
+    if (operation.As<CommitCall>() != nullptr && operation.Is(ErrorCode::kUnknown)) {
+      settled = std::max<WorldTime>(settled, operation.answered + kRequestTimeout);
+    }
+  }
+  const WorldTime now = stage.world().now();
+  if (settled > now) co_await Sleep(std::chrono::ceil<Duration>(settled - now));
+}
+
 Task<Status> ReadMarkers(Stage& stage, Client& client) {
   std::map<std::string, Timestamp> versions;
   RangeQuery query{.range = {.prefix = std::string(kMarkerPrefix)}, .keys_only = true};
@@ -158,6 +172,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
       co_await InsistEverywhere(stage, client, [&] { return CommitCall{&client.Prepare({})}; }));
   CO_RETURN_IF_ERROR(co_await LetHistoryGo(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
+  co_await OutlastUnknownWrites(stage);
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
   CO_RETURN_IF_ERROR(co_await AwaitSmallReserve(stage));

@@ -1,4 +1,6 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -105,6 +107,29 @@ TEST_F(Ages, DatesBetweenTwoStepsStayReadable) {
   RestartAll(cluster_);
   EXPECT_EQ(cluster_.follower().Get("k", between), "between");
   EXPECT_EQ(cluster_.follower().Get("k", skipped), "ERR");
+}
+
+// Only its last record tells that the time for which every node was down is unknown.
+TEST(AgesAtAColdStart, OpenBugAreCountedBeforeAllOfTheFirstBatchIsIn) {
+  TestCluster cluster(
+      {.nodes = 1, .node = {.tuning = {.record_bytes = 64, .records_in_flight = 1}}});
+  TestNode& node = cluster.leader();
+  node.Put("k", "old");
+  cluster.RunFor(20s);
+  node.Put("k", "new");
+  cluster.CutPower();
+  cluster.RunFor(1min);
+  node.StepWallClock(-1h);
+  cluster.store().conditions().least_latency = cluster.store().conditions().most_latency = 50ms;
+  node.Restart();
+  cluster.WaitUntil([&] { return node.serving(); }, "the node serves");
+  int too_old = 0;
+  for (int i = 0; i < 100; ++i) {
+    if (node.Get("k", When::Ago(15s)) == "old") ++too_old;
+    cluster.RunFor(20ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_old, 0), "too_old");
+  EXPECT_EQ(node.Get("k", When::Ago(100ms)), "new");
 }
 
 class TwoNodes : public Ages {
