@@ -9,6 +9,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [At a cold start, an age is counted before the first batch says that it cannot be](age-before-the-first-batch.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
+| [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | partly fixed | none |
 | [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [A MinIO that takes 0.5 to 1 s over a request serves nothing at the default lease](half-second-minio-serves-nothing.md) | open | none yet |
@@ -22,6 +23,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | open | none yet |
+| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | partly fixed | A candidate compresses the records that it adopts. |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |

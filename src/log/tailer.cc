@@ -216,7 +216,9 @@ Task<Result<Root>> Tailer::PreferTwin(Record& record) {
 
 Task<Status> Tailer::Twin(Record record) {
   if (store_full_ && record.fence() == nullptr) co_return kOk;
-  co_return co_await CreateTwin(store_, cluster_, record, SealRecord(cluster_, record));
+  const Bytes object =
+      SealRecord(cluster_, record.fence() == nullptr ? Compressed(record) : record);
+  co_return co_await CreateTwin(store_, cluster_, record, object);
 }
 
 Task<Status> Tailer::TwinUnconfirmed() {

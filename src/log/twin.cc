@@ -39,7 +39,7 @@ Task<Status> CreateTwin(Store& store, ClusterId cluster, Record record, Bytes ob
   if (twin.Is(ErrorCode::kCorrupt)) co_return kOk;
   CO_RETURN_IF_ERROR(twin);
   if (!*twin) co_return MakeError(ErrorCode::kUnavailable, "{} has just been collected", name);
-  // The bytes may differ, since only a leader compresses.
+  // The bytes may differ, since only one of the two may be compressed.
   co_return (*twin)->next() == record.next() ? kOk : created;
 }
 

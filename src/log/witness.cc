@@ -7,6 +7,7 @@
 #include "base/envelope.h"
 #include "log/listing.h"
 #include "log/roots.h"
+#include "log/twin.h"
 #include "store/file.h"
 
 namespace varve {
@@ -38,8 +39,8 @@ Task<Result<bool>> WentOn(Store& store, LogPosition position, const Root& root) 
     if (commit.ok()) co_return true;
   }
   const std::string name = RecordName(position);
-  CO_ASSIGN_OR_RETURN(const auto later,
-                      co_await store.List(name.substr(0, name.rfind('/') + 1), name, Lane::kLog));
+  CO_ASSIGN_OR_RETURN(const auto later, co_await store.List(name.substr(0, name.rfind('/') + 1),
+                                                            TwinName(name), Lane::kLog));
   co_return !later.empty();
 }
 

@@ -1,11 +1,13 @@
 // Stores that keep their id and lose objects: one that is rolled back, and one whose drive
 // vanishes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/envelope.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
 #include "log/roots.h"
+#include "log/twin.h"
 #include "log/witness.h"
 #include "sim/world/sandbox.h"
 
@@ -195,6 +197,21 @@ TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
     EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {slot}})));
   }
   EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {{2, 21}, {5}})));
+}
+
+TEST_F(Rollback, IsNotHiddenByTheTwinOfAFenceInTheLostRecordsSlot) {
+  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
+  objects_.Write(TwinName(Name(2)), *objects_.Read(Name(2)));
+  Checkpoint(9);
+  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
+}
+
+TEST_F(Rollback, OpenBugIsHiddenFromARunningNodeByAFenceInTheLostRecordsSlot) {
+  Confirm(1);
+  objects_.Remove(Name(1));
+  Write({.position = {kOld, {1}}, .body = Fence{{{2, 20}}}});
+  const bool reported = box_.Run(store_.Check()).Is(ErrorCode::kCorrupt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reported), "reported");
 }
 
 class VanishedDrive : public Rollback {

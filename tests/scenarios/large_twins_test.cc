@@ -1,0 +1,44 @@
+// A candidate copies a dead leader's last records (L12), though its link to the store is narrow.
+#include <gtest/gtest-spi.h>
+
+#include "sim/world/random.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+// The leader dies behind a record of 900 KB, and a try to take over has 10 s.
+bool FailsOverBehindALargeRecord(uint64_t bytes_per_second,
+                                 const std::function<char()>& next_byte) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.follower();
+  Commit commit;
+  for (int i = 0; i < 900; ++i) {
+    std::string value(1000, '\0');
+    std::ranges::generate(value, next_byte);
+    commit.ops.push_back(Write(OpKind::kPut, std::to_string(i), value).ops.front());
+  }
+  const SimStore::Trap unanswered(cluster.store(), Creates("log/", old), Fate::kHoldReply);
+  const auto write = old.SubmitAsync(commit);
+  cluster.RunFor(100ms);
+  old.Kill();
+  cluster.RunFor(500ms);
+  cluster.store().conditions().bytes_per_second = bytes_per_second;
+  cluster.RunFor(1min);
+  return next.view()->leading && next.Get("899").size() == 1000;
+}
+
+TEST(LargeTwin, IsCompressedAsItsRecordIs) {
+  EXPECT_TRUE(FailsOverBehindALargeRecord(60'000, [] { return 'v'; }));
+}
+
+TEST(LargeTwin, OpenBugOutlastsEachTryIfItDoesNotCompress) {
+  Random random(1);
+  const bool led = FailsOverBehindALargeRecord(
+      120'000, [&] { return static_cast<char>(random.Between(0, 255)); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(led), "led");
+}
+
+}  // namespace
+}  // namespace varve::sim
