@@ -84,6 +84,8 @@ bool MayBeShared(std::string_view name) {
 void CheckAnswer(CacheRig& rig, const Question& question, const Bytes& answer) {
   if (question.want == Want::kMeet) {
     INVARIANT(Decode<Inputs>(answer).ok(), "a meeting gives addresses");
+  } else if (question.want == Want::kLacked) {
+    INVARIANT(answer.empty(), "word that a piece is lacked holds nothing");
   } else {
     INVARIANT(rig.Truth(question) == answer, "a peer is given just what it asked for");
   }
