@@ -111,6 +111,13 @@ class Node(LocalNode):
     def info(self):
         return self._admin.info()
 
+    def digest(self):
+        """The count and hash of today's rows. Pinned, since the scan may outlast the retention."""
+        pin, ts = self.call("PIN", "LATEST", 600)
+        digest = self.call("DIGEST", ts)[1:]
+        self.call("UNPIN", pin)
+        return digest
+
     @property
     def running(self):
         return self.process is not None

@@ -78,7 +78,7 @@ def test_each_backup_under_load_restores_to_the_same_digest(start_cluster, new_s
 
     varve("verify", "--store", backups)
     for ts, digest in digests.items():
-        assert restored(backups, "--at", ts).call("DIGEST", "LATEST")[1:] == digest
+        assert restored(backups, "--at", ts).digest() == digest
 
 
 def test_later_backup_copies_only_what_changed(cluster, new_store, restored):
@@ -92,7 +92,7 @@ def test_later_backup_copies_only_what_changed(cluster, new_store, restored):
         node.call("PUT", f"row/00400{huge}", bytes(30 << 20))
     node.call("DEL", "row/000000", "row/002500", b"\xff\x005000")
     assert back_up(cluster, backups)[1:] == (7, 3)
-    assert restored(backups).call("DIGEST", "LATEST")[1:] == node.call("DIGEST", "LATEST")[1:]
+    assert restored(backups).digest() == node.digest()
 
 
 def test_restore_keeps_versions_and_settings_but_no_history(start_cluster, new_store, restored):
@@ -193,4 +193,4 @@ def test_later_backup_has_long_runs_of_deletes_among_its_changes(cluster, new_st
         node.call("DEL", *(f"row/{key:06}" for key in range(first, first + 1000)))
     node.call("MSET", "row/000999", "before", "row/025000", "among", "row/031000", "after")
     assert back_up(cluster, backups)[1:] == (3, 59_999)
-    assert restored(backups).call("DIGEST", "LATEST")[1:] == node.call("DIGEST", "LATEST")[1:]
+    assert restored(backups).digest() == node.digest()

@@ -64,10 +64,6 @@ def back_up_directly(proxy, node, *options, check=True):
     return varve(*command, env=proxy.direct, check=check)
 
 
-def digest(node):
-    return node.call("DIGEST", "LATEST")[1:]
-
-
 @pytest.mark.parametrize("part", ["/tables/", "/roots/"])
 def test_a_backup_that_outlives_its_store_spares_the_next(serve, proxy, folder, tmp_path, part):
     node = serve()
@@ -80,7 +76,7 @@ def test_a_backup_that_outlives_its_store_spares_the_next(serve, proxy, folder, 
         back_up_directly(proxy, node)
     assert (old.returncode, "replaced" in old.output) == (1, True), old.output
     varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
-    assert digest(serve(tmp_path / "restored")) == digest(node)
+    assert serve(tmp_path / "restored").digest() == node.digest()
 
 
 @pytest.mark.parametrize("rival", ["init", "restore"])
@@ -111,7 +107,7 @@ def test_a_restore_outlasts_a_backup_that_moves_its_rows(serve, proxy, folder, t
     for key in range(3):  # These come first, so the restore must go on from the middle.
         node.call("PUT", f"new/{key}", os.urandom(3 << 20))
     back_up_directly(proxy, node)
-    expected = digest(node)
+    expected = node.digest()
 
     with held(
         proxy, "GET", blob.name, "restore", "--from", BACKUPS, "--store", restored
@@ -123,7 +119,7 @@ def test_a_restore_outlasts_a_backup_that_moves_its_rows(serve, proxy, folder, t
         assert (restore.returncode, "pushed out" in restore.output) == (1, True), restore.output
     else:
         assert "Restored 4 rows" in restore.output
-        assert digest(serve(restored)) == expected
+        assert serve(restored).digest() == expected
 
 
 def test_a_killed_backups_leftovers_make_way(serve, small_disk):  # noqa: F811

@@ -53,10 +53,6 @@ def put_documents(node, count, seed, size=75_000):
         node.client().mset({f"document/{key:05}": values.randbytes(size) for key in keys})
 
 
-def digest(node):
-    return node.call("DIGEST", "LATEST")[1:]
-
-
 def test_a_later_backup_fetches_its_values_side_by_side(start_cluster, tmp_path):
     node = start_cluster(nodes=1).nodes[0]
     backups, store = tmp_path / "backups", tmp_path / "restored"
@@ -68,7 +64,7 @@ def test_a_later_backup_fetches_its_values_side_by_side(start_cluster, tmp_path)
         varve("backup", "--node", address, "--to", backups)
     assert holder.most >= 4
     varve("restore", "--from", backups, "--store", store)
-    assert digest(start_cluster(nodes=1, store=store).nodes[0]) == digest(node)
+    assert start_cluster(nodes=1, store=store).nodes[0].digest() == node.digest()
 
 
 def test_a_later_backup_takes_values_that_outgrow_one_reply(start_cluster, tmp_path):
@@ -92,7 +88,7 @@ def test_restore_reads_several_batches_at_once(start_cluster, minio, tmp_path):
     with distant_s3(0.5) as holder:
         varve("restore", "--from", backups, "--store", store)
     assert holder.most >= 10
-    assert digest(start_cluster(nodes=1, store=store).nodes[0]) == digest(node)
+    assert start_cluster(nodes=1, store=store).nodes[0].digest() == node.digest()
 
 
 def test_verify_does_not_visit_blobs_one_by_one(start_cluster, minio):
