@@ -44,6 +44,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
 
 void Listener::Start(Handler handler) {
   handler_ = std::move(handler);
+  clear_at_ = Now();
   Attach(std::move(socket_), EPOLLIN);
 }
 
@@ -53,8 +54,14 @@ void Listener::DropBacklog() {
   }
 }
 
+void Listener::NoteIfClear() {
+  const Instant now = Now();
+  if (!descriptor().Readable()) clear_at_ = now;
+}
+
 void Listener::OnReady(uint32_t /*events*/) {
   for (int i = 0; i < kAcceptsPerTurn; ++i) {
+    arrived_after_ = clear_at_;  // Once it is accepted, another thread may find the port clear.
     Descriptor socket(
         accept4(descriptor().number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.valid()) {

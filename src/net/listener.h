@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -27,8 +28,10 @@ class Listener final : private Pollable {
   // Closes the connections that are waiting to be accepted. Only before Start.
   void DropBacklog();
 
-  // Whether connections are waiting to be accepted. Only after Start.
-  bool HasBacklog() const { return descriptor().Readable(); }
+  // Notes the time, if no connection is waiting to be accepted. On any loop, after Start.
+  void NoteIfClear();
+  // For the handler: its connection arrived after this time, which was noted.
+  Instant arrived_after() const { return arrived_after_; }
 
   const Endpoint& endpoint() const { return endpoint_; }
   Address address() const { return endpoint_.ToAddress(); }
@@ -40,6 +43,8 @@ class Listener final : private Pollable {
   Descriptor socket_;  // Until Start.
   Endpoint endpoint_;
   Handler handler_;
+  std::atomic<Instant> clear_at_ = kLongAgo;
+  Instant arrived_after_ = kLongAgo;
   TaskScope tasks_;
 };
 

@@ -38,31 +38,27 @@ class Acceptor::Refusal final : private Stream::Handler {
 
 Acceptor::Acceptor(Service& service, std::unique_ptr<Listener> listener, Handler handler)
     : service_(service), listener_(std::move(listener)), handler_(std::move(handler)) {
-  tasks_.Spawn(Watch());
   listener_->Start([this](Descriptor socket) { OnSocket(std::move(socket)); });
+  tasks_.Spawn(Watch());
+  // Until the port is next found clear, even a new connection may be from before the freeze.
+  service_.node.freezes().OnLongFreeze([this] { listener_->NoteIfClear(); });
 }
 
-Acceptor::~Acceptor() = default;
-
-void Acceptor::NoteIfClear() {
-  const Instant now = Now();
-  if (!listener_->HasBacklog()) clear_at_ = now;
-}
+Acceptor::~Acceptor() { service_.node.freezes().OnLongFreeze(nullptr); }
 
 Task<> Acceptor::Watch() {
   for (;; co_await Sleep(kWatchInterval)) {
-    NoteIfClear();
+    listener_->NoteIfClear();
     refusals_.remove_if(std::mem_fn(&Refusal::over));
   }
 }
 
 void Acceptor::OnSocket(Descriptor socket) {
-  const Instant since = clear_at_;
-  NoteIfClear();
+  listener_->NoteIfClear();
   if (service_.connections < service_.options.max_connections) {
     accepted_connections.Add();
     ++service_.connections;
-    handler_(std::move(socket), since);
+    handler_(std::move(socket), listener_->arrived_after());
     return;
   }
   refused_connections.Add();

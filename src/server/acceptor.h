@@ -24,14 +24,11 @@ class Acceptor {
   class Refusal;
 
   void OnSocket(Descriptor socket);
-  void NoteIfClear();
   Task<> Watch();
 
   Service& service_;
   std::unique_ptr<Listener> listener_;
   Handler handler_;
-  // No connection was waiting at the port then. A pause or a lack of descriptors leaves it behind.
-  Instant clear_at_ = Now();
   std::list<Refusal> refusals_;  // Oldest first.
   TaskScope tasks_;
 };

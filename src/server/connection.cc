@@ -218,6 +218,7 @@ void Connection::Pump(std::string_view fresh) {
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
   if (client.reply.size() > 0) {
+    worker_.pauses().Check();  // Or the request that follows this reply could be taken for stale.
     stream_.Write(client.reply.bytes());
     delivering_ = true;
   }

@@ -1,8 +1,9 @@
-"""A node with an empty disk says that it is ready only once it has fetched its share."""
+"""A node says that it is ready only once it has fetched its share, and then it is."""
 
 import os
 import shutil
 
+import pytest
 from harness import fetch, wait_until
 
 MIB = 1 << 20
@@ -20,3 +21,12 @@ def test_readiness_waits_for_the_nodes_own_units(start_cluster):
     node.start(wait=False)
     wait_until(lambda: fetch(node.url + "/readyz")[0] == 200, "readiness")
     assert node.info()["varve_cache_disk_bytes"] >= 64 * MIB
+
+
+@pytest.mark.parametrize("connection", ["old", "new"])
+def test_a_write_that_follows_a_slow_start_is_taken(start_cluster, connection):
+    node = start_cluster(1, store_delay="160ms", lease="2s").nodes[0]
+    if connection == "old":
+        assert node.call("SET", "k", "v")
+    else:
+        assert node.client().set("k", "v")

@@ -69,7 +69,7 @@ void Freezes::SetReference(ClusterTime time, Instant at, Source source) {
   // With no reference, a freeze would have gone unnoticed, so treat the writes that are held as
   // stale.
   if (!reference_ && !counted() && Now() >= made_at_ + kTimeWithoutClients) {
-    long_noticed_at_ = Now();
+    NoteLongFreeze(Now());
   }
   reference_ = {time.steady(), at, source};
   lost_since_reference_ = {};
@@ -78,6 +78,16 @@ void Freezes::SetReference(ClusterTime time, Instant at, Source source) {
 bool Freezes::has_reference() const {
   const std::lock_guard lock(mutex_);
   return reference_.has_value();
+}
+
+void Freezes::OnLongFreeze(std::function<void()> handler) {
+  const std::lock_guard lock(mutex_);
+  on_long_freeze_ = std::move(handler);
+}
+
+void Freezes::NoteLongFreeze(Instant now) {
+  long_noticed_at_ = now;
+  if (on_long_freeze_) on_long_freeze_();
 }
 
 void Freezes::Report(Duration lost) {
@@ -92,7 +102,7 @@ void Freezes::ReportLocked(Duration lost, bool proved) {
   lost_since_reference_ += lost;
   noticed_at_ = now;
   if (lost_since_reference_ > kLongPause) {
-    long_noticed_at_ = now;
+    NoteLongFreeze(now);
     if (proved && !was_long) spdlog::warn("this machine was frozen, and its clock missed the time");
   }
   views_.Age(now, lost);

@@ -46,6 +46,9 @@ class Freezes {
   // The monotonic clock is proved to have missed at least `lost`.
   void Report(Duration lost);
 
+  // `handler`, unless null, runs on the thread that notices a long freeze, before that goes on.
+  void OnLongFreeze(std::function<void()> handler);
+
   // When a freeze was last noticed, and when one that was longer than kLongPause.
   Instant noticed_at() const { return noticed_at_; }
   Instant long_noticed_at() const { return long_noticed_at_; }
@@ -59,6 +62,7 @@ class Freezes {
 
   void CompareWithHost();
   void ReportLocked(Duration lost, bool proved = true);
+  void NoteLongFreeze(Instant now);
 
   ViewCell& views_;
   const HostClock host_clock_;
@@ -75,6 +79,7 @@ class Freezes {
   mutable std::mutex mutex_;
   std::optional<Reference> reference_;
   Duration lost_since_reference_{};
+  std::function<void()> on_long_freeze_;
 };
 
 }  // namespace varve
