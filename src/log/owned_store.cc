@@ -20,6 +20,8 @@ constexpr Duration kStaleAfter = 3s;
 // A request that is this late may have been sent again, to a store that has changed meanwhile.
 constexpr Duration kSuspectDelay = 250ms;
 constexpr Duration kLogCheckInterval = 100ms;
+// A fence holds little but a node's name and address, so it is always shorter than this.
+constexpr size_t kMostFenceBytes = 1 * kKiB;
 // How long a node that must stop waits for its creates to be taken back.
 constexpr Duration kTakeBackPatience = 2s;
 
@@ -142,12 +144,13 @@ class OwnedStore::Claim {
     std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> reads;
     for (const LogPosition position : {noted.newest, noted.found}) {
       if (position.slot == Slot{} || (!reads.empty() && position == noted.newest)) continue;
-      reads.emplace_back(position, store_.Get(RecordName(position), {.lane = lane, .size = 1}));
+      reads.emplace_back(position,
+                         store_.Get(RecordName(position), {.lane = lane, .size = kMostFenceBytes}));
     }
     for (const auto& [position, read] : reads) {
       const Result<Bytes> object = co_await read;
       if (object.Is(ErrorCode::kUnavailable)) co_return object.error();
-      if (!object.Is(ErrorCode::kNotFound)) continue;
+      if (object.ok() ? !IsFence(position, *object) : !object.Is(ErrorCode::kNotFound)) continue;
       // A damaged root shows nothing either way.
       const Result<bool> lost = co_await HasLost(store_, id_, position);
       if (lost.ok() ? *lost : lost.Is(ErrorCode::kUnavailable)) co_return lost;
@@ -155,6 +158,13 @@ class OwnedStore::Claim {
     const std::lock_guard lock(mutex_);
     if (asked_at > noted_.found_at) noted_ = {noted_.newest, noted.newest, asked_at};
     co_return false;
+  }
+
+  // A node that took over from a store that had lost a record has put its fence under that name.
+  bool IsFence(LogPosition position, const Bytes& start) const {
+    if (start.size() == kMostFenceBytes) return false;
+    const Result<Record> record = UnsealRecord(id_, position, start);
+    return record.ok() && record->fence() != nullptr;
   }
 
   Task<Status> ReadId(Lane lane) {

@@ -1,7 +1,6 @@
 // Stores that keep their id and lose objects: one that is rolled back, and one whose drive
 // vanishes.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/envelope.h"
 #include "log/identity.h"
@@ -206,12 +205,25 @@ TEST_F(Rollback, IsNotHiddenByTheTwinOfAFenceInTheLostRecordsSlot) {
   EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
 }
 
-TEST_F(Rollback, OpenBugIsHiddenFromARunningNodeByAFenceInTheLostRecordsSlot) {
+TEST_F(Rollback, IsNotHiddenFromARunningNodeByAFenceInTheLostRecordsSlot) {
   Confirm(1);
   objects_.Remove(Name(1));
   Write({.position = {kOld, {1}}, .body = Fence{{{2, 20}}}});
-  const bool reported = box_.Run(store_.Check()).Is(ErrorCode::kCorrupt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reported), "reported");
+  EXPECT_TRUE(box_.Run(store_.Check()).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Rollback, IsNotSuspectedOfAFenceThatTheRecordsTwinOutranks) {
+  Confirm(1);
+  objects_.Write(TwinName(Name(1)), *objects_.Read(Name(1)));
+  Write({.position = {kOld, {1}}, .body = Fence{{{2, 20}}}});
+  EXPECT_TRUE(box_.Run(store_.Check()).ok());
+
+  // The fence stays when the twin is collected.
+  Write({.position = {kOld, {2}}, .body = Fence{{{2, 21}}}});
+  Checkpoint(5);
+  objects_.Remove(TwinName(Name(1)));
+  box_.RunFor(200ms);
+  EXPECT_TRUE(box_.Run(store_.Check()).ok());
 }
 
 class VanishedDrive : public Rollback {

@@ -1,6 +1,7 @@
 // A store that runs out of room.
 #include "base/limits.h"
 #include "base/split_mix.h"
+#include "log/roots.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -250,6 +251,35 @@ TEST(StoreFilledByOthers, GivesTheReceiptOfAWriteThatCommittedBefore) {
 }
 
 // The leader's own writes all fit, so only the follower knows that room is short.
+// A root that named an earlier epoch would vouch for every record of it, and so hide a rollback.
+TEST(StoreFilledByOthers, GetsARootFromACandidateThatNamesTheEpochOfItsCut) {
+  TestCluster cluster;
+  SimStore& store = cluster.store();
+  const StoreFilter roots{StoreOp::kCreate, std::string(kRootPrefix)};
+  cluster.Cycle();
+  {
+    const SimStore::Trap no_root(store, roots, Fate::kFail);
+    cluster.leader().Kill();
+    WaitUntilCaught(cluster, no_root);
+    cluster.RunFor(1s);
+  }
+  const Cut cut = cluster.follower().view()->checkpoint->manifest().cut;
+  ASSERT_EQ(cut.leadership.epoch.number, EpochOf(cluster.leader()));
+  cluster.leader().Kill();
+  store.SetCapacity(0);
+  SimStore::Trap held(store, roots, Fate::kHold);
+  WaitUntilCaught(cluster, held);
+  const SimStore::Trap no_leader(store, {StoreOp::kCreate, "log/"}, Fate::kFail);
+  store.SetCapacity(UINT64_MAX);
+  held.Release();
+  cluster.RunFor(1s);
+
+  const std::string name = store.Names(kRootPrefix).back();
+  const Root root = *Unseal<Root>(cluster.cluster_id(), name, *store.Read(name));
+  ASSERT_EQ(root.cut_slot, cut.slot);
+  EXPECT_EQ(root.added->cut_epoch, cut.leadership.epoch);
+}
+
 TEST(NearlyFullStore, FreesALittleGarbageForAValueThatDoesNotFit) {
   TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 5s}});
   for (int i = 0; i < 40; ++i) cluster.Put(Shipment(i), Large('a', kMiB));

@@ -50,6 +50,7 @@ Task<Status> Salvage::CollectGarbage() {
     checkpoint = adopted;
     root.checkpoint = checkpoint->manifest().ref;
     root.cut_slot = checkpoint->manifest().cut.slot;
+    root.added->cut_epoch = checkpoint->manifest().cut.leadership.epoch;
     root.confirmed = applied;
   }
   if (root.floor == root.cut_slot) co_return collected;
