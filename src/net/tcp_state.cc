@@ -42,12 +42,13 @@ void ResetWhenSilent(int socket, Duration patience) {
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof(int));
 }
 
-Duration SilenceOf(int socket) {
+Duration SilenceOf(int socket) { return SilenceOf(InfoOf(socket)); }
+
+Duration SilenceOf(const tcp_info& info) {
   // Behind a shut window the kernel asks ever more seldom, so silence there proves nothing until
   // several of its probes have gone unanswered. Bytes also stay unsent if this machine's link is
   // down, and then the window is open.
   constexpr int kTellingProbes = 3;
-  const tcp_info info = InfoOf(socket);
   const bool shut = info.tcpi_snd_wnd == 0 ||
                     info.tcpi_snd_wnd < std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss);
   if (shut) return info.tcpi_probes < kTellingProbes ? 0s : QuietOf(info).since_packet;
@@ -56,7 +57,9 @@ Duration SilenceOf(int socket) {
   const bool backed_off = info.tcpi_unacked > 0 && info.tcpi_backoff > info.tcpi_retransmits;
   if (backed_off && info.tcpi_retransmits < kTellingProbes) {
     const Duration since_sent = 1ms * info.tcpi_last_data_sent;
-    return since_sent <= QuietOf(info).since_packet ? since_sent : 0s;
+    // Times are in whole ticks, and an answer often comes in the tick of what it answers.
+    const bool unanswered = info.tcpi_retransmits > 0 && since_sent < QuietOf(info).since_packet;
+    return unanswered ? since_sent : 0s;
   }
   return QuietOf(info).since_packet;
 }

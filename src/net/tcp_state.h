@@ -3,6 +3,8 @@
 
 #include "base/types.h"
 
+struct tcp_info;  // NOLINT(readability-identifier-naming): the name is the kernel's.
+
 namespace varve {
 
 // The bytes that the kernel has taken and the other machine has not yet acknowledged.
@@ -17,6 +19,7 @@ inline constexpr Duration kMissedProbe = 1500ms;
 // bytes are in flight. TCP_USER_TIMEOUT would cover both, but it also ends a connection whose
 // reader only rests.
 Duration SilenceOf(int socket);
+Duration SilenceOf(const tcp_info& info);
 // For a socket that has just been accepted: whether its handshake had to be resent.
 bool WasSlowToOpen(int socket);
 

@@ -1,7 +1,7 @@
 #include "net/tcp_state.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <string>
@@ -53,6 +53,38 @@ TEST_F(Silence, GoesOnWhileThisMachineCannotSend) {
   std::this_thread::sleep_for(100ms);
   ASSERT_EQ(UnacknowledgedBytes(server_.number()), 5);
   EXPECT_GE(SilenceOf(server_.number()), 50ms);
+}
+
+// A window that shut on bytes in flight is open again, and their timer is still backed off.
+tcp_info BackedOff(uint8_t resends, uint32_t since_sent_ms, uint32_t since_packet_ms) {
+  tcp_info info{};
+  info.tcpi_snd_wnd = 4096;
+  info.tcpi_snd_mss = 1400;
+  info.tcpi_unacked = 5;
+  info.tcpi_backoff = 5 + resends;
+  info.tcpi_retransmits = resends;
+  info.tcpi_last_data_sent = since_sent_ms;
+  info.tcpi_last_ack_recv = since_packet_ms;
+  info.tcpi_last_data_recv = 60'000;
+  return info;
+}
+
+TEST(BackedOffSilence, DoesNotStartBeforeTheFirstResend) {
+  EXPECT_EQ(SilenceOf(BackedOff(0, 7000, 7000)), 0s);
+  EXPECT_EQ(SilenceOf(BackedOff(0, 6996, 7000)), 0s);
+}
+
+TEST(BackedOffSilence, DoesNotStartWithAnAnsweredResend) {
+  EXPECT_EQ(SilenceOf(BackedOff(1, 7000, 7000)), 0s);
+  EXPECT_EQ(SilenceOf(BackedOff(1, 7004, 7000)), 0s);
+}
+
+TEST(BackedOffSilence, RunsFromAnUnansweredResend) {
+  EXPECT_EQ(SilenceOf(BackedOff(1, 7000, 20'000)), 7s);
+}
+
+TEST(BackedOffSilence, RunsFromTheLastPacketAfterThreeResendsThatFoundNoRoute) {
+  EXPECT_EQ(SilenceOf(BackedOff(3, 30'000, 20'000)), 20s);
 }
 
 }  // namespace
