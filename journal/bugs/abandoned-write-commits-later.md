@@ -55,10 +55,24 @@ There the write carries a deadline, which bounds the window.
 | A cut of under 6 s, if the client gives up without closing | The same |
 | The client closed within 0.1 s of traffic, so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
 | A pipeline that takes over 1 s to arrive after the fault, or lay behind a full window in a pause of under 1 s | A reply has met the closed socket, and its reset has come back |
+| A cut while the client's machine had no room for replies, if it ends before three probes have gone unanswered. They are up to 2 min apart. | As long after the resend |
 | A proxy | As long after the proxy lets it go, so with no bound |
 
 In each case the client was never given an outcome, and the history stays linearizable. `IFVERSION` and `READAT` put the
 missing time into the request.
 
-Tests: `tests/e2e/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. The one with a proxy shows what is
-left, and is expected to fail.
+## Tried, and not kept
+
+**Probing a shut window every second.** Between two probes a cut looks just like a client that rests with replies unread, so only more
+probes can help. `TCP_RTO_MAX_MS` caps their spacing, but only from Linux 6.15. With [a cap of 1 s](../shut-window-probes.patch) a cut of
+9 s ended in a reset, as it should. But the kernel derives its own patience from that cap. It ended a connection inside `WATCH` within a cut of 20 s,
+which the node spares so that no client goes on unguarded. It also reset a resting reader with a shrunk buffer after a cut of 3 s. Both survive
+without the cap. Not tried: setting the cap only while the window is shut, nothing is in flight and no transaction has begun.
+
+**Holding writes for as long as input keeps coming.** With the limit of 1 s taken out, a client that sent a request every 50 ms got no reply in 20 s,
+where 4 s are promised. Its write committed all the same, since a close counts as giving up for only 12 s. Any other limit, in time or in bytes,
+only moves the hole: until its close arrives, a client that gave up sends the same bytes as one that waits. Refusing the writes at the limit
+was not tried. It would fail every busy loader after each pause of 1 s.
+
+Tests: `tests/e2e/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. Three show what is left, and are expected to fail: the ones with a
+proxy, with a cut behind unread replies, and with a pipeline that is slow to arrive.

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import resource
+import select
 import socket
 import struct
 import threading
@@ -363,3 +364,60 @@ def test_a_write_that_a_proxy_held_does_not_land_on_a_newer_one(lone, connect, f
         wire.read()
     if lone.call("GET", "k") != b"newer":
         raise OverwrittenError
+
+
+def expect_newer_values_to_stay(node, connect, deliver_late):
+    """`deliver_late(wire, key)` sets the key to "newer", and ends a cut with an older write.
+
+    On a slow machine a try can end in a reset or a refusal, so one that ends well proves little.
+    """
+    for key in range(5):
+        with contextlib.suppress(ConnectionError):
+            deliver_late(connect(node), key)
+        if wait_until(lambda key=key: node.call("GET", key)) != b"newer":
+            raise OverwrittenError
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="a shut window is probed ever more seldom"
+)
+def test_a_write_that_a_cut_held_behind_unread_replies_does_not_land_on_a_newer_one(lone, connect):
+    def deliver_late(wire, key):
+        wire.send(frame("GET", "large"))
+        wait_until(lambda: window_is_shut(lone.port, wire), "the window to shut")
+        time.sleep(7)  # The third probe from then, which would end the connection, is 40 s away.
+        deafen(wire)
+        wait_until(lambda: lone.call("SET", key, "newer"))
+        time.sleep(9)  # Longer than the silence that ends a connection.
+        heal(wire)
+        wire.send(frame("SET", key, "abandoned"))
+        wire.read()
+        wire.read()
+
+    wait_until(lambda: lone.call("SET", "large", bytes(2 << 20)))
+    expect_newer_values_to_stay(lone, connect, deliver_late)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="a client that goes on sending must be served"
+)
+def test_a_pipeline_that_is_slow_to_arrive_after_a_cut_does_not_land_on_a_newer_write(
+    lone, connect
+):
+    def deliver_late(wire, key):
+        wait_until(lambda: lone.call("SET", key, "newer"))
+        assert wire("PING") == "PONG"
+        deafen(wire)
+        time.sleep(3.5)  # Long enough for the node to notice, and too short for a reset.
+        heal(wire)
+        wire.send(frame("SET", key, "abandoned"))
+        # The rest of the pipeline trickles in for 20 s, or until the node has decided.
+        for _ in range(400):
+            if select.select([wire.socket], [], [], 0.05)[0]:
+                break
+            wire.send(frame("PING"))
+        else:
+            wire.socket.shutdown(socket.SHUT_WR)
+        wire.read()
+
+    expect_newer_values_to_stay(lone, connect, deliver_late)
