@@ -2,13 +2,13 @@
 
 State: partly fixed
 
-Cost: a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute
+Cost: a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute
 
 Found by a tester of the clients. A node was restarted between `WATCH` and `MULTI`. ioredis reconnected, sent the
 transaction with no watch and raised nothing, and `EXEC` overwrote another client's write.
 
 A drain now waits for a connection that has watches, as it did for one inside `MULTI`, so a rolling restart no longer
-causes this unless the client takes over 5 s. Nor does the node break such a connection for other reasons: it
+causes this unless the client takes over 4 s. Nor does the node break such a connection for other reasons: it
 outlives a cut by a minute and has its `EXEC` refused, and a request that is too large, or finds no room, is refused without a close.
 
 A crash, or a reset from elsewhere, still does. What ioredis 6.2 sends after it has lost a watch was recorded, beside what a new

@@ -86,6 +86,11 @@ void Connection::Drain() {
   Pump();
 }
 
+void Connection::EndDrain() {
+  interpreter_.client().out_of_time = true;
+  Pump();
+}
+
 void Connection::NoteIfSocketDrained() {
   const bool awaited = stale_before_ == kOpenEnded || overdue_before_ == kOpenEnded ||
                        (draining_ && serve_before_ == kOpenEnded);
@@ -314,7 +319,8 @@ bool Connection::awaits_stale_input() const {
 bool Connection::past_last_request() const {
   if (parsed_ != Outcome::kIncomplete) return false;
   if (input_ended_ && consumed_ == received_) return true;
-  return consumed_ >= serve_before_ && parser_.between_requests() && !in_transaction();
+  if (in_transaction() && !interpreter_.client().out_of_time) return false;
+  return consumed_ >= serve_before_ && parser_.between_requests();
 }
 
 bool Connection::crowds_others() const {

@@ -24,6 +24,8 @@ class Connection final : private Stream::Handler {
   void OnPause(bool is_long);
   // Answers what the client has already sent, and closes.
   void Drain();
+  // Near the end of a drain: starts no more writes, and waits for no transaction.
+  void EndDrain();
 
   std::string address() const { return stream_.RemoteAddress(); }
   size_t held_bytes() const { return share_.bytes(); }

@@ -54,8 +54,8 @@ Task<> Server::Drain(Duration patience) {
   std::vector<Future<Done>> drains;
   drains.reserve(loops_.size());
   for (size_t i = 0; i < loops_.size(); ++i) {
-    drains.push_back(Begin(*loops_[i], [this, i](const Promise<Done>& done) {
-                       workers_[i]->Drain(done);
+    drains.push_back(Begin(*loops_[i], [this, i, deadline](const Promise<Done>& done) {
+                       workers_[i]->Drain(deadline, done);
                      }).OrAt(deadline, {}));
   }
   for (const Future<Done>& drain : drains) co_await drain;

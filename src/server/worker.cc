@@ -10,6 +10,8 @@
 namespace varve::resp {
 namespace {
 
+// Far longer than a write takes, while there is a leader.
+constexpr Duration kTimeForLastWrites = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kShedInterval = 2ms;
 
@@ -38,10 +40,16 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   if (is_long || wait > kShortPause) connection->OnPause(is_long);
 }
 
-void Worker::Drain(Promise<Done> done) {
+void Worker::Drain(Instant deadline, Promise<Done> done) {
   if (connections_.empty()) done.Set({});
   drained_ = std::move(done);
   for (const auto& [connection, owner] : connections_) connection->Drain();
+  tasks_.Spawn(EndDrain(deadline - kTimeForLastWrites));
+}
+
+Task<> Worker::EndDrain(Instant at) {
+  co_await SleepUntil(at);
+  for (const auto& [connection, owner] : connections_) connection->EndDrain();
 }
 
 void Worker::Destroy(Connection& connection) {

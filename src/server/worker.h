@@ -24,8 +24,9 @@ class Worker {
 
   // Takes a socket that the service has counted. Its first bytes came no earlier than `since`.
   void Adopt(Descriptor socket, Instant since);
-  // Drains every connection, and sets `done` when none is left.
-  void Drain(Promise<Done> done);
+  // Drains every connection, and sets `done` when none is left. Writes stop starting in time to be
+  // answered by `deadline`.
+  void Drain(Instant deadline, Promise<Done> done);
 
   // For its connections.
   Service& service() const { return service_; }
@@ -37,6 +38,7 @@ class Worker {
 
  private:
   void OnPause(bool is_long);
+  Task<> EndDrain(Instant at);
   Task<> Patrol();
   void InspectAll();
   Task<> WatchMemory();

@@ -164,6 +164,30 @@ def test_a_drain_lets_a_watch_come_to_its_exec(start_cluster, connect):
         stopped.result()
 
 
+@pytest.mark.parametrize("watching", [True, False], ids=["watch", "backlog"])
+def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
+    start_cluster, connect, watching
+):
+    cluster = start_cluster(1, store_delay="20ms", lease="5s")
+    other, node = cluster.nodes[0], cluster.add_node(never_lead=True)
+    db, committed = connect(node), 0
+    increments = [("MULTI",), ("INCR", "count"), ("EXEC",)] * 1000
+    if watching:
+        assert db("WATCH", "stock") == "OK"
+    else:
+        db.send(frames(increments))
+        wait_until(lambda: other.call("GET", "count"))
+    with ThreadPoolExecutor(1) as pool:
+        stopped = pool.submit(node.stop)
+        with contextlib.suppress(ConnectionError):
+            while True:
+                reply = db("INCR", "count") if watching else db.read()
+                committed += isinstance(reply, int | list)
+        stopped.result()
+    other.call("SET", "later", "than any write of that node")
+    assert 0 < committed == int(other.call("GET", "count")) < 1000
+
+
 @pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
 def test_nothing_meant_for_another_database_reaches_this_one(db, key, database):
     commands = ("SET", key, 1), ("GET", key), ("SCAN", 0), ("DIGEST", "LATEST")

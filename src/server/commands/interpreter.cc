@@ -107,6 +107,9 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
   } else if (spec->changes() && client_.session.abandoned()) {
     stale_writes.Add();
     return GivenUp();
+  } else if (spec->changes() && client_.out_of_time) {
+    return MakeError(ErrorCode::kLagging,
+                     "this node is stopping; nothing was applied, so send it to another");
   }
   return spec;
 }
