@@ -32,7 +32,9 @@ class SimStore::Client : public Store {
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     store_.world_.Note(Checksum(bytes.view()));
     LearnDate();
-    return store_.Submit<Done>(store_.Admit(process_, StoreOp::kCreate, {name}),
+    Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
+    admitted.reads_id = may_misplace();
+    return store_.Submit<Done>(std::move(admitted),
                                [&store = store_, name, bytes, lane](Request& request) {
                                  return store.Create(request, name, bytes, lane);
                                });
@@ -61,6 +63,7 @@ class SimStore::Client : public Store {
                                [&store = store_, names](Request&) { return store.Delete(names); });
   }
 
+  bool may_misplace() const override { return store_.conditions_.may_misplace; }
   std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
@@ -139,6 +142,11 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
     if (fate == Fate::kGarble && result.ok() && !result->empty()) {
       result = Flipped(*result, world_.random().Below(result->size()));
     }
+  }
+  if (request.reads_id) {
+    co_await Travel();
+    co_await Sleep(2 * request.delay);
+    co_await Travel();
   }
   if (fate == Fate::kHoldReply) co_await Hold(request);
   if (request.delay > 0s) co_await Sleep(request.delay);

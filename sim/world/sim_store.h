@@ -45,6 +45,9 @@ struct StoreConditions {
   Duration longest_hold = 5s;
   // The chance that GetResident finds its range in memory, as in a directory's page cache.
   double resident_share = 0;
+  // As on MinIO, each create is answered one request later, which stands for OwnedStore's reading
+  // of the id.
+  bool may_misplace = false;
   // Creates fail with kUnavailable.
   bool full = false;
 };
@@ -136,6 +139,7 @@ class SimStore {
     Fate fate = Fate::kNormal;
     std::optional<Future<Done>> trap_released;
     Duration delay{};
+    bool reads_id = false;
   };
 
   Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);

@@ -60,16 +60,17 @@ void LogWriter::Append(const Bytes& batch, Duration lease) {
 // is to end one takes two of each to confirm, and its lease must then last through the next record,
 // which takes one of each.
 Duration LogWriter::NextLease() const {
-  const Duration lease = pace_.Lease(lease_setting_);
+  const Duration lease = pace_.Lease(store_, lease_setting_);
   const bool looks = Now() >= std::max(leased_until_, longest_lease_) || Now() <= wary_until_;
-  if (!looks || StorePace::IsTooSlow(pace_.least(), lease_setting_)) return lease;
+  if (!looks || StorePace::IsTooSlow(store_, pace_.least(), lease_setting_)) return lease;
   const Duration listing = std::max(listing_pace_.high(), pace_.high());
   return std::clamp(3 * (listing + pace_.high()), lease, kLongestLease);
 }
 
 void LogWriter::WarnIfTooSlow() {
   const Duration request = pace_.least();
-  if (!StorePace::IsTooSlow(request, lease_setting_) || Now() < warned_at_ + kWarningInterval) {
+  if (!StorePace::IsTooSlow(store_, request, lease_setting_) ||
+      Now() < warned_at_ + kWarningInterval) {
     return;
   }
   warned_at_ = Now();
@@ -77,7 +78,7 @@ void LogWriter::WarnIfTooSlow() {
       "the store takes {} ms over a request, which is too long for a lease of {}, so this leader "
       "cannot serve current reads. If it is as slow for all nodes, send this one `CONFIG SET lease "
       "{}`",
-      request / 1ms, FormatDuration(lease_setting_),
+      request / StorePace::RequestsInACreate(store_) / 1ms, FormatDuration(lease_setting_),
       FormatDuration(
           std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(4 * request), kLongestLease)));
 }

@@ -4,16 +4,20 @@
 
 #include "base/executor.h"
 #include "layers/cluster_state.h"
+#include "store/store.h"
 
 namespace varve {
 
 // How long the store takes over a request for the log, and what that means for a lease (F12).
 class StorePace {
  public:
-  // Whether requests that take this long leave a node without a lease. Its own way to the store may
+  // OwnedStore follows a create with a reading of the id, if the store may misplace it.
+  static int RequestsInACreate(const Store& store) { return store.may_misplace() ? 2 : 1; }
+
+  // Whether creates that take this long leave a node without a lease. Its own way to the store may
   // be at fault, so it should yield to another node, and not make all of them wait for it.
-  static bool IsTooSlow(Duration request, Duration setting) {
-    return request >= std::max<Duration>(setting, 1s);
+  static bool IsTooSlow(const Store& store, Duration create, Duration setting) {
+    return create >= std::max<Duration>(setting, RequestsInACreate(store) * 1s);
   }
 
   // Call as a request succeeds. Of those that overlap only one counts, since a single stall holds
@@ -32,8 +36,8 @@ class StorePace {
   Duration high() const { return std::min(most(), least() * 3 / 2); }
 
   // The lease for a record. Around a lapse, LogWriter makes it longer still.
-  Duration Lease(Duration setting) const {
-    if (IsTooSlow(least(), setting)) return setting;
+  Duration Lease(const Store& store, Duration setting) const {
+    if (IsTooSlow(store, least(), setting)) return setting;
     return std::clamp(4 * least(), setting, kLongestLease);
   }
 

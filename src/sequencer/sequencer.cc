@@ -77,7 +77,9 @@ Task<std::string> Sequencer::Run() {
   while (!ending_) {
     const Instant admit_time = Admit();
     const Instant seal_time = SealTime();
-    const Duration patience = state_.settings.lease + kStallPatience;
+    // After a lapse a record takes two creates, and a slow store may take 1 s over each request.
+    const Duration patience =
+        state_.settings.lease + kStallPatience + (StorePace::RequestsInACreate(store_) - 1) * 2s;
     const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
     if (Now() >= give_up_time) {
       REACHED("sequencer.log_stalled");

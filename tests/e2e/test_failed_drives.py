@@ -68,22 +68,23 @@ def test_a_record_on_too_few_drives_does_not_hold_up_a_failover(stuck_node):
         time.sleep(0.1)
 
 
-class NoLeaseError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NoLeaseError, reason="a create there is two requests")
 def test_a_minio_that_takes_under_a_second_is_served(store, proxy, start_cluster):
     node = start_cluster(1, store=store).leader()
     node.call("PUT", "key", "value")
-    proxy.intercept = lambda *_: time.sleep(0.55)
-    deadline = time.monotonic() + PATIENCE
-    while time.monotonic() < deadline:
-        if "CONFIG SET lease" in node.log():
-            proxy.intercept = lambda *_: None
-            raise NoLeaseError
-        time.sleep(0.1)
-    assert node.call("GET", "key") == b"value"
+    records = set()
+
+    def delay(method, path):
+        if method == "PUT" and "/log/" in path:
+            records.add(path)
+        time.sleep(0.55)
+
+    proxy.intercept = delay
+    try:
+        # By then, no lease is left from when the store was quick.
+        wait_until(lambda: len(records) > 4, "some slow records")
+        assert wait_until(lambda: node.call("GET", "key"), "a read") == b"value"
+    finally:
+        proxy.intercept = lambda *_: None
 
 
 def test_a_locked_slot_is_explained(store, proxy, start_cluster):

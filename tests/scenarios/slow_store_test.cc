@@ -8,7 +8,8 @@ namespace varve::sim {
 namespace {
 
 void SetLatency(TestCluster& cluster, Duration latency) {
-  cluster.store().conditions() = {.least_latency = latency * 97 / 100, .most_latency = latency};
+  cluster.store().conditions().least_latency = latency * 97 / 100;
+  cluster.store().conditions().most_latency = latency;
 }
 
 // Every node takes a write and a read each second, and the lead stays where it is.
@@ -105,6 +106,64 @@ TEST_P(SlowStore, IsServedByAnotherNodeIfTheLeaderIsCutOff) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowStore, testing::Values(300, 420, 600, 700, 750, 950));
+
+// Each create there is two requests.
+class SlowMinio : public testing::TestWithParam<int> {
+ protected:
+  SlowMinio() {
+    cluster_.store().conditions().may_misplace = true;
+    cluster_.Put("k", "v");
+  }
+
+  const Duration latency_ = GetParam() * 1ms;
+  const Duration recovery_ = 10s + 40 * latency_;
+  TestCluster cluster_{{.node = {.trust_clock = false}}};
+};
+
+TEST_P(SlowMinio, IsServedAfterItTurnsSlow) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+}
+
+TEST_P(SlowMinio, IsServedByTheFirstSuccessor) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  TestNode& old = cluster_.leader();
+  const int64_t epoch = EpochOf(old);
+  old.Kill();
+  cluster_.RunFor(recovery_);
+  old.Restart();
+  cluster_.RunFor(recovery_);
+  ExpectSteadyService(cluster_);
+  EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
+}
+
+TEST_P(SlowMinio, IsServedByAnotherNodeIfTheLeaderIsCutOff) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  TestNode& old = cluster_.leader();
+  const int64_t epoch = EpochOf(old);
+  old.Isolate();
+  cluster_.RunFor(recovery_);
+  EXPECT_EQ(EpochOf(old), epoch + 1);
+  EXPECT_FALSE(old.view()->leading);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowMinio, testing::Values(300, 550, 750, 950));
+
+TEST(TooSlowMinio, IsServedOnceTheLeaseIsRaised) {
+  TestCluster cluster({.nodes = 1});
+  cluster.store().conditions().may_misplace = true;
+  cluster.Put("k", "v");
+  TestNode& leader = cluster.leader();
+  SetLatency(cluster, 1100ms);
+  const std::string log = CaptureLog([&] { cluster.RunFor(40s); });
+  EXPECT_THAT(log, testing::ContainsRegex("takes 1[01].. ms over a request.*CONFIG SET lease 9s"));
+  std::ignore = leader.Submit(Configure{{{"lease", 9s}}});
+  cluster.RunFor(1min);
+  ExpectSteadyService(cluster);
+}
 
 TEST(TooSlowStore, IsServedOnceTheLeaseIsRaised) {
   TestCluster cluster;

@@ -225,13 +225,14 @@ void Follower::ComplainIfUnheard() {
 
 Task<Duration> Follower::RequestTime() const {
   if (node_.complaint_time > 0s) co_return node_.complaint_time;
-  if (look_time_ > 0s) co_return look_time_ / kRequestsInALook;
+  Store& store = *node_.shared.environment.storage.store;
+  const int requests = StorePace::RequestsInACreate(store);
+  if (look_time_ > 0s) co_return requests* look_time_ / kRequestsInALook;
   // It has been pushed all the log so far.
   const Instant began = Now();
-  std::ignore = co_await node_.shared.environment.storage.store
-                    ->Get(RecordName(tailer_.next()), {.lane = Lane::kLog, .size = 1})
+  std::ignore = co_await store.Get(RecordName(tailer_.next()), {.lane = Lane::kLog, .size = 1})
                     .OrAt(began + kComplaintInterval, TimedOut());
-  co_return Elapsed(began, Now());
+  co_return requests* Elapsed(began, Now());
 }
 
 Task<> Follower::SendComplaint() {
@@ -243,7 +244,8 @@ Task<> Follower::SendComplaint() {
   complaint.request = co_await request;
   const View& later = node_.replica.view();
   complaint.may_lead = self.may_lead && !node_.retiring &&
-                       !StorePace::IsTooSlow(complaint.request, later.state->settings.lease);
+                       !StorePace::IsTooSlow(*node_.shared.environment.storage.store,
+                                             complaint.request, later.state->settings.lease);
   // Others will wait for nine such requests, so an old complaint's time gives way to a look's.
   if (look_time_ > 0s && Now() > node_.complaint_timed_at + 5 * kComplaintInterval) {
     complaint.request = std::min(complaint.request, look_time_);

@@ -37,7 +37,7 @@ class Follower : public Role {
   // Whether the leader has written since its last reply, and lately. A dead one needs no complaint.
   bool LeaderWritesUnheard() const;
   void ComplainIfUnheard();
-  // How long the store takes to answer this node.
+  // How long the store takes over a create of this node's.
   Task<Duration> RequestTime() const;
   Task<> SendComplaint();
   void WithdrawIfHeard();
