@@ -96,18 +96,17 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
       looks.push_back(Start(scope, LookFor({first.epoch, first.slot + polls * kMaxReadAhead})));
     }
   }
-  read_ahead_ = std::min(2 * read_ahead_, kMaxReadAhead);
+  // If the caller gives up on this poll, the next must ask less of the link.
+  const int64_t read_ahead = std::exchange(read_ahead_, 1);
 
   LogPosition position = first;
   for (const auto& read : reads) {
     Result<Found> found = co_await Accept(position, co_await read, asked_at, reached_then);
-    if (!found.ok() || *found != Found::kMore) {
-      read_ahead_ = 1;
-      co_return found;
-    }
+    if (!found.ok() || *found != Found::kMore) co_return found;
     position.slot = position.slot + 1;
   }
   for (const Future<Done>& look : looks) co_await look;
+  read_ahead_ = std::min(2 * read_ahead, kMaxReadAhead);
   co_return Found::kMore;
 }
 

@@ -61,6 +61,17 @@ TEST_F(LogTest, RecordIsDeliveredOnlyOnceALaterOneConfirmsIt) {
   EXPECT_THAT(delivered_, ElementsAre(1));
 }
 
+// Otherwise large records would share a narrow link, and none would ever arrive in time.
+TEST_F(LogTest, PollThatWasGivenUpIsFollowedByOneThatReadsASingleRecord) {
+  for (int slot = 1; slot < 20; ++slot) Write(kOld, slot, 0);
+  ASSERT_EQ(*box_.Run(tailer_.Poll()), Found::kMore);
+  const SimStore::Trap slow(box_.objects(), {StoreOp::kGet, "log/"}, Fate::kHold);
+  for (const size_t reads_so_far : {2, 3, 4}) {
+    EXPECT_FALSE(box_.Run(Within(Now() + 10s, tailer_.Poll())).ok());
+    EXPECT_EQ(slow.caught().size(), reads_so_far);
+  }
+}
+
 TEST_F(LogTest, OwnFenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
   Write(kOld, 1, 0);
   tailer_.OnOwnFence(WriteFence(2));

@@ -7,9 +7,9 @@
 namespace varve::sim {
 namespace {
 
-// The leader dies behind a record of 900 KB, and a try to take over has 10 s.
-bool FailsOverBehindALargeRecord(uint64_t bytes_per_second,
-                                 const std::function<char()>& next_byte) {
+// The leader dies behind a record of 900 KB, which the other node may have read by then.
+bool FailsOverBehindALargeRecord(uint64_t bytes_per_second, const std::function<char()>& next_byte,
+                                 bool has_read = true) {
   TestCluster cluster({.nodes = 2});
   TestNode& old = cluster.leader();
   TestNode& next = cluster.follower();
@@ -20,11 +20,13 @@ bool FailsOverBehindALargeRecord(uint64_t bytes_per_second,
     commit.ops.push_back(Write(OpKind::kPut, std::to_string(i), value).ops.front());
   }
   const SimStore::Trap unanswered(cluster.store(), Creates("log/", old), Fate::kHoldReply);
+  if (!has_read) next.Freeze();
   const auto write = old.SubmitAsync(commit);
   cluster.RunFor(100ms);
   old.Kill();
   cluster.RunFor(500ms);
   cluster.store().conditions().bytes_per_second = bytes_per_second;
+  if (!has_read) next.Thaw();
   cluster.RunFor(1min);
   return next.view()->leading && next.Get("899").size() == 1000;
 }
@@ -33,10 +35,18 @@ TEST(LargeTwin, IsCompressedAsItsRecordIs) {
   EXPECT_TRUE(FailsOverBehindALargeRecord(60'000, [] { return 'v'; }));
 }
 
-TEST(LargeTwin, OpenBugOutlastsEachTryIfItDoesNotCompress) {
+TEST(LargeTwin, IsGivenTimeIfItDoesNotCompress) {
   Random random(1);
   const bool led = FailsOverBehindALargeRecord(
       120'000, [&] { return static_cast<char>(random.Between(0, 255)); });
+  EXPECT_TRUE(led);
+}
+
+TEST(LargeTwin, OpenBugIsNeverBegunIfOneRecordTakesTenSecondsToRead) {
+  Random random(1);
+  const auto noise = [&] { return static_cast<char>(random.Between(0, 255)); };
+  EXPECT_TRUE(FailsOverBehindALargeRecord(120'000, noise, /*has_read=*/false));
+  const bool led = FailsOverBehindALargeRecord(80'000, noise, /*has_read=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(led), "led");
 }
 

@@ -18,6 +18,8 @@ Counter campaigns("campaigns", "Fences that this node has tried to create");
 // A fence claims at least this lease, so that its writer has time to get its first record in.
 constexpr Duration kLeastFenceLease = 1s;
 constexpr Duration kStoreTimeout = 10s;
+// A record crosses the link up to four times to get its twin, so this suits one of 1 Mbit/s.
+constexpr size_t kLeastTwinnedBytesPerSecond = 32 * kKiB;
 // Between tries to read the log that fail.
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kHandoverPollInterval = 2ms;
@@ -69,7 +71,7 @@ Task<> Follower::Run() {
     if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
     if (polled_at_ != kLongAgo) {
-      if (const Status acted = co_await Within(Now() + kStoreTimeout, ActAtTail()); !acted.ok()) {
+      if (const Status acted = co_await Within(Now() + TimeToAct(), ActAtTail()); !acted.ok()) {
         at_tail = acted.error();
       }
     }
@@ -287,6 +289,14 @@ Duration Follower::TimeForSuccessor() const {
   const Duration time =
       std::max({lease, tailer_.tail().lease, kRequestsToTakeOver * look_time_ / kRequestsInALook});
   return view.leadership->name == node_.shared.self.name ? time + lease / 8 + 4 * look_time_ : time;
+}
+
+// A try that runs out of time starts all over, so it must allow for reading and copying the last
+// records over a narrow link (L12).
+Duration Follower::TimeToAct() const {
+  size_t bytes = 0;
+  for (const Tailer::Unconfirmed& held : tailer_.unconfirmed()) bytes += held.record.bytes();
+  return kStoreTimeout + std::chrono::seconds(bytes / kLeastTwinnedBytesPerSecond);
 }
 
 Task<Status> Follower::ActAtTail() {

@@ -45,6 +45,7 @@ class Follower : public Role {
   Instant ElectionTime() const;
   // How long this node leaves the election to the successor that a handover has named.
   Duration TimeForSuccessor() const;
+  Duration TimeToAct() const;
   // Stands for election or confirms the end of the log, if the time has come.
   Task<Status> ActAtTail();
   // Whether this node, which will not fence the log, should confirm its end by itself (L11).
