@@ -43,6 +43,7 @@ Task<> Upstream::DialLoop(std::string address) {
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
     const Instant dialled_at = Now();
     heard_at_ = awake_at_ = dialled_at;
+    lost_before_link_ = node_.shared.freezes.lost();
     link_ = node_.shared.environment.transport->Dial(address, PeerService::kLeader);
     link_->Start(
         {.on_message = [this](const Bytes& message) { OnMessage(message); },
@@ -82,10 +83,13 @@ Task<> Upstream::SendUntilBroken() {
 
 // A reply that has waited through a pause tells an old time, and writes would get deadlines that
 // have passed. Earlier replies show for how long it has waited, but only after a short pause.
+// After a freeze the last reply's time is as old, since this node's clock did not carry it forward.
 bool Upstream::BreakIfStale() {
   const Instant now = Now();
   if (now >= heard_at_ + tuning_.upstream.silence_limit) {
     REACHED("upstream.silent_link");
+  } else if (established_ && node_.shared.freezes.lost() >= lost_before_link_ + kLeastPause) {
+    REACHED("upstream.link_from_before_freeze");
   } else if (established_ || now < awake_at_ + tuning_.probes.idle_interval + kLeastPause) {
     return false;
   }

@@ -46,7 +46,8 @@ class Upstream {
   void Hold(Forward forward);
   void Send(const ToLeader& message);
   void Break();
-  // Breaks a link that has been silent for too long, or whose first reply a pause has held up.
+  // Breaks a link that has been silent for too long, has lived through a freeze, or whose first
+  // reply a pause has held up.
   bool BreakIfStale();
   void OnOpening(bool first_link);
   void OnMessage(const Bytes& message);
@@ -66,6 +67,7 @@ class Upstream {
   bool withheld_ = false;
   Instant heard_at_;
   Instant awake_at_;  // When SendUntilBroken last ran, as it does for each probe.
+  Duration lost_before_link_{};
   Instant replied_at_;
   Instant pushed_at_ = kLongAgo;
   Instant pushed_since_ = kLongAgo;

@@ -100,6 +100,7 @@ void Freezes::ReportLocked(Duration lost, bool proved) {
   if (proved) freezes_noticed.Add();
   const bool was_long = lost_since_reference_ > kLongPause;
   lost_since_reference_ += lost;
+  lost_ = lost_.load() + lost;
   noticed_at_ = now;
   if (lost_since_reference_ > kLongPause) {
     NoteLongFreeze(now);

@@ -52,6 +52,8 @@ class Freezes {
   // When a freeze was last noticed, and when one that was longer than kLongPause.
   Instant noticed_at() const { return noticed_at_; }
   Instant long_noticed_at() const { return long_noticed_at_; }
+  // How much time the monotonic clock has missed in all.
+  Duration lost() const { return lost_; }
 
  private:
   struct Reference {
@@ -73,6 +75,7 @@ class Freezes {
   // Written under `mutex_`.
   std::atomic<Instant> noticed_at_ = kLongAgo;
   std::atomic<Instant> long_noticed_at_ = kLongAgo;
+  std::atomic<Duration> lost_{};
   std::atomic<Instant> compared_at_ = kLongAgo;
   std::atomic<Timestamp> host_origin_;  // The host's clock when the monotonic one read zero.
 
