@@ -33,9 +33,10 @@ std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
     const Connection connection(queue_.front().id.origin, queue_.front().session);
     const bool parked = parked_.contains(connection);
     if (!parked && Judge::CanDecide(queue_.front(), view)) return TakeFront();
+    const Instant overdue_at = Now() + (queue_.front().steady_deadline - now.steady()) + 1us;
     parked_[connection].push_back(std::move(queue_.front()));
     queue_.pop_front();
-    if (!parked) tasks_.Spawn(LookAgain(connection));
+    if (!parked) tasks_.Spawn(LookAgain(connection, overdue_at));
   }
   return std::nullopt;
 }
@@ -50,43 +51,51 @@ void Admission::Expire(ClusterTime now) {
   }
 }
 
-Task<> Admission::LookAgain(Connection connection) {
+Task<> Admission::LookAgain(Connection connection, Instant overdue_at) {
   REACHED("admission.looked_again");
   co_await Yield();
   std::deque<Proposal>& parked = parked_[connection];
   // Elements of a deque stay in place while more are added behind them.
   for (size_t i = 0; i < parked.size();) {
     Proposal& proposal = parked[i];
-    if (!Judge::CanDecide(proposal, *views_.Load())) {
-      const CheckpointId tried = views_.Load()->checkpoint->id();
-      const Instant deadline = Now() + kRequestTimeout / 2;
-      Result<Evidence> evidence =
-          co_await Within(deadline, LookUp(std::get<Commit>(proposal.command)));
-      if (evidence.Is(ErrorCode::kNotFound)) {
-        // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
-        // newest. If the log has no newer one, either the object is lost, or this leader is deposed
-        // and can confirm no refusal.
-        views_.Load()->misses->Report(tried);
-        const auto behind = [&] { return views_.Load()->committed_checkpoint.id > tried; };
-        const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
-        while (!moved_on() && behind() && Now() < deadline) co_await Sleep(10ms);
-        if (moved_on()) continue;
-        evidence = behind() ? TimedOut() : Error{ErrorCode::kCorrupt, evidence.error().message};
-      }
-      if (!evidence.ok()) {
-        bytes_ -= proposal.bytes();
-        handlers_.refuse(proposal.id, evidence.error());
-        parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
-        continue;
-      }
-      proposal.evidence = *std::move(evidence);
+    const Status found = co_await RenewEvidence(proposal, overdue_at);
+    if (found.ok()) {
+      ++i;
+    } else if (Now() >= overdue_at) {
+      break;
+    } else {
+      bytes_ -= proposal.bytes();
+      handlers_.refuse(proposal.id, found.error());
+      parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
     }
-    ++i;
   }
   queue_.insert(queue_.begin(), std::make_move_iterator(parked.begin()),
                 std::make_move_iterator(parked.end()));
   parked_.erase(connection);
   handlers_.on_ready();
+}
+
+Task<Status> Admission::RenewEvidence(Proposal& proposal, Instant overdue_at) {
+  while (!Judge::CanDecide(proposal, *views_.Load())) {
+    const CheckpointId tried = views_.Load()->checkpoint->id();
+    const Instant deadline = std::min(Now() + kRequestTimeout / 2, overdue_at);
+    Result<Evidence> evidence =
+        co_await Within(deadline, LookUp(std::get<Commit>(proposal.command)));
+    if (!evidence.Is(ErrorCode::kNotFound)) {
+      CO_ASSIGN_OR_RETURN(proposal.evidence, std::move(evidence));
+      break;
+    }
+    // V6: the lookup may have outlasted its checkpoint, or this node took the lead without the
+    // newest. If the log has no newer one, either the object is lost, or this leader is deposed and
+    // can confirm no refusal.
+    views_.Load()->misses->Report(tried);
+    const auto behind = [&] { return views_.Load()->committed_checkpoint.id > tried; };
+    const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
+    while (!moved_on() && behind() && Now() < deadline) co_await Sleep(10ms);
+    if (moved_on()) continue;
+    co_return behind() ? TimedOut() : Error{ErrorCode::kCorrupt, evidence.error().message};
+  }
+  co_return kOk;
 }
 
 Task<Result<Evidence>> Admission::LookUp(const Commit& commit) {

@@ -38,7 +38,10 @@ class Admission {
  private:
   using Connection = std::pair<uint64_t, uint64_t>;
 
-  Task<> LookAgain(Connection connection);
+  // Gives the commits back when the first one's deadline has passed, at `overdue_at`, even if some
+  // still lack evidence. Its refusal must reach its origin in time (W4).
+  Task<> LookAgain(Connection connection, Instant overdue_at);
+  Task<Status> RenewEvidence(Proposal& proposal, Instant overdue_at);
   Task<Result<Evidence>> LookUp(const Commit& commit);
   Proposal TakeFront();
 
