@@ -24,6 +24,9 @@ constexpr Duration kLiveWithin = 1s;
 constexpr Duration kSettleTime = 2s;
 // A push of this size may fill links that were empty at the last look.
 constexpr size_t kLargePushBytes = 32 * kKiB;
+// However small the queues are, a link may hold this much. A roster, a few replies and a small
+// record are no sign of a slow follower, and a new link would be sent them again.
+constexpr size_t kLeastQueueBytes = 1 * kKiB;
 
 }  // namespace
 
@@ -250,7 +253,8 @@ bool Downstream::BackedUp() {
 
 void Downstream::Send(Peer& peer, const Bytes& message) {
   if (!peer.link) return;
-  if (peer.link->queued_bytes() > tuning_.backlog_bytes + tuning_.queue_bytes) {
+  const size_t limit = std::max(tuning_.backlog_bytes + tuning_.queue_bytes, kLeastQueueBytes);
+  if (peer.link->queued_bytes() > limit) {
     REACHED("downstream.slow_follower_dropped");
     peer.dropped_as_slow = true;
     Drop(peer);
