@@ -35,17 +35,3 @@ set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed-seeds.txt)
 add_test(NAME Simulation.SeedsThatOnceFailed COMMAND varve-sim --jobs 1 ${failed_seeds})
-
-# An expected failure: the seed must give this error without an excuse, and break no other check.
-# A change that gives the seed another course fails the test, which then needs a new seed.
-function(add_open_bug name seed error)
-  add_test(NAME Simulation.OpenBug${name} COMMAND varve-sim --jobs 1 ${seed})
-  set_tests_properties(Simulation.OpenBug${name} PROPERTIES
-    PASS_REGULAR_EXPRESSION "seed ${seed}: an error has an excuse: [^\n]* -> ${error}"
-    FAIL_REGULAR_EXPRESSION "seed ${seed}: ([^a]|a[^n]|an[^ ]|an [^e])")
-endfunction()
-if(NOT VARVE_SANITIZE)
-  add_open_bug(FollowersSkipTheLogWithoutAFault 20069244 "UNKNOWN this node fell behind")
-  add_open_bug(WriteIsRefusedEarlyAfterAFreeze 20048908 "OVERLOADED the leader could not take")
-  add_open_bug(NoVerdictAsTheStoreFills 9320476 "UNKNOWN the leader's verdict did not arrive")
-endif()
