@@ -25,14 +25,14 @@ second record would have cost every failover a round trip.
 Twins by candidates had been rejected, since after a power cut one might outrank a fence that had won fairly. That does no harm once the fence too needs
 its twin before anyone relies on it.
 
-Two limits remain, and both need the store's failure and more:
+One limit remains, and it needs the store to fail twice at one slot. The twin's name may be replaced as well. Two different twins could not exist before, so this is new.
+A node reads the twin before it creates one for its fence, which leaves a window of one request in which the other twin must land and the store must fail again.
+A write can then be lost. More names for both to create cannot cure that: each is one more create that can be late and replace the other's, and leave no trace of it.
+Names that only one node writes could. The first form of twins was such a name, and failed as above, since one round cannot show who went on. Further rounds, as in Disk Paxos,
+would be a new election protocol, which has not been tried.
 
-- The twin's name may be replaced as well. Two different twins could not exist before, so this is new. A node reads the twin before it creates one for its
-  fence, which leaves a window of one request in which the other twin must land and the store must fail again. A write can then be lost.
-- In a full store a candidate copies no records, which could take the last room that it can make for a leader. If a late fence then replaces one that
-  it adopted, that is a lost object, as it was before twins. A first version skipped the twins of fences too, and a scenario showed this very bug again.
-
-A third case, [a leader whose clock stood still](frozen-leader-writes-no-twin.md), is open. L10's delete stays for a slot whose twin is missing.
+At first [a candidate in a full store copied no records](full-store-adopts-without-twin.md). A version before that skipped the twins of fences too, and a scenario showed this very bug again.
+[A leader whose clock stood still](frozen-leader-writes-no-twin.md) is open. L10's delete stays for a slot whose twin is missing.
 
 `model/fences.pml` now has a node that starts afresh at any moment, a second copy of a create, and a node that never leads. The fresh node must find all that anyone
 relied on, no rival, and no sign of a lost fence. That fails without the leader's, the adopter's or the fence's twin. `-DLOST_TWINS` checks L8 and L10 alone.
@@ -42,4 +42,4 @@ On MinIO, the tester's random delays and kills ran for 59 rounds, in which 372 c
 
 Tests: `LosesToAFenceThatHasItsTwinFirst`, `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` and `ThatASuccessorAdoptedIsNotLost` in
 `tests/scenarios/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/overwritten_fence_test.cc`.
-The first limit has `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`.
+The limit has `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`.

@@ -214,7 +214,6 @@ Task<Result<Root>> Tailer::PreferTwin(Record& record) {
 }
 
 Task<Status> Tailer::Twin(Record record) {
-  if (store_full_ && record.fence() == nullptr) co_return kOk;
   const Bytes object =
       SealRecord(cluster_, record.fence() == nullptr ? Compressed(record) : record);
   co_return co_await CreateTwin(store_, cluster_, record, object);
@@ -343,7 +342,6 @@ void Tailer::Deliver() {
       return;
     }
     trail_.OnApplied(record);
-    store_full_ = false;
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

@@ -72,9 +72,6 @@ class Tailer {
   // Gives each unconfirmed record its twin, or goes back to the first whose twin is something else.
   // It follows LookBeyond, and comes before anything is built on those records (L12).
   Task<Status> TwinUnconfirmed();
-  // Only fences get twins until the log moves on. Records may be large, and the little room that a
-  // candidate can make is needed to get a leader (G4).
-  void OnStoreFull() { store_full_ = true; }
 
   // The records that have been read and not delivered. The next leader's fence will confirm them.
   const std::deque<Unconfirmed>& unconfirmed() const { return unconfirmed_; }
@@ -155,7 +152,6 @@ class Tailer {
   Epoch own_epoch_;                      // From OnOwnFence.
   std::optional<Record> new_fence_;      // Likewise. It spares the next poll its read.
   LogPosition doubted_;                  // Where it last went back to. A twin may say why.
-  bool store_full_ = false;
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;

@@ -1,4 +1,5 @@
-// A candidate copies a dead leader's last records (L12), though its link to the store is narrow.
+// A candidate copies a dead leader's last records (L12), though its link to the store is narrow
+// or the store is full.
 #include <gtest/gtest-spi.h>
 
 #include "sim/world/random.h"
@@ -7,18 +8,23 @@
 namespace varve::sim {
 namespace {
 
+Commit ManyRows(int rows, const std::function<char()>& next_byte) {
+  Commit commit;
+  for (int i = 0; i < rows; ++i) {
+    std::string value(1000, '\0');
+    std::ranges::generate(value, next_byte);
+    commit.ops.push_back(Write(OpKind::kPut, std::to_string(i), value).ops.front());
+  }
+  return commit;
+}
+
 // The leader dies behind a record of 900 KB, which the other node may have read by then.
 bool FailsOverBehindALargeRecord(uint64_t bytes_per_second, const std::function<char()>& next_byte,
                                  bool has_read = true) {
   TestCluster cluster({.nodes = 2});
   TestNode& old = cluster.leader();
   TestNode& next = cluster.follower();
-  Commit commit;
-  for (int i = 0; i < 900; ++i) {
-    std::string value(1000, '\0');
-    std::ranges::generate(value, next_byte);
-    commit.ops.push_back(Write(OpKind::kPut, std::to_string(i), value).ops.front());
-  }
+  const Commit commit = ManyRows(900, next_byte);
   const SimStore::Trap unanswered(cluster.store(), Creates("log/", old), Fate::kHoldReply);
   if (!has_read) next.Freeze();
   const auto write = old.SubmitAsync(commit);
@@ -48,6 +54,41 @@ TEST(LargeTwin, OpenBugIsNeverBegunIfOneRecordTakesTenSecondsToRead) {
   EXPECT_TRUE(FailsOverBehindALargeRecord(120'000, noise, /*has_read=*/false));
   const bool led = FailsOverBehindALargeRecord(80'000, noise, /*has_read=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(led), "led");
+}
+
+// The leader dies behind 3.8 MB that do not compress, and others take all the store's free room.
+class TwinInAFullStore : public testing::Test {
+ protected:
+  TwinInAFullStore() {
+    TestNode& old = cluster.leader();
+    Random random(1);
+    const Commit commit = ManyRows(3800, [&] { return static_cast<char>(random.Between(0, 255)); });
+    cluster.RunFor(10s);
+    const SimStore::Trap unanswered(store, Creates("log/", old), Fate::kHoldReply);
+    const auto write = old.SubmitAsync(commit);
+    cluster.RunFor(100ms);
+    old.Kill();
+    store.SetCapacity(store.UsedBytes());
+  }
+
+  TestCluster cluster{{.nodes = 2}};
+  SimStore& store = cluster.store();
+  TestNode& next = cluster.follower();
+};
+
+TEST_F(TwinInAFullStore, TakesItsRoomFromTheReserve) {
+  cluster.RunFor(5s);
+  EXPECT_TRUE(next.view()->leading);
+  EXPECT_EQ(next.Get("899").size(), 1000);
+}
+
+TEST_F(TwinInAFullStore, OpenBugHoldsUpTheElectionIfTheReserveIsGoneToo) {
+  for (const std::string& name : store.Names("reserve/")) store.Remove(name);
+  store.SetCapacity(store.UsedBytes() + 100 * kKiB);
+  cluster.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next.view()->leading), "leading");
+  store.SetCapacity(UINT64_MAX);
+  EXPECT_EQ(cluster.leader().Get("899").size(), 1000);
 }
 
 }  // namespace

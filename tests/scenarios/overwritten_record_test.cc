@@ -206,6 +206,48 @@ TEST_F(OverwrittenRecord, OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
 }
 
+TEST_F(OverwrittenRecord, IsNotLostIfItsAdopterFoundTheStoreFull) {
+  const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  old.Kill();
+  cluster.store().SetCapacity(0);
+  TestNode& successor = cluster.AddNode();
+  cluster.WaitUntil([&] { return cluster.times_reached("election.made_room") > 0; }, "a refusal");
+  cluster.store().SetCapacity(UINT64_MAX);
+  ASSERT_EQ(cluster.leader().Get("lock"), "old");
+  successor.Put("after", "v");
+  successor.Kill();
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  cluster.RunFor(5s);
+
+  EXPECT_EQ(next.Get("lock"), "old");
+  EXPECT_EQ(next.Get("after"), "v");
+}
+
+// Two twins differ only after a failure, so replacing a twin alone changes nothing.
+TEST(LateTwin, ThatReplacesAnotherLosesNothingIfTheSlotWasHonoured) {
+  TestCluster cluster({.nodes = 2});
+  cluster.store().conditions().may_misplace = true;
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.follower();
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  SimStore::Trap late(cluster.store(), Creates("log/", old), Fate::kHold);
+  WaitUntilCaught(cluster, late);
+  old.Kill();
+  next.Put("k", "acknowledged");
+  next.Kill();
+  for (const std::string& name : late.caught()) {
+    if (ParseTwinName(name)) cluster.store().Remove(name);
+  }
+  late.Release();
+  cluster.RunFor(100ms);
+  next.Restart();
+  EXPECT_EQ(next.Get("k"), "acknowledged");
+}
+
 TEST_F(OverwrittenRecord, DoesNotCutOffASuccessorThatWasElectedInAFullStore) {
   SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
   const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
@@ -230,6 +272,7 @@ TEST(FrozenLeader, OpenBugWritesNoTwinAndLosesItsRecordToALateFence) {
   for (TestNode& node : cluster.nodes()) {
     node.options().host_clock = node.options().trust_clock = false;
   }
+  cluster.store().conditions().may_misplace = true;
   RestartAll(cluster);
   TestNode& old = cluster.leader();
   TestNode& next = cluster.follower();

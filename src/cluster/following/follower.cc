@@ -373,7 +373,6 @@ Task<Status> Follower::SendFence() {
 
 Task<> Follower::MakeRoom() {
   REACHED("election.made_room");
-  tailer_.OnStoreFull();
   co_await salvage_.MakeRoom();
 }
 
