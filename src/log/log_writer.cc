@@ -84,8 +84,9 @@ void LogWriter::WarnIfTooSlow() {
 }
 
 void LogWriter::HandOver(const Bytes& batch, Successor successor) {
-  // Earlier parts still state the lease that is being given up, so that nobody fences among them.
-  Split(batch, 0s);
+  // Earlier parts renew the lease like any record, so that nobody fences among them.
+  Split(batch, NextLease());
+  waiting_.back().lease = 0s;
   waiting_.back().handover = std::move(successor.name);
   time_for_successor_ = std::min(successor.time_needed, kLongestLease);
   handed_over_ = true;
