@@ -14,6 +14,8 @@ of it at its next tick or read, and distrusted whatever it had by then. The port
 was distrusted too.
 
 **Fix.** A thread looks for a pause before it sends replies, and the thread that notices a long freeze looks at the port before it goes on.
+A new leader notices this freeze before it applies its first record, and not just after. That was left at first: on a busy machine a client could be
+answered in between, and the test failed in 14 of 24 runs under ASan with 24 at a time on 4 cores. It now fails in none of 96.
 
 **Wrong guesses.** The check before replies seemed enough, but it cured only old connections. The kernel's age of a connection is counted in ticks of up to 10 ms,
 which is longer than a client takes to connect. A message to the port's thread would race with the client in the same way.

@@ -91,13 +91,16 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   // Fetching large values from peers would lengthen the queue that followers' writes and probes are
   // in.
   if (downstream_.Queues()) node_.shared.environment.storage.cache->SparePeerLinks();
+  // A first reference may count as a freeze, which must come before clients see the node ready.
+  Freezes& freezes = node_.shared.freezes;
+  if (!freezes.has_reference()) freezes.SetReference(closed, closed_at);
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
-  node_.shared.freezes.SetReference(closed, closed_at);
+  freezes.SetReference(closed, closed_at);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
-    frozen_at_ = node_.shared.freezes.long_noticed_at();
+    frozen_at_ = freezes.long_noticed_at();
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
                             WriteGate::Route::kLocal);
   }
