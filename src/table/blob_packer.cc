@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <vector>
@@ -20,6 +21,14 @@ Counter written_bytes("blob_written_bytes", "Bytes of blobs uploaded for values 
 constexpr size_t kUploadsInFlight = 4;
 constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
 constexpr size_t kTurnBytes = 1 * kMiB;
+// Under a backlog a value starts with little time left. So a blob should take at most this much
+// longer than the quickest that there has been, and at most this long in all.
+constexpr Duration kSendingTime = 400ms;
+constexpr Duration kLongestUpload = 1s;
+// How much goes in that time is first guessed, and then measured. The least is for a store that has
+// become slow and not narrow, where smaller blobs would be no quicker.
+constexpr uint64_t kFirstTimelyBytes = 4 * kMiB;
+constexpr uint64_t kLeastTimelyBytes = 512 * kKiB;
 
 Error Refusal(const Error& failure) {
   if (failure.code != ErrorCode::kFull) return {ErrorCode::kUnavailable, failure.message};
@@ -72,12 +81,12 @@ class Packer final : public BlobPacker {
   std::vector<Waiter> TakeBatch(uint64_t& blob_size) {
     std::vector<Waiter> batch;
     const Instant now = Now();
-    for (; !waiting_.empty() && (batch.empty() || blob_size < storage_.tuning.blob_bytes);
-         waiting_.pop_front()) {
+    const uint64_t enough = std::min<uint64_t>(storage_.tuning.blob_bytes, timely_bytes_);
+    for (; !waiting_.empty() && (batch.empty() || blob_size < enough); waiting_.pop_front()) {
       Waiter& waiter = waiting_.front();
       const uint64_t stored_size = StoredValueSize(waiter.value.size());
       waiting_bytes_ -= stored_size;
-      if (now > waiter.start_by) {
+      if (now + ExtraTime(waiter.value.size()) > waiter.start_by) {
         waiter.stored.Set(Error{
             ErrorCode::kUnavailable,
             "the store is behind with large values; nothing was applied. Send it again later"});
@@ -87,6 +96,24 @@ class Packer final : public BlobPacker {
       batch.push_back(std::move(waiter));
     }
     return batch;
+  }
+
+  Duration upload_time() const { return std::min(quickest_ + kSendingTime, kLongestUpload); }
+
+  // What a value needs beyond that. It is at most what its write is allowed for it, so that a
+  // value that has not waited is always tried.
+  Duration ExtraTime(uint64_t size) const {
+    if (size <= timely_bytes_) return {};
+    return std::min<Duration>(upload_time() * (size - timely_bytes_) / timely_bytes_,
+                              TransferTime(size));
+  }
+
+  // A small blob that was in time says nothing of the link's width.
+  void NoteUpload(uint64_t size, Duration took, bool landed) {
+    if (landed) quickest_ = std::min(quickest_, took);
+    if (took <= upload_time() && (size < timely_bytes_ || !landed)) return;
+    timely_bytes_ =
+        std::max<uint64_t>(kLeastTimelyBytes, upload_time() * size / std::max<Duration>(took, 1ms));
   }
 
   Task<> UploadNextBlob() {
@@ -108,9 +135,11 @@ class Packer final : public BlobPacker {
       pointers.push_back(builder.Add(std::exchange(waiter.value, {}).view()));
     }
 
+    const Instant began = Now();
     const Status created =
         co_await CreateExactly(*storage_.store, ObjectName(ObjectKind::kBlob, id),
                                std::move(builder).Finish(), Lane::kClient, kRequestTimeout / 2);
+    NoteUpload(size, Elapsed(began, Now()), created.ok());
     if (created.Is(ErrorCode::kFull)) short_until_ = Now() + 1min;
     if (created.ok()) written_bytes.Add(size);
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -125,6 +154,8 @@ class Packer final : public BlobPacker {
   std::deque<Waiter> waiting_;
   size_t waiting_bytes_ = 0;
   size_t uploaders_ = 0;
+  Duration quickest_ = kLongestUpload;
+  uint64_t timely_bytes_ = kFirstTimelyBytes;  // Of one upload, in upload_time().
   std::atomic<Instant> short_until_ = kLongAgo;
 };
 

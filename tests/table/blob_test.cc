@@ -150,5 +150,54 @@ TEST_F(BlobTest, ValueWhoseTurnComesTooLateIsNotUploadedAndHoldsUpNoOther) {
   EXPECT_EQ(box_.objects().Names("blobs/").size(), 1);
 }
 
+// More clients than the link can serve each send a value, wait for it, and send the next.
+class CrowdedBlobTest : public BlobTest {
+ protected:
+  // The bytes that land in time for their writes to commit.
+  uint64_t Offer(size_t clients, size_t value_bytes, Duration length) {
+    TaskScope crowd;
+    uint64_t in_time = 0;
+    const Bytes value(std::string(value_bytes, 'x'));
+    box_.executor().Post([&] {
+      for (size_t i = 0; i < clients; ++i) crowd.Spawn(Send(value, in_time));
+    });
+    box_.RunFor(length);
+    return in_time;
+  }
+
+  Task<> Send(Bytes value, uint64_t& in_time) {
+    for (;;) {
+      const Instant deadline = Now() + kRequestTimeout + TransferTime(value.size());
+      const Result<BlobPointer> stored = co_await packer_->Add(value, deadline - 1500ms)
+                                             .OrAt(deadline, Error{ErrorCode::kUnavailable, ""});
+      if (stored.ok()) {
+        in_time += value.size();
+      } else {
+        co_await Sleep(500ms);
+      }
+    }
+  }
+};
+
+// Four uploads go at once, so in 20 s the store takes 240 MiB.
+TEST_F(CrowdedBlobTest, MostOfANarrowLinkCarriesValuesThatAreInTime) {
+  box_.objects().conditions().bytes_per_second = 3 * kMiB;
+  EXPECT_GT(Offer(100, 1 * kMiB, 20s), 180 * kMiB);
+}
+
+TEST_F(CrowdedBlobTest, SoItDoesIfEachValueTakesSeconds) {
+  box_.objects().conditions().bytes_per_second = 3 * kMiB;
+  EXPECT_GT(Offer(30, 8 * kMiB, 20s), 180 * kMiB);
+}
+
+TEST_F(CrowdedBlobTest, BlobsGrowAgainAfterAStall) {
+  box_.objects().SetStalled(true);
+  auto held = Add(RandomValue(5000));
+  box_.RunFor(1500ms);
+  box_.objects().SetStalled(false);
+  ASSERT_TRUE(box_.Run(std::move(held)).ok());
+  EXPECT_GT(Offer(100, 1 * kMiB, 300ms) / box_.objects().Names("blobs/").size(), 4 * kMiB);
+}
+
 }  // namespace
 }  // namespace varve
