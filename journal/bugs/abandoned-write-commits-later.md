@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s
+Cost: a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s
 
 Known from earlier fault runs, and shown with redis-py: a `SET` timed out on a node that was paused for 2 s, or cut off
 for 8 or 53 s. The client closed, and wrote a newer value elsewhere. When the fault ended the old `SET` committed.
@@ -53,7 +53,7 @@ There the write carries a deadline, which bounds the window.
 | It had left for the leader when the node saw the close | 2.9 s after its turn, and 0.5 s more for each MiB |
 | A cut of under 2.5 s, or one that a pause of the node hid. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
 | A cut of under 6 s, if the client gives up without closing | The same |
-| The client closed within 0.1 s of traffic, so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
+| The client closed within 0.1 s of traffic and [0.5 s of a reply](busy-connection-gives-up-unseen.md), so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
 | A pipeline that takes over 1 s to arrive after the fault, or lay behind a full window in a pause of under 1 s | A reply has met the closed socket, and its reset has come back |
 | A cut while the client's machine had no room for replies, if it ends before three probes have gone unanswered. They are up to 2 min apart. | As long after the resend |
 | A proxy | As long after the proxy lets it go, so with no bound |

@@ -33,7 +33,7 @@ inline constexpr Duration kTransferTimeout = 40s;
 inline constexpr Duration kResendWindow = 60s;
 // and within this much more it has delivered the copy or reset the connection.
 inline constexpr Duration kDeliveryTime = 45s;
-// For clients that do not, a node resets a connection whose other machine is silent this long.
+// For clients that do not, a node takes no more writes from a machine that is silent this long.
 inline constexpr Duration kLongSilence = 6s;
 // A connection waits at the port while its node starts, and then for two threads in turn.
 inline constexpr Duration kPortTime = kRequestTimeout + 2 * kLongPause;

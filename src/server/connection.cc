@@ -39,6 +39,8 @@ constexpr Duration kLongestHold = 1s;
 // A kernel doubles its wait between resends, so the last can come as long after a cut as that
 // lasted.
 constexpr Duration kResendTime = 2 * kLongSilence;
+// A client that closes after waiting this long for a reply has timed out.
+constexpr Duration kLongWait = 500ms;
 constexpr Duration kSparedTime = 60s;
 
 constexpr int kLoginSeconds = 10;
@@ -62,13 +64,14 @@ Connection::Connection(Worker& worker, Descriptor socket)
       share_(worker.service().memory),
       stream_(*this, std::move(socket), worker.service().options.tls),
       interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {
-  stream_.WatchOtherEnd(kLongSilence);
+  // The kernel steps in only if the node is paused, and so cannot see the cut for itself.
+  stream_.WatchOtherEnd(kLongSilence + 3 * kInspectionInterval);
   if (WasSlowToOpen(stream_.socket_number())) NoteCut();
 }
 
 void Connection::DistrustInput() {
   stale_before_ = kOpenEnded;
-  stale_limit_ = received_ + stream_.UnreadBytes() + kLateReadAheadBytes;
+  stale_limit_ = end_of_held_input();
   NoteIfSocketDrained();
 }
 
@@ -78,6 +81,7 @@ void Connection::OnPause(bool is_long) {
   const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
   if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) tasks_.Spawn(AwaitLateClose());
   if (is_long) DistrustInput();
+  doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
 }
 
 void Connection::Drain() {
@@ -92,7 +96,7 @@ void Connection::EndDrain() {
 }
 
 void Connection::NoteIfSocketDrained() {
-  const bool awaited = stale_before_ == kOpenEnded || overdue_before_ == kOpenEnded ||
+  const bool awaited = stale_before_ == kOpenEnded || overdue_before_ > received_ ||
                        (draining_ && serve_before_ == kOpenEnded);
   if (!awaited || stream_.HasUnreadInput()) return;
   if (!awaits_stale_input()) stale_before_ = std::min(stale_before_, received_);
@@ -116,7 +120,7 @@ void Connection::WatchBacklog() {
   // Unread bytes are counted as encrypted, so an arrival may lie past the end of the input.
   if (!arrivals_.empty() && next_to_run == received_ && !stream_.HasUnreadInput()) arrivals_ = {};
   if (!arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime) {
-    overdue_before_ = kOpenEnded;
+    overdue_before_ = end_of_held_input();
     now >= moved_at_ + kBacklogTime ? DistrustInput() : NoteIfSocketDrained();
   } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
     arrivals_.push_back({now, received_ + stream_.UnreadBytes()});
@@ -128,19 +132,27 @@ void Connection::NoteCut() {
   was_cut_ = true;
 }
 
-// Some clients reconnect by themselves, and go on with a transaction whose WATCH or MULTI is lost.
-// So a connection inside one outlives a cut, but may change nothing more.
+// A connection that has been cut off may change nothing more, but it is drained and not reset. A
+// reset would be lost in the cut and leave the client waiting. And some clients answer one by
+// sending their unanswered writes again, or a transaction without its WATCH.
 bool Connection::WatchSilence() {
-  if (spared_until_) return Now() < *spared_until_;
+  // The kernel resends the last replies and the close, and gives up by itself.
+  if (spared_until_) return finished_ || Now() < *spared_until_;
   const Duration silence = SilenceOf(stream_.socket_number());
   if (silence < kMissedProbe) return true;
   NoteCut();
   if (silence < kLongSilence) return true;
-  if (!in_transaction()) return false;
+  OutliveCuts();
   spared_until_ = Now() + kSparedTime;
   interpreter_.client().session.Abandon();
   Drain();
   return true;
+}
+
+// From now on WatchSilence decides on a reset, and not the kernel.
+void Connection::OutliveCuts() {
+  if (std::exchange(outlives_cuts_, true)) return;
+  ResetWhenSilent(stream_.socket_number(), kLongSilence + kSparedTime);
 }
 
 std::string_view Connection::Inspect() {
@@ -184,10 +196,12 @@ void Connection::OnData(std::string_view bytes) {
 
 // A client may have given up during a cut, whose end delivers its requests and its close at once.
 // The end of a pause does the same, and with TLS the kernel's times do not tell them apart.
+// A connection that many callers share is never quiet, so a long wait for a reply counts too.
 void Connection::OnHangUp(Duration quiet) {
   const bool just_resumed = worker_.pauses().JustResumed();
   const bool held_up = Now() < doubted_until_ || (just_resumed && worker_.service().options.tls);
-  if (quiet >= kLeastPatience || held_up) interpreter_.client().session.Abandon();
+  const bool kept_waiting = unanswered_since_ && Now() >= *unanswered_since_ + kLongWait;
+  if (quiet >= kLeastPatience || held_up || kept_waiting) interpreter_.client().session.Abandon();
 }
 
 void Connection::OnDrained() {
@@ -222,21 +236,24 @@ void Connection::Pump(std::string_view fresh) {
   finished_ = over && interpreter_.done() && !interpreter_.owes_refusals();
   if (finished_ && broken) protocol_errors.Add();
   if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
-  if (client.reply.size() > 0) {
-    worker_.pauses().Check();  // Or the request that follows this reply could be taken for stale.
-    stream_.Write(client.reply.bytes());
-    delivering_ = true;
-  }
+  SendReplies();
   if (finished_) tasks_.Spawn(Finish());
   if (ReadPatience& patience = client.session.patience(); patience.worn() && caught_up()) {
     patience.Reset();
   }
-  // From its first transaction on, WatchSilence decides on a reset, and not the kernel.
-  if (in_transaction() && !std::exchange(transacts_, true)) {
-    ResetWhenSilent(stream_.socket_number(), kLongSilence + kSparedTime);
-  }
+  if (in_transaction()) OutliveCuts();
   Settle();
   pumping_ = false;
+}
+
+void Connection::SendReplies() {
+  if (Reply& reply = interpreter_.client().reply; reply.size() > 0) {
+    worker_.pauses().Check();  // Or the request that follows this reply could be taken for stale.
+    stream_.Write(reply.bytes());
+    delivering_ = true;
+    unanswered_since_.reset();
+  }
+  if (!interpreter_.done() && !unanswered_since_) unanswered_since_ = worker_.pauses().checked_at();
 }
 
 void Connection::RunRequests(std::string_view& fresh) {
@@ -309,6 +326,10 @@ bool Connection::caught_up() const {
 bool Connection::in_transaction() const {
   const Client& client = interpreter_.client();
   return client.multi || !client.watches.since.empty();
+}
+
+uint64_t Connection::end_of_held_input() const {
+  return received_ + stream_.UnreadBytes() + kLateReadAheadBytes;
 }
 
 bool Connection::awaits_stale_input() const {

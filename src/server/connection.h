@@ -53,6 +53,7 @@ class Connection final : private Stream::Handler {
   // Parses some input, or hands over a parsed request, and adds to `work`. False if it cannot.
   bool TakeInput(std::string_view& fresh, size_t& work);
   bool MayTakeInput() const;
+  void SendReplies();
   size_t ParseSome(std::string_view& fresh);
   void Settle();
   void Account();
@@ -69,12 +70,15 @@ class Connection final : private Stream::Handler {
   bool in_transaction() const;
   // Whether the socket may be empty only because the rest of some stale input is on its way.
   bool awaits_stale_input() const;
+  // Past what the client's machine can be holding. A quick sender never lets the socket drain.
+  uint64_t end_of_held_input() const;
   bool past_last_request() const;
   bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
   void NoteCut();
   // False if the connection should be reset.
   bool WatchSilence();
+  void OutliveCuts();
 
   Worker& worker_;
   MemoryBudget::Share share_;
@@ -90,11 +94,12 @@ class Connection final : private Stream::Handler {
   uint64_t request_start_ = 0;
   uint64_t command_start_ = 0;  // The same, or that of its transaction's MULTI.
   uint64_t stale_before_ = 0;
-  // Past what the client's machine could have held. A quick sender never lets the socket drain.
   uint64_t stale_limit_ = 0;
   uint64_t overdue_before_ = 0;  // Stale only for a write that may carry a token.
   uint64_t serve_before_ = kOpenEnded;
 
+  // Since then some request has been running, and no reply has been sent.
+  std::optional<Instant> unanswered_since_;
   bool pumping_ = false;
   bool yielding_ = false;
   bool has_turn_ = false;
@@ -108,8 +113,8 @@ class Connection final : private Stream::Handler {
   Instant doubted_until_ = kLongAgo;
   Instant hold_ends_ = kLongAgo;  // Of AwaitLateClose.
   bool was_cut_ = false;          // And no input has come since.
-  bool transacts_ = false;
-  // A connection that was cut off inside a transaction is kept until then, to refuse its EXEC.
+  bool outlives_cuts_ = false;
+  // A connection that was cut off has until then to come to its last request.
   std::optional<Instant> spared_until_;
 
   // For Inspect.

@@ -39,6 +39,8 @@ class PauseWatch {
     if (is_long || gap > kShortPause) on_pause_(is_long);
   }
 
+  Instant checked_at() const { return last_awake_; }
+
   // Whether a pause that put off a tick, however short, has only just ended.
   bool JustResumed() {
     Check();

@@ -49,8 +49,49 @@ def window_is_shut(port, wire):
     return any(timer.startswith("04:") for timer in nodes_end(port, wire)[1:])
 
 
+def wait_for_close(node, wire):
+    """Until the node has ended its half of a connection that is cut. Resends are then far apart."""
+    wait_until(lambda: not nodes_end(node.port, wire), "the close", timeout=30)
+    wire.socket.settimeout(30)
+
+
 def wait_for_clients(node, count, **options):
     wait_until(lambda: node.info()["connected_clients"] == count, f"{count} clients", **options)
+
+
+def send_steadily(wire, seconds):
+    """As the other callers do, on a connection that they share."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        time.sleep(0.02)
+        wire.send(frame("PING"))
+
+
+def test_a_busy_connection_that_closes_in_a_pause_has_given_up(lone, connect):
+    wire = connect(lone)
+    assert wire("SET", "k", "kept") == "OK"
+    lone.pause()
+    wire.send(frame("SET", "k", "abandoned"))
+    send_steadily(wire, 1.5)
+    wire.socket.shutdown(socket.SHUT_WR)
+    lone.resume()
+    assert wire.read().word == "LAGGING"
+    assert wait_until(lambda: lone.call("GET", "k")) == b"kept"
+
+
+def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(start_cluster, connect):
+    cluster = start_cluster(nodes=1, lease="10s")
+    leader, wire = cluster.nodes[0], connect(cluster.add_node(never_lead=True))
+    assert wire("SET", "k", "kept") == "OK"
+    leader.pause()
+    # The first waits for the leader, and holds up the write.
+    wire.send(frame("CHECKPOINT") + frame("SET", "k", "abandoned"))
+    send_steadily(wire, 2)
+    wire.socket.shutdown(socket.SHUT_WR)
+    leader.resume()
+    wire.read()
+    assert wire.read().word == "LAGGING"
+    assert leader.call("GET", "k") == b"kept"
 
 
 @pytest.mark.parametrize("ending", ["close", "reset"])
@@ -174,6 +215,35 @@ def test_a_loader_that_never_lets_its_socket_drain_is_served_again_after_a_long_
     assert 0 < refused < count // 4
 
 
+def test_a_loader_of_puts_is_served_again_after_its_backlog_was_overdue(lone, connect):
+    wire, writes = connect(lone), frame("PUT", "k", "v" * 20) * 1_000_000
+    enough = 1_000_000  # Far more than the node and the two sockets hold.
+
+    def load():
+        with contextlib.suppress(OSError):
+            while True:
+                wire.socket.sendall(writes)
+
+    loader = threading.Thread(target=load)
+    loader.start()
+    pause_at = time.monotonic() + 3  # The node looks at backlogs every second.
+    while time.monotonic() < pause_at:
+        wire.socket.recv(1 << 20)
+    lone.pause()
+    time.sleep(41)  # The wait itself is what is tested.
+    lone.resume()
+    refused = 0
+    while refused < enough:
+        replies = wire.socket.recv(1 << 20)
+        assert replies
+        if refused > 50_000 and b"LAGGING" not in replies and len(replies) > 1000:
+            break
+        refused += replies.count(b"-LAGGING")
+    wire.socket.shutdown(socket.SHUT_RDWR)
+    loader.join()
+    assert refused < enough
+
+
 def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(lone, connect):
     wire = connect(lone)
     assert wire("SET", "k", "kept") == "OK"
@@ -192,7 +262,7 @@ def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(
 
 
 @pytest.mark.parametrize("reply_in_flight", [False, True])
-def test_a_write_that_comes_after_a_cut_meets_a_reset(lone, connect, reply_in_flight):
+def test_a_write_that_comes_after_a_cut_is_dropped(lone, connect, reply_in_flight):
     wire = connect(lone)
     assert wire("SET", "k", "kept") == "OK"
     if reply_in_flight:
@@ -202,10 +272,11 @@ def test_a_write_that_comes_after_a_cut_meets_a_reset(lone, connect, reply_in_fl
         wait_until(lambda: wire.unacknowledged_bytes() == 0)
     deafen(wire)
     lone.resume()
-    wait_for_clients(lone, 1, timeout=30)
+    wait_for_close(lone, wire)
     heal(wire)
     wire.send(frame("SET", "k", "late"))
-    assert wire.rest() == b""
+    assert wire.rest() == b"+PONG\r\n" * reply_in_flight
+    wait_for_clients(lone, 1)
     assert lone.call("GET", "k") == b"kept"
 
 
@@ -232,13 +303,19 @@ def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
     assert lone.call("GET", "k") == (b"kept" if closes else b"held")
 
 
-def test_a_cut_behind_unread_replies_ends_in_a_reset(lone, connect):
+def test_a_write_that_comes_after_a_cut_behind_unread_replies_is_dropped(lone, connect):
     wire = connect(lone)
     assert wire("SET", "large", bytes(16 << 20)) == "OK"
     wire.send(frame("GET", "large"))
     wait_until(lambda: window_is_shut(lone.port, wire), "the window to shut")
     deafen(wire)
-    wait_for_clients(lone, 1)
+    time.sleep(PATIENCE)  # The time within which the node must notice.
+    heal(wire)
+    wire.send(frame("SET", "k", "late"))
+    wire.socket.settimeout(30)
+    assert len(wire.read()) == 16 << 20
+    assert wire.rest() == b""
+    assert lone.call("GET", "k") is None
 
 
 def test_a_close_after_a_cut_in_the_handshake_is_giving_up(lone):
@@ -260,15 +337,39 @@ def test_a_cut_does_not_cost_a_client_its_watch_unawares(lone, connect):
     wire, control = connect(lone), connect(lone)
     assert wire("WATCH", "k") == "OK"
     deafen(wire)
-    time.sleep(3)  # So that the first has been cut off for longer when the second is reset.
+    time.sleep(3)  # So that the first has been cut off for longer when the second is closed.
     assert control("PING") == "PONG"
     deafen(control)
-    wait_for_clients(lone, 2, timeout=30)
+    wait_for_close(lone, control)
     heal(wire)
     late, *_, outcome = wire.pipeline(("SET", "j", 1), ("MULTI",), ("SET", "k", 9), ("EXEC",))
     assert late.word == outcome.word == "LAGGING"
     assert wire.rest() == b""
     assert lone.call("MGET", "j", "k") == [None, None]
+
+
+def test_a_client_that_only_waits_gets_its_reply_and_the_close_after_a_cut(lone, connect):
+    wire = connect(lone)
+    assert wire("PING") == "PONG"
+    lone.pause()
+    wire.send(frame("INCR", "n"))
+    wait_until(lambda: wire.unacknowledged_bytes() == 0)
+    deafen(wire)
+    lone.resume()
+    wait_for_close(lone, wire)
+    heal(wire)
+    assert wire.rest() == b":1\r\n"
+
+
+def test_a_cut_that_comes_while_the_node_is_paused_ends_in_a_reset(lone, connect):
+    wire = connect(lone)
+    assert wire("SET", "k", "kept") == "OK"
+    lone.pause()
+    deafen(wire)
+    wait_for_close(lone, wire)
+    heal(wire)
+    lone.resume()
+    wait_for_clients(lone, 1)
 
 
 def test_a_client_that_only_rests_keeps_its_connection(lone, connect):
@@ -296,7 +397,7 @@ def test_a_client_that_is_cut_off_before_it_is_accepted_is_reset(lone, connect):
     lone.pause()
     wire = connect(lone)
     deafen(wire)
-    wait_until(lambda: not nodes_end(lone.port, wire), "the reset", timeout=30)
+    wait_for_close(lone, wire)
     heal(wire)
     wire.send(frame("SET", "k", "late"))
     assert wire.rest() == b""
