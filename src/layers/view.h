@@ -18,11 +18,12 @@ namespace varve {
 // How far a View can be trusted to be current, on this process's monotonic clock.
 struct Freshness {
   // This node, or its leader, is proved to have led at `moment`, and the View has all that it had
-  // confirmed by then.
-  void Prove(Instant moment) {
+  // confirmed by then. Only that leader's first batch tells of time that was lost before it led, so
+  // `has_first_batch` says whether the View has all of it.
+  void Prove(Instant moment, bool has_first_batch) {
     proved_at = std::max(proved_at, moment);
     witnessed_at = std::max(witnessed_at, moment);
-    timed_at = std::max(timed_at, moment);
+    if (has_first_batch) timed_at = std::max(timed_at, moment);
   }
 
   // The View has every write acknowledged before this, under a live leader. Lag runs from here.

@@ -1,5 +1,4 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
-#include <gtest/gtest-spi.h>
 
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
@@ -110,7 +109,7 @@ TEST_F(Ages, DatesBetweenTwoStepsStayReadable) {
 }
 
 // Only its last record tells that the time for which every node was down is unknown.
-TEST(AgesAtAColdStart, OpenBugAreCountedBeforeAllOfTheFirstBatchIsIn) {
+TEST(AgesAtAColdStart, AreNotCountedBeforeAllOfTheFirstBatchIsIn) {
   TestCluster cluster(
       {.nodes = 1, .node = {.tuning = {.record_bytes = 64, .records_in_flight = 1}}});
   TestNode& node = cluster.leader();
@@ -128,8 +127,31 @@ TEST(AgesAtAColdStart, OpenBugAreCountedBeforeAllOfTheFirstBatchIsIn) {
     if (node.Get("k", When::Ago(15s)) == "old") ++too_old;
     cluster.RunFor(20ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_old, 0), "too_old");
+  EXPECT_EQ(too_old, 0);
   EXPECT_EQ(node.Get("k", When::Ago(100ms)), "new");
+}
+
+TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
+  TestCluster cluster(
+      {.nodes = 1, .node = {.tuning = {.record_bytes = 64, .records_in_flight = 1}}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.AddNode({.may_lead = false});
+  leader.Put("k", "old");
+  cluster.RunFor(20s);
+  leader.Put("k", "new");
+  cluster.CutPower();
+  cluster.RunFor(1min);
+  leader.StepWallClock(-1h);
+  follower.Restart();
+  cluster.WaitUntil([&] { return follower.serving(); }, "the follower serves");
+  cluster.store().SetDelay(leader.name(), 100ms);
+  leader.Restart();
+  std::vector<Pending<std::string>> reads;
+  for (int i = 0; i < 500; ++i, cluster.RunFor(20ms)) {
+    reads.push_back(follower.GetAsync("k", When::Ago(15s)));
+  }
+  for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("new", "ERR", "LAGGING"));
+  EXPECT_EQ(follower.Get("k", When::Ago(100ms)), "new");
 }
 
 class TwoNodes : public Ages {

@@ -187,7 +187,7 @@ void Prober::Vouch(Instant sent_at, Instant proved_at) {
   if (freshness.vouched_at <= node_.shared.freezes.noticed_at()) freshness.lull_until = kLongAgo;
   freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
   freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
-  freshness.Prove(proved_at);
+  freshness.Prove(proved_at, node_.replica.view().leader_has_written);
   node_.replica.Publish();
 }
 

@@ -76,7 +76,8 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
     return;
   }
   freshness.fresh_at = freshness.vouched_at = confirmation.began;
-  freshness.Prove(confirmation.began);
+  const bool ends_batch = std::get<BatchPart>(confirmation.record.body).last;
+  freshness.Prove(confirmation.began, ends_batch || node_.replica.view().leader_has_written);
   freshness.clock = closed;
   freshness.clock_at = closed_at;
   freshness.clock_delay = {};

@@ -35,7 +35,7 @@ Task<> Prover::Run() {
     } else if (now < freshness.lease_until && sequencer_.idle() && co_await FindNextSlotEmpty() &&
                !sequencer_.hides_lost_time()) {
       REACHED("prover.next_slot_empty");
-      node_.replica.freshness().Prove(now);
+      node_.replica.freshness().Prove(now, node_.replica.view().leader_has_written);
       node_.replica.Publish();
       on_proof_();
     } else {
