@@ -133,7 +133,7 @@ TEST(AgesAtAColdStart, AreNotCountedBeforeAllOfTheFirstBatchIsIn) {
 
 TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
   TestCluster cluster(
-      {.nodes = 1, .node = {.tuning = {.record_bytes = 64, .records_in_flight = 1}}});
+      {.nodes = 1, .node = {.tuning = {.record_bytes = 16, .records_in_flight = 1}}});
   TestNode& leader = cluster.leader();
   TestNode& follower = cluster.AddNode({.may_lead = false});
   leader.Put("k", "old");
@@ -145,9 +145,9 @@ TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
   follower.Restart();
   cluster.WaitUntil([&] { return follower.serving(); }, "the follower serves");
   cluster.store().SetDelay(leader.name(), 100ms);
-  leader.Restart();
+  leader.Start();
   std::vector<Pending<std::string>> reads;
-  for (int i = 0; i < 500; ++i, cluster.RunFor(20ms)) {
+  for (int i = 0; i < 1000; ++i, cluster.RunFor(20ms)) {
     reads.push_back(follower.GetAsync("k", When::Ago(15s)));
   }
   for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("new", "ERR", "LAGGING"));
@@ -174,6 +174,27 @@ TEST_F(TwoNodes, APausedFollowerLeadsWithTheRightTime) {
   paused.Thaw();
   EXPECT_LT(ClockError(), kClockTolerance);
   EXPECT_EQ(paused.Get("k", When::Ago(10s)), "new");
+}
+
+TEST_F(TwoNodes, ADistantFollowerKeepsTheTimeThroughALeadInWhichItConfirmsNothing) {
+  TestNode& leader = cluster_.leader();
+  TestNode& distant = cluster_.follower();
+  cluster_.Put("k", "v");
+  cluster_.RunFor(30s);
+  for (Duration latency = 100ms; latency <= 1500ms; latency += 100ms) {
+    cluster_.network().conditions() = {.least_latency = latency, .most_latency = latency};
+    cluster_.RunFor(500ms);
+  }
+  cluster_.RunFor(3s);
+  ASSERT_GT(distant.view()->freshness.clock_slack, 2 * kClockTolerance);
+  leader.Kill();
+  cluster_.WaitUntil([&] { return distant.view()->leading; }, "it leads");
+  cluster_.store().SetStalled(true);
+  cluster_.WaitUntil([&] { return !distant.view()->leading; }, "it gives up");
+  cluster_.store().SetStalled(false);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.times_reached("clock.disputed"), 0);
+  EXPECT_EQ(distant.Get("k", When::Ago(30s)), "v");
 }
 
 TEST_F(TwoNodes, AWrongClockThatComesBackAtOtherAddressesHasOneVote) {

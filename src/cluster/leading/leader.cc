@@ -80,7 +80,7 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   freshness.Prove(confirmation.began, ends_batch || node_.replica.view().leader_has_written);
   freshness.clock = closed;
   freshness.clock_at = closed_at;
-  freshness.clock_delay = {};
+  freshness.clock_slack = freshness.clock_delay = {};
   freshness.clock_unsure = false;
   freshness.lease_until =
       std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));

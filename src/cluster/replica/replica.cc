@@ -92,7 +92,6 @@ CheckpointId Replica::OldestHeld() {
 
 void Replica::SetLeading(bool leading) {
   view_.leading = leading;
-  view_.freshness.clock_slack = {};
   view_.freshness.lease_until = kLongAgo;
   Publish();
 }
