@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: a read by a date in the last 1.25 s waits until it is that old.
+Cost: a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s.
 
 **Found by** two testers, each in a random fault run.
 
@@ -17,6 +17,9 @@ in doubt, but nodes had already served them.
 A later tester froze the leader again 80 ms after its thaw, before its next comparison, and a follower served the date. So a leader now compares, and writes
 a record, as soon as an answer shows that the store's clock is over 1 s ahead.
 
+That left a leader that dies as it thaws, where the store's date is too coarse to show the freeze. So a leader whose wall clock leaps ahead of its
+monotonic one by over 1 s now judges no commit for 0.25 s. By then it has heard the other clocks, and the doubt is in the log no later than the first write.
+
 | Option | Verdict |
 | --- | --- |
 | Compare at once when the leader's wall clock jumps, as both testers suggested | Not enough. A frozen machine's wall clock often stops too, and the others' news comes after its first records. |
@@ -24,14 +27,18 @@ a record, as soon as an answer shows that the store's clock is over 1 s ahead.
 | Wait until the log itself is 1.25 s past the date | Built, and undone. Dates just before a stall then needed a leader, and the audit's `past-reads-go-on` broke 8 times in one run. |
 | Log how far the dates are settled | Not built. It would be exact, but puts the whole state in the log four times a second. |
 
-**What remains.** If the leader dies or stalls within two creates of its thaw, or the node loses the log then, no doubt comes. That is up to 250 ms where the store's date is too
-coarse to show the freeze, as S3's can be for one of under 2 s. The dates of those last records
-then show writes from after the thaw. Such a log is the same as that of a leader that died with no freeze, whose dates must be served. A node's own wall
-clock cannot settle it, since one wrong clock must not stop its reads.
+**What remains.** The leader's wall clock stops too, or no other clock is heard in those 0.25 s. If the leader then dies or stalls within two creates of its thaw, or the node
+loses the log, no doubt comes. That is up to 250 ms where the store's date is too coarse to show the freeze, as S3's can be for one of under 2 s. The dates of
+those last records then show writes from after the thaw.
+
+With both clocks stopped, nothing that reads the log can cure it. Take a write that is sent at T + 1.8 s to a leader that was frozen from T, and one that is sent at T and
+whose record takes 1.8 s to reach the store. If the leader then dies, the logs are the same, and the date T must hide the first write and show the second. So a cure must
+either refuse the last dates of every leader that dies, or have the leader ask another machine the time before each batch. A lone node has none to ask.
 
 Also, from reading the code: if only the store's clock shows the freeze, and a create takes about a second or more, the doubt can still come later than that.
 It takes an S3 store, and a lease raised to suit it. A directory and the simulated store give their date when a request begins, and a scenario with 2 s did not show it.
 
-**Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped, and `DateAtTheEndOfTheLog.IsServedWithNoLeader` and `ShowsNoLaterWriteIfTheLeaderFreezesAgain`.
+**Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped, and the cases of `DateAtTheEndOfTheLog`. Two of those took the write's own timestamp for the date, which is now right. They
+now ask for a date at least 1.1 s before the write was sent.
 
-Expected to fail: `DateAtTheEndOfTheLog.OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws`.
+Expected to fail: `DateAtTheEndOfTheLog.OpenBugShowsALaterWriteIfTheLeadersWallClockStoppedToo`.

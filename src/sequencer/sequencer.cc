@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "base/limits.h"
 #include "base/quantities.h"
 #include "sequencer/retention.h"
 #include "store/date.h"
@@ -41,6 +42,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       epoch_(first.epoch),
       handlers_(std::move(handlers)),
       clock_(store_, *views.Load()),
+      wall_origin_(Executor::Current().WallTime() - Elapsed({}, Now())),
       state_(*views.Load()->state),
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
@@ -173,8 +175,18 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   return receipt;
 }
 
+void Sequencer::NoteWallJump() {
+  const Timestamp origin = Executor::Current().WallTime() - Elapsed({}, Now());
+  if (origin <= std::exchange(wall_origin_, origin) + kClockTolerance) return;
+  REACHED("sequencer.wall_clock_jumped");
+  clocks_heard_at_ = Now() + kClockCheckInterval;
+  record_wanted_ = true;  // Its answer brings the store's date.
+}
+
 Instant Sequencer::Admit() {
+  NoteWallJump();
   if (successor_ || admission_.empty()) return Instant::max();
+  if (Now() < clocks_heard_at_) return clocks_heard_at_;
   const ViewPtr view = views_.Load();
   const ClusterTime now = clock_.Read();
   admission_.Expire(now);
@@ -276,7 +288,7 @@ void Sequencer::FollowWallClocks() {
   }
   // A dispute ends with the first batch after another node has joined.
   if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since &&
-      !clock_.IsBehindStore()) {
+      !clock_.IsBehindStore() && followed_at_ >= clocks_heard_at_) {
     return;
   }
   followed_at_ = sealed_at_;

@@ -66,7 +66,10 @@ class Sequencer {
  private:
   void Wake() { wake_.Notify(); }
   Result<Receipt> Administer(const Command& command);
-  // Judges the commits that may go now, and says when the throttle will let more go.
+  // A wall clock that leaps ahead was stepped, or the machine was frozen. Only the other clocks can
+  // tell which, so commits wait to hear them, and any doubt is logged no later than they are (F9).
+  void NoteWallJump();
+  // Judges the commits that may go now, and says when more may go.
   Instant Admit();
   void AddVerdict(Verdict verdict);
   Instant SealTime() const;
@@ -88,6 +91,9 @@ class Sequencer {
   Handlers handlers_;
 
   ClusterClock clock_;
+  Timestamp wall_origin_;  // The wall clock, less the monotonic one, at the last look.
+  // When the other clocks will have been heard, after the wall clock's last leap.
+  Instant clocks_heard_at_ = kLongAgo;
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
   // When the clock last noted a loss, until a batch that tells of it is confirmed.

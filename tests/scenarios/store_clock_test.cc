@@ -351,6 +351,24 @@ INSTANTIATE_TEST_SUITE_P(All, DateDuringAFreeze, testing::Bool());
 
 class DateAtTheEndOfTheLog : public testing::Test {
  protected:
+  static constexpr auto kFreeze = 1800ms;
+
+  // Puts "old" before a freeze of the leader and "new" after it. Gives the date that is likeliest
+  // to show "new", of those that are too early for it by over the tolerance.
+  When WriteAtAThaw(Duration wall_loss) {
+    cluster_.RunFor(3s);
+    // The leader compares clocks with a heartbeat, and so not again for a while.
+    const Timestamp before = leader_.view()->applied_ts();
+    cluster_.WaitUntil([&] { return leader_.view()->applied_ts() > before; }, "a heartbeat");
+    follower_.Put("k", "old");
+    leader_.FreezeWithClock();
+    leader_.StepWallClock(-wall_loss);
+    cluster_.RunFor(kFreeze);
+    leader_.Thaw();
+    const Timestamp too_early = cluster_.outside().WallTime() - 1100ms;
+    return When::Date(std::min(leader_.Put("k", "new"), too_early));
+  }
+
   TestCluster cluster_{{.nodes = 1, .node = {.trust_clock = false}}};
   TestNode& leader_ = cluster_.leader();
   TestNode& follower_ = cluster_.AddNode({.may_lead = false, .trust_clock = false});
@@ -365,32 +383,29 @@ TEST_F(DateAtTheEndOfTheLog, IsServedWithNoLeader) {
 }
 
 TEST_F(DateAtTheEndOfTheLog, ShowsNoLaterWriteIfTheLeaderFreezesAgain) {
-  cluster_.RunFor(3s);
-  const Timestamp before = leader_.view()->applied_ts();
-  cluster_.WaitUntil([&] { return leader_.view()->applied_ts() > before; }, "a heartbeat");
-  follower_.Put("k", "old");
-  leader_.FreezeWithClock();
-  cluster_.RunFor(1800ms);
-  leader_.Thaw();
-  const When date = When::Date(leader_.Put("k", "new"));
-  cluster_.RunFor(80ms);
-  leader_.FreezeWithClock();
+  for (const Duration wall_loss : {0ms, kFreeze}) {
+    const When date = WriteAtAThaw(wall_loss);
+    cluster_.RunFor(80ms);
+    leader_.FreezeWithClock();
+    EXPECT_THAT(follower_.Get("k", date), AnyOf("old", "ERR", "LAGGING"));
+    leader_.Thaw();
+    cluster_.RunFor(10s);
+  }
+}
+
+TEST_F(DateAtTheEndOfTheLog, ShowsNoLaterWriteIfTheLeaderDiesAsItThaws) {
+  // Like a date that is cut to whole seconds, the store's then does not show the freeze.
+  cluster_.store().StepWallClock(-900ms);
+  const When date = WriteAtAThaw(0s);
+  cluster_.RunFor(10ms);
+  leader_.Kill();
   EXPECT_THAT(follower_.Get("k", date), AnyOf("old", "ERR", "LAGGING"));
 }
 
 // See journal/bugs/date-just-after-a-thaw.md.
-TEST_F(DateAtTheEndOfTheLog, OpenBugShowsALaterWriteIfTheLeaderDiesAsItThaws) {
-  // Like a date that is cut to whole seconds, the store's then does not show the freeze.
+TEST_F(DateAtTheEndOfTheLog, OpenBugShowsALaterWriteIfTheLeadersWallClockStoppedToo) {
   cluster_.store().StepWallClock(-900ms);
-  cluster_.RunFor(3s);
-  // The leader compares clocks with a heartbeat, and so not again for a while.
-  const Timestamp before = leader_.view()->applied_ts();
-  cluster_.WaitUntil([&] { return leader_.view()->applied_ts() > before; }, "a heartbeat");
-  follower_.Put("k", "old");
-  leader_.FreezeWithClock();
-  cluster_.RunFor(1800ms);
-  leader_.Thaw();
-  const When date = When::Date(leader_.Put("k", "new"));
+  const When date = WriteAtAThaw(kFreeze);
   cluster_.RunFor(10ms);
   leader_.Kill();
   const std::string found = follower_.Get("k", date);
