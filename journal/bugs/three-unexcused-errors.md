@@ -17,7 +17,7 @@ there with the fix for its cause alone.
 Three of the seeds were at first kept as expected failures. Any change to the protocol gives a seed another course, so scenarios have replaced them.
 
 Seeds 603143 and 908008418 pass at d52d0aa. The second had shown [drift that is taken for a freeze](stalled-log-taken-for-freeze.md). In 30085666 the
-leader doubts its clock though none is faulty, which is none of these causes.
+leader doubts its clock though none is faulty, which has [a cause of its own](second-lead-starts-behind.md).
 
 Seed 20083545 of the first sweep was the checker's fault. It read the writes' markers while a write that had got `UNKNOWN` could still commit,
 and so judged later digests against a history without that write. It now waits until such a write's time is up.
