@@ -5,26 +5,21 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s resets a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
-| [At a cold start, an age is counted before the first batch says that it cannot be](age-before-the-first-batch.md) | open | none yet |
+| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
-| [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. |
-| [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | partly fixed | none |
+| [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
+| [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
 | [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
-| [A MinIO that takes 0.5 to 1 s over a request serves nothing at the default lease](half-second-minio-serves-nothing.md) | open | none yet |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
-| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to its 5 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
-| [A slow reader that shrank its buffer after connecting is still sometimes reset](slow-reader-is-still-reset.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
-| [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | open | none yet |
-| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | partly fixed | A candidate compresses the records that it adopts. |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
@@ -32,6 +27,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [After a cold start with a slow clock, ages were wrong by the downtime](age-after-cold-start.md) | fixed | such ages get `ERR` with the cause, where the docs used to say that ages always work. |
 | [An age left out a freeze, if the lead changed at the thaw during a dispute](age-after-takeover-in-a-dispute.md) | fixed | one more field in the cluster's state. |
 | [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. |
+| [At a cold start, an age is counted before the first batch says that it cannot be](age-before-the-first-batch.md) | fixed | if a new leader's first batch takes several records, a read by age may wait for the last of them |
 | [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. A slow store adds about ten of its requests, so at 0.3 s such an age gets `LAGGING`. |
 | [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
 | [A cut-off follower's ages were too young after short freezes of the leader](age-too-young-on-a-cut-off-follower.md) | fixed | an age that counts from the newest batch is older by the time that the batch took to arrive. A follower with a trusted clock that hears its leader, but is over 5 s behind the log, now refuses ages, as one without always did. |
@@ -42,6 +38,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup store and a cluster could both be made in one empty store](backup-races-init.md) | fixed | Making a store takes one more create, listing and delete. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
+| [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
 | [On a full link, a child left a sound relay and never joined another](child-never-rejoins-a-relay.md) | fixed | A follower that is changing over to a relay may hold up to 64 MiB of its records. The leader looks at its links again after each push of 32 KiB or more. |
 | [A slow peer could fail a read on a node that was still warming](cold-node-waits-for-slow-peer.md) | fixed | a warming node asks a late home one more small question, and may have 8 more gets under way at a busy store. The cache's protocol has a new question. |
@@ -58,8 +55,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
 | [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
 | [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
+| [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
+| [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
 | [An empty certificate option turned TLS off](empty-tls-cert-turns-tls-off.md) | fixed | an empty `VARVE_TLS_CERT`, `VARVE_TLS_KEY`, `VARVE_TLS_CA` or `VARVE_NODE` is now an error |
@@ -75,7 +74,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store on a mount with `nobarrier` was accepted](ext4-with-nobarrier.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a mount of ext4, until it has `barrier` or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
+| [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | fixed | A node's check of its last record reads up to 1 KiB of it, where it read one byte. |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
+| [A node that had just become ready refused the next write](first-write-after-readiness-refused.md) | fixed | one more reading of the clock each time that replies are sent |
 | [A cut-off follower that kept up with a busy log refused RECENT](follower-never-sees-the-tail.md) | fixed | a replay asks its peers for records one poll later. |
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
@@ -85,8 +86,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
 | [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
+| [In a full store a candidate adopted records with no twin, and a late fence cut off its writes](full-store-adopts-without-twin.md) | fixed | A failover in a full store needs room for a copy of the dead leader's unconfirmed records, usually a few bytes and at most about 4 MiB. The reserve gives it. If others have taken the reserve's room too, and there is no garbage, there is no leader until there is room. |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
 | [A write that was given up held up its node's other writes](given-up-write-holds-the-window.md) | fixed | none |
+| [A MinIO that took 0.5 to 1 s over a request served nothing at the default lease](half-second-minio-serves-nothing.md) | fixed | On every S3 server but Amazon's, a leader whose own requests take 0.5 to 1 s now stretches its lease, to 4 to 8 s, and does not yield to a quicker node. A leader whose log has stalled there steps down 2 s later. Candidates do not wait for that. |
+| [A leader with tiny queues drops healthy followers](healthy-follower-dropped-for-a-roster.md) | fixed | none |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
@@ -110,14 +114,17 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
 | [A large value just after a pause got UNAVAILABLE from a sound store](large-value-after-pause.md) | fixed | on a node that has lost its leader, an upload starts up to 2 s later |
+| [Offered more large values than its link carried, a node committed none](large-values-collapse.md) | fixed | after an upload has stalled, blobs are as small as 512 KiB until a full one has been quick |
 | [A transaction had no time for its large values](large-values-outlast-a-transaction.md) | fixed | none |
 | [The wrong node kept the lead while a partition lasted](lasting-partitions.md) | fixed | a greeting takes a request and an answer. A leader in doubt waits up to 0.5 s for surveys, and four of the store's requests for late complaints. |
 | [After a transaction got UNKNOWN, the next read took over 6 s](late-read-after-unknown.md) | fixed | none |
 | [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed, for a store that fails to honour create-if-absent once at a slot | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
+| [The lease runs out in the middle of a handover](lease-lapses-within-a-handover.md) | fixed | none |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [After a long pause, a loader that kept its socket full was refused for as long as it went on](loader-refused-to-its-end.md) | fixed | A write that began over 8 MiB behind what the node's socket held is no longer taken for late. |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
+| [The leader's lookup outlives the write, which gets UNKNOWN](lookup-outlives-its-write.md) | fixed | none |
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
 | [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
 | [Writes went to database 0 after a SELECT that was not a number](malformed-select-writes-database-0.md) | fixed | none |
@@ -163,6 +170,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
 | [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
+| [After a pause of 40 s, a loader of `PUT`s was refused to its end](put-loader-refused-to-its-end.md) | fixed | none |
 | [The Python client went on with another cluster's node](python-client-joins-other-cluster.md) | fixed | one more round trip for each new connection; a client must connect anew to a restored cluster |
 | [The Python client reported a setting as refused after it had changed](python-config-set-error-but-applied.md) | fixed | none |
 | [The Python client could not tell a busy node from a dead one](python-gives-up-on-busy-node.md) | fixed | a PING on a second connection, for a request that has waited 4 s |
@@ -187,6 +195,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
+| [A reset during a cut hung clients, and made ioredis drop its watch](reset-in-a-cut.md) | fixed | a dead client's connection keeps its place until the kernel gives up, about 15 minutes, as in 0.1.0. While the node is paused, the kernel ends a cut connection after 9 s and not 6. |
 | [A client that shrank its receive buffer and rested was reset](resting-reader-is-reset.md) | fixed | a cut that starts just as such a client reads again is noticed only after the kernel's next resend, or its third if the node's own link is down |
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
@@ -197,6 +206,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Running nodes acknowledged writes in a store that had been rolled back](rollback-under-running-nodes.md) | fixed | Up to 20 more one-byte gets a second on the leader, and 2 on a follower. A create that is answered 250 ms after the id is followed by another reading. A node exits if its newest record alone is lost, where a checkpoint might have covered it. |
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
 | [A second copy of a deleted first record left a store that no node could lead](second-copy-of-deleted-first-record.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
+| [A node that leads a second time doubts a clock that nothing is wrong with](second-lead-starts-behind.md) | fixed | none |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
 | [A service that waited for a store stayed failed once that was half made](service-stays-failed.md) | fixed | none |
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
@@ -211,6 +221,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
 | [Pipelined reads with a write behind them got LAGGING if the client read late](slow-reader-gets-lagging.md) | fixed | a pipelined write waits until the `LATEST`, `RECENT` and age reads before it have been fetched, unless they lie between two writes. |
+| [A slow reader that shrank its buffer after connecting was still sometimes reset](slow-reader-is-still-reset.md) | fixed | while such a reader's resend timer is backed off, a cut is noticed only after the next resend, which can be 2 min away |
 | [No node could start on a slow store](slow-store-no-node-starts.md) | fixed | a store that stops answering during a start is given up on 10 s after its last answer (and [one more try](pause-during-start-ends-node.md)), not 10 s after the first request. |
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
@@ -221,6 +232,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
 | [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
+| [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | fixed | see each cause |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
 | [A TLS client past `--max-connections` was not told why](tls-client-past-the-limit.md) | fixed | up to 32 descriptors beyond the limit, and a handshake for each refusal |
 | [A client that shut TLS down waited for ever](tls-close-hangs.md) | fixed | none |
@@ -234,9 +246,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The tools never learned of nodes that joined](tools-miss-new-nodes.md) | fixed | each tool makes one short connection every 2 s |
 | [One transaction stopped a serving thread for 11 s](transaction-stalls-thread.md) | fixed | none |
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
+| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
+| [A test's digest outlasted the retention](unpinned-digest-in-a-test.md) | fixed | none |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
