@@ -17,6 +17,7 @@ from minio_server import BUCKET, running_minio
 from rig.delay import delayed
 from rig.ports import Ports
 from rig.processes import flags
+from s3_proxy import running_proxy
 from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
@@ -43,6 +44,21 @@ def new_store(request, tmp_path_factory):
         numbers = itertools.count()
         yield lambda: str(directory / str(next(numbers)))
         shutil.rmtree(directory)
+
+
+@pytest.fixture
+def proxy(minio):
+    """Stands before `minio` during the test."""
+    with running_proxy() as server:
+        yield server
+
+
+@pytest.fixture
+def proxied_store(minio, proxy):
+    """The URL of a new cluster's store, which nodes reach through `proxy`."""
+    url = f"{minio}/{uuid.uuid4().hex}"
+    varve("init", "--store", url)
+    return url
 
 
 @contextlib.contextmanager

@@ -145,6 +145,12 @@ class Node(LocalNode):
         """With SIGINT, so that it exits cleanly with no handover."""
         self._end(signal.SIGINT, 0)
 
+    def wait_for_exit(self, timeout=PATIENCE):
+        """The exit code of a node that is to end by itself."""
+        code = self.process.wait(timeout)
+        self.process = None
+        return code
+
     def restart(self):
         self.kill()
         self.start()

@@ -4,40 +4,26 @@ import contextlib
 import itertools
 import threading
 import time
-import uuid
 
 import pytest
-from harness import PATIENCE, varve, wait_until
-from s3_proxy import failure, running_proxy
+from harness import wait_until
+from rig.processes import wait_for
+from s3_proxy import failure
 from small_disk import mounted_tmpfs
 
 
-def exit_code(node):
-    code = node.process.wait(PATIENCE)
-    node.process = None
-    return code
+def expect_to_lead(node):
+    if not wait_for(lambda: node.info()["varve_role"] == "leader", seconds=8):
+        raise TimeoutError("no node leads")
 
 
 @pytest.fixture
-def proxy(minio):
-    with running_proxy() as server:
-        yield server
-
-
-@pytest.fixture
-def store(minio, proxy):
-    url = f"{minio}/{uuid.uuid4().hex}"
-    varve("init", "--store", url)
-    return url
-
-
-@pytest.fixture
-def stuck_node(store, proxy, start_cluster):
+def stuck_node(proxied_store, proxy, start_cluster):
     """A follower whose leader died with a record on too few drives.
 
     The proxy gives MinIO's answer, since whether a real one purges the record depends on timing.
     """
-    cluster, cut_short = start_cluster(2, store=store), []
+    cluster, cut_short = start_cluster(2, store=proxied_store), []
     leader, follower = cluster.leader(), cluster.follower()
     leader.call("PUT", "key", "value")
 
@@ -61,15 +47,11 @@ def test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair(stuck_
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it may hold acknowledged writes")
 def test_a_record_on_too_few_drives_does_not_hold_up_a_failover(stuck_node):
-    deadline = time.monotonic() + 8
-    while stuck_node.info()["varve_role"] != "leader":
-        if time.monotonic() > deadline:
-            raise TimeoutError("no node leads")
-        time.sleep(0.1)
+    expect_to_lead(stuck_node)
 
 
-def test_a_minio_that_takes_under_a_second_is_served(store, proxy, start_cluster):
-    node = start_cluster(1, store=store).leader()
+def test_a_minio_that_takes_under_a_second_is_served(proxied_store, proxy, start_cluster):
+    node = start_cluster(1, store=proxied_store).leader()
     node.call("PUT", "key", "value")
     records = set()
 
@@ -87,9 +69,11 @@ def test_a_minio_that_takes_under_a_second_is_served(store, proxy, start_cluster
         proxy.intercept = lambda *_: None
 
 
-def test_a_locked_slot_is_explained(store, proxy, start_cluster):
-    cluster, locked, unlocked = start_cluster(2, store=store), [], threading.Event()
+@contextlib.contextmanager
+def next_slot_locked(cluster, proxy):
+    """Gives a follower whose leader died while MinIO held the lock on its record."""
     leader, follower = cluster.leader(), cluster.follower()
+    locked, unlocked = [], threading.Event()
 
     def lock_the_next_record(method, path):
         if method == "PUT" and "/log/" in path and not locked:
@@ -101,23 +85,34 @@ def test_a_locked_slot_is_explained(store, proxy, start_cluster):
     try:
         wait_until(lambda: locked, "a record")
         leader.kill()
-        wait_until(lambda: "MINIO_IDLE_TIMEOUT" in follower.log(), "the advice")
+        yield follower
     finally:
         unlocked.set()
+
+
+def test_a_locked_slot_is_explained(proxied_store, proxy, start_cluster):
+    with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
+        wait_until(lambda: "MINIO_IDLE_TIMEOUT" in follower.log(), "the advice")
     wait_until(lambda: follower.call("PUT", "key", "value"), "a write")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a fence needs the locked name")
+def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_cluster):
+    with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
+        expect_to_lead(follower)
+
+
 @pytest.fixture
-def restart_behind(store, proxy, start_cluster):
+def restart_behind(proxied_store, proxy, start_cluster):
     """Starts a node that has run before, with this intercept. Gives its exit code."""
-    node = start_cluster(1, store=store).leader()
+    node = start_cluster(1, store=proxied_store).leader()
     wait_until((node.cache_dir / "confirmed").exists, "the note")
     node.kill()
 
     def restart(intercept):
         proxy.intercept = intercept
         node.start(wait=False)
-        return exit_code(node)
+        return node.wait_for_exit()
 
     return restart
 
@@ -167,5 +162,5 @@ def test_a_node_starts_on_a_full_cache_disk_and_uses_it_later(tmp_path, start_cl
 def test_a_read_only_cache_disk_is_no_wrong_setting(tmp_path, start_cluster):
     with mounted_tmpfs(tmp_path / "disk", "ro") as disk:
         node = start_cluster(nodes=0).add_node(cache_dir=disk / "cache", wait=False)
-        assert exit_code(node) == 1
+        assert node.wait_for_exit() == 1
         assert "Read-only file system" in node.log()

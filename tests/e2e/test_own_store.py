@@ -26,12 +26,8 @@ def empty(folder):
 
 
 def expect_exit(node, words):
-    def ended():
-        return node.process.poll() is not None
-
-    wait_until(ended, f"{node.name} to stop", timeout=PATIENCE / 3)
-    process, node.process = node.process, None
-    assert (process.returncode != 0, words in node.log()) == (True, True), node.log()
+    code = node.wait_for_exit(PATIENCE / 3)
+    assert (code != 0, words in node.log()) == (True, True), node.log()
 
 
 def is_acknowledged(node, *command):

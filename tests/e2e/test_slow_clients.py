@@ -5,7 +5,7 @@ import socket
 import time
 
 import pytest
-from harness import PATIENCE, wait_until
+from harness import wait_until
 from rig.resp import frame
 
 MIB = 1 << 20
@@ -34,8 +34,7 @@ def test_the_last_replies_arrive_though_the_client_sends_more(start_cluster, con
     wire.send(frame("PING"))
     assert (wire.read(), wire.read()) == (value, 1)
     if ending == "drain":
-        process, node.process = node.process, None
-        assert process.wait(PATIENCE) == 0
+        assert node.wait_for_exit() == 0
 
 
 def test_a_value_counts_whole_until_all_of_it_is_sent(start_cluster, connect):

@@ -7,7 +7,6 @@ import re
 import shutil
 import struct
 import subprocess
-import threading
 import time
 import uuid
 from pathlib import Path
@@ -18,7 +17,7 @@ from harness import PATIENCE, varve, wait_until
 from minio_server import BUCKET, running_minio
 from rig.clocks import Clock
 from rig.nodes import BINARY
-from s3_proxy import failure, running_proxy
+from s3_proxy import failure
 
 STORE = f"s3://{BUCKET}"
 FUSE = Path("/dev/fuse")
@@ -96,12 +95,6 @@ def test_a_prefix_that_minio_cannot_list_is_refused(minio):
     assert (result.returncode, f"give {minio}/{name}" in result.stderr) == (2, True), result
 
 
-@pytest.fixture
-def proxy(minio):
-    with running_proxy() as server:
-        yield server
-
-
 @pytest.mark.parametrize(
     ("method", "part", "body", "complaint"),
     [
@@ -116,23 +109,9 @@ def test_the_trial_checks_listings_and_deletes(minio, proxy, method, part, body,
 
 
 @pytest.fixture
-def store(minio, proxy):
-    url = f"{minio}/{uuid.uuid4().hex}"
-    varve("init", "--store", url)
-    return url
-
-
-@pytest.fixture
-def node_on_full_store(store, proxy, start_cluster):
+def node_on_full_store(proxied_store, proxy, start_cluster):
     proxy.answer("PUT", "/probes/", 507)
-    return start_cluster(1, store=store).nodes[0]
-
-
-def exit_code(node):
-    """Of a node that is to end by itself."""
-    code = node.process.wait(PATIENCE)
-    node.process = None
-    return code
+    return start_cluster(1, store=proxied_store).nodes[0]
 
 
 def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
@@ -143,19 +122,21 @@ def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
 
 def test_a_node_ends_if_that_late_probe_fails(proxy, node_on_full_store):
     proxy.answer("PUT", "/probes/", 200)
-    assert exit_code(node_on_full_store) != 0
+    assert node_on_full_store.wait_for_exit() != 0
     assert "racing creates" in node_on_full_store.log()
 
 
 @pytest.mark.parametrize("outage", [True, False])
-def test_a_leader_ends_once_its_store_has_become_unsafe(store, proxy, start_cluster, outage):
-    node = start_cluster(1, store=store).leader()
+def test_a_leader_ends_once_its_store_has_become_unsafe(
+    proxied_store, proxy, start_cluster, outage
+):
+    node = start_cluster(1, store=proxied_store).leader()
     if outage:
         before = node.info()["varve_store_retries"]
         proxy.answer("PUT", "/log/", *failure(503, "SlowDown"))
         wait_until(lambda: node.info()["varve_store_retries"] > before + 8, "the outage")
     proxy.answer("PUT", "/probes/", 200)
-    assert exit_code(node) == 2
+    assert node.wait_for_exit() == 2
     assert "racing creates" in node.log()
 
 
@@ -167,17 +148,19 @@ def test_a_leader_ends_once_its_store_has_become_unsafe(store, proxy, start_clus
     ],
     ids=["expired", "may not delete"],
 )
-def test_a_node_ends_if_its_key_stays_refused(store, proxy, start_cluster, methods, answer, cause):
-    node = start_cluster(1, store=store).leader()
+def test_a_node_ends_if_its_key_stays_refused(
+    proxied_store, proxy, start_cluster, methods, answer, cause
+):
+    node = start_cluster(1, store=proxied_store).leader()
     node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
     proxy.intercept = lambda method, _: answer if method in methods else None
-    assert exit_code(node) == 1
+    assert node.wait_for_exit() == 1
     assert cause in node.log().splitlines()[-1]
 
 
-def test_a_node_outlasts_a_store_that_is_read_only(store, proxy, start_cluster):
+def test_a_node_outlasts_a_store_that_is_read_only(proxied_store, proxy, start_cluster):
     """MinIO says that access is denied if its drive is."""
-    node = start_cluster(1, store=store).leader()
+    node = start_cluster(1, store=proxied_store).leader()
     ts = node.call("PUT", "key", "value")
     proxy.intercept = lambda method, _: None if method == "GET" else failure(403, "AccessDenied")
     # It warns every 2 s, and a refusal of its key would end it after 10.
@@ -189,48 +172,26 @@ def test_a_node_outlasts_a_store_that_is_read_only(store, proxy, start_cluster):
 
 
 @pytest.mark.parametrize("methods", [("PUT", "POST"), ("GET", "PUT", "POST")], ids=len)
-def test_a_service_tries_again_with_a_key_that_has_worked(store, proxy, start_cluster, methods):
-    node = start_cluster(1, store=store).leader()
+def test_a_service_tries_again_with_a_key_that_has_worked(
+    proxied_store, proxy, start_cluster, methods
+):
+    node = start_cluster(1, store=proxied_store).leader()
     wait_until((node.cache_dir / "confirmed").exists, "the note")
     node.kill()
     proxy.intercept = lambda method, _: failure(403, "AccessDenied") if method in methods else None
     node.start(wait=False)
-    assert exit_code(node) == 1
+    assert node.wait_for_exit() == 1
 
 
-def test_a_node_outlasts_a_passing_refusal_of_its_key(store, proxy, start_cluster):
-    node = start_cluster(1, store=store).leader()
+def test_a_node_outlasts_a_passing_refusal_of_its_key(proxied_store, proxy, start_cluster):
+    node = start_cluster(1, store=proxied_store).leader()
     proxy.intercept = lambda *_: failure(403, "AccessDenied")
     wait_until(lambda: "s3:GetObject" in node.log(), "the refusal")
     proxy.intercept = lambda *_: None
     wait_until(lambda: node.call("PUT", "key", "value"), "a write")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a fence needs the locked name")
-def test_a_locked_slot_does_not_hold_up_a_failover(store, proxy, start_cluster):
-    cluster, locked, unlocked = start_cluster(2, store=store), [], threading.Event()
-    leader, follower = cluster.leader(), cluster.follower()
-
-    def lock_the_next_record(method, path):
-        if method == "PUT" and "/log/" in path and not locked:
-            locked.append(path)
-        if path in locked:
-            unlocked.wait()
-
-    proxy.intercept = lock_the_next_record
-    try:
-        wait_until(lambda: locked, "a record")
-        leader.kill()
-        deadline = time.monotonic() + 8
-        while follower.info()["varve_role"] != "leader":
-            if time.monotonic() > deadline:
-                raise TimeoutError("no node leads")
-            time.sleep(0.1)
-    finally:
-        unlocked.set()
-
-
-def test_collection_goes_on_if_the_whole_log_cannot_be_listed(store, proxy, start_cluster):
+def test_collection_goes_on_if_the_whole_log_cannot_be_listed(proxied_store, proxy, start_cluster):
     """On a versioned bucket each deleted record leaves a marker, which that must step over."""
     starts = set()
 
@@ -242,7 +203,7 @@ def test_collection_goes_on_if_the_whole_log_cannot_be_listed(store, proxy, star
         starts.add(path)
         return None
 
-    node = start_cluster(1, store=store).leader()
+    node = start_cluster(1, store=proxied_store).leader()
     proxy.intercept = refuse_whole_listings
     node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
     # Each listing starts at the last record that was deleted.
@@ -302,7 +263,7 @@ def test_a_node_acknowledges_nothing_in_a_directory_that_was_moved(
     node.resume()
     with pytest.raises(redis.RedisError):
         node.call("PUT", "key", "value")
-    assert exit_code(node) == 1
+    assert node.wait_for_exit() == 1
 
 
 def test_a_relative_store_outlives_the_folder_that_its_node_began_in(start_cluster, tmp_path):

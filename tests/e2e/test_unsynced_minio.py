@@ -7,23 +7,9 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 import redis
 import s3_proxy
 from harness import varve, wait_until
-
-
-@pytest.fixture
-def proxy(minio):
-    with s3_proxy.running_proxy() as server:
-        yield server
-
-
-@pytest.fixture
-def store(minio, proxy):
-    url = f"{minio}/{uuid.uuid4().hex}"
-    varve("init", "--store", url)
-    return url
 
 
 def test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync(minio, proxy):
@@ -34,7 +20,9 @@ def test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync(minio, proxy):
     varve(*init)
 
 
-def test_a_resent_create_waits_for_a_sync_of_a_full_minio(store, proxy, start_cluster, monkeypatch):
+def test_a_resent_create_waits_for_a_sync_of_a_full_minio(
+    proxied_store, proxy, start_cluster, monkeypatch
+):
     handler = proxy.RequestHandlerClass
     ask_store, has_room, refused = handler.ask_store, threading.Event(), []
 
@@ -48,7 +36,7 @@ def test_a_resent_create_waits_for_a_sync_of_a_full_minio(store, proxy, start_cl
             return s3_proxy.failure(500, "InternalError") if status == 200 else (status, answer)
         return (507, b"") if refused or "/probes/" in request.path else ask_store(request, body)
 
-    node = start_cluster(1, store=store).leader()
+    node = start_cluster(1, store=proxied_store).leader()
     monkeypatch.setattr(handler, "ask_store", lose_the_answer_to_the_write)
     with ThreadPoolExecutor() as pool:
         write = pool.submit(node.call, "PUT", "key", "unconfirmed")
@@ -60,7 +48,7 @@ def test_a_resent_create_waits_for_a_sync_of_a_full_minio(store, proxy, start_cl
     wait_until(lambda: node.call("GET", "key") == b"unconfirmed", "the write")
 
 
-def test_a_follower_waits_for_a_sync_of_minio(store, proxy, start_cluster, monkeypatch):
+def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluster, monkeypatch):
     handler = proxy.RequestHandlerClass
     ask_store, sent, landed = handler.ask_store, threading.Event(), threading.Event()
     healed = threading.Event()
@@ -87,7 +75,7 @@ def test_a_follower_waits_for_a_sync_of_minio(store, proxy, start_cluster, monke
     def shows(node):
         return "unconfirmed" in str(node.call("GETAT", node.info()["varve_applied_ts"], "key"))
 
-    cluster = start_cluster(2, store=store)
+    cluster = start_cluster(2, store=proxied_store)
     leader, candidate = cluster.leader(), cluster.follower()
     follower = cluster.add_node(never_lead=True)
     monkeypatch.setattr(handler, "ask_store", confirm_no_create_from_the_write_on)
