@@ -301,7 +301,7 @@ def test_demo_shows_its_three_events_and_cleans_up(tmp_path):
 @pytest.mark.parametrize("moment", ["Ctrl-C ends it early", "scan rows"])
 def test_demo_cleans_up_after_ctrl_c(tmp_path, moment):
     directory, log = tmp_path / "demo", tmp_path / "log"
-    with spawn([BINARY, "demo", "--cores=1", "--dir", directory], log) as demo:
+    with spawn([BINARY, "demo", "--length=20s", "--cores=1", "--dir", directory], log) as demo:
         wait_until(lambda: moment in log.read_text(), "the demo to start")
         demo.send_signal(signal.SIGINT)
         assert demo.wait(PATIENCE) == 2

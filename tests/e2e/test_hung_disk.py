@@ -74,8 +74,11 @@ def test_the_leader_goes_on_and_uses_its_disk_again(start_cluster):
     wait_until(lambda: set(leader.cache_dir.glob("units/*")) - units, "a new unit")
 
 
-def test_a_node_stops_and_starts(start_cluster):
-    _, node, values = start_with_a_filled_disk(start_cluster, nodes=1)
+def test_a_node_stops_and_starts(start_cluster, monkeypatch):
+    with monkeypatch.context() as first_run:
+        # It must exit without joining the hung thread, and so without those that come after it.
+        first_run.setenv("TSAN_OPTIONS", "report_thread_leaks=0", prepend=":")
+        _, node, values = start_with_a_filled_disk(start_cluster, nodes=1)
     flag = hang(node)
     assert scan(node) == values
     node.stop()

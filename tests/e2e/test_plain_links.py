@@ -26,7 +26,7 @@ def test_a_message_that_was_changed_on_a_plain_link_is_not_believed(start_cluste
     port = leader.peer_port
     with delayed((PROXY_HOST, port), ("127.0.0.1", port), lambda: 0, edit=edit):
         db = connect(cluster.add_node(advertise="127.0.0.1", never_lead=True))
-        wait_until(lambda: db("SET", "k", "as it was sent") and changes)
+        wait_until(lambda: db("SET", "k", "as it was sent") == "OK" and changes)
         wait_until(lambda: db("SET", "later", 1) == "OK")
         if leader.call("GET", "k") == b"changed midway":
             raise BelievedError
