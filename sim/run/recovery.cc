@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "compaction/room.h"
+#include "log/twin.h"
 #include "sim/run/truth.h"
 
 namespace varve::sim {
@@ -71,6 +72,7 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   for (const BlobInfo& blob : manifest.tree.blobs) {
     needed.insert(ObjectName(ObjectKind::kBlob, blob.id));
   }
+  needed.insert(TwinName(RecordName({Epoch{}, {1}})));  // CollectLog says why.
   std::set<std::string> fenced;
   std::erase_if(names, [&](const std::string& name) {
     if (needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||

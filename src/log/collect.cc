@@ -59,7 +59,8 @@ Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor
   }
   for (ObjectInfo& object : listed) {
     const std::optional<LogPosition> twin = ParseTwinName(object.name);
-    if (twin && twin->epoch.number <= own.number && twin->slot <= floor) {
+    if (!twin || twin->epoch == Epoch{}) continue;
+    if (twin->epoch.number <= own.number && twin->slot <= floor) {
       doomed.push_back(std::move(object.name));
     }
   }

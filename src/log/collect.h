@@ -17,6 +17,8 @@ struct LogMark {
 
 // Deletes the records at or below `floor`, up to the caller's own epoch, but no fence that ends an
 // epoch (L3). The floor must be in a root, and at most a slot that the caller confirmed or applied.
+// Twins go too, but for the first fence's. Its name has no nonce, so a process that was paused
+// before the delete could hit that of a cluster which has since replaced its own.
 Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark);
 
 }  // namespace varve
