@@ -414,6 +414,8 @@ def test_a_backlog_is_timed_by_the_clock_on_a_node_that_seldom_runs(lone, connec
     lone.call("SET", "large", bytes(4 << 20))
     wire = connect(lone)
     wire.send(frame("GET", "large") * 16 + frame("PUT", "stale", 1, "TOKEN", "t"))
+    # A read that had yet to be answered could rightly fail, since each pause ends the lease.
+    wait_until(lambda: window_is_shut(lone.port, wire), "the window to shut")
     end = time.monotonic() + 52
     while time.monotonic() < end:  # The waits themselves are what is tested.
         lone.pause()

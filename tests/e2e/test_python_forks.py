@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import socket
+import threading
 
 import pytest
 import varve
@@ -23,7 +24,11 @@ def db(shared_cluster):
 def child(work):
     """Runs `work` in a forked process, which must end well."""
     process = FORK.Process(target=work)
-    process.start()
+    # On a busy machine xdist may run tests on a thread that `threading` did not start. Python 3.11
+    # ends a child of such a thread with code 1, however its work went.
+    forker = threading.Thread(target=process.start)
+    forker.start()
+    forker.join()
     try:
         yield
         process.join(PATIENCE)

@@ -57,10 +57,13 @@ def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluste
         """Records still show, as they do before MinIO has synced them."""
         if b"unconfirmed" in body:
             sent.set()
-        if request.path.endswith(".twin"):  # Or the candidate would never get to its fence.
-            return ask_store(request, body)
         if request.command != "PUT" or not sent.is_set() or healed.is_set():
             return ask_store(request, body)
+        if request.path.endswith(".twin"):
+            # Or the candidate would never get to its fence. Nor would it after a second copy
+            # was told that the twin exists, since it then waits for another create's answer.
+            status, answer = ask_store(request, body)
+            return (200, b"") if status == 412 else (status, answer)
         if "/log/" in request.path:
             ask_store(request, body)
             if b"unconfirmed" in body:
