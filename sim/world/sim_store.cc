@@ -34,6 +34,7 @@ class SimStore::Client : public Store {
     LearnDate();
     Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
     admitted.reads_id = may_misplace();
+    admitted.body_bytes = bytes.size();
     return store_.Submit<Done>(std::move(admitted),
                                [&store = store_, name, bytes, lane](Request& request) {
                                  return store.Create(request, name, bytes, lane);
@@ -124,6 +125,9 @@ Future<Result<T>> SimStore::Submit(Request request, Effect effect) {
   if (const auto slow = delays_.find(request.client->name()); slow != delays_.end()) {
     request.delay = slow->second / 2;
   }
+  if (const auto narrow = links_.find(request.client->name()); narrow != links_.end()) {
+    request.link = &narrow->second;
+  }
   process_.executor().tasks().Spawn(Serve<T>(std::move(request), std::move(effect), reply));
   return reply.future();
 }
@@ -133,12 +137,14 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
   const Fate fate = request.fate;
   co_await Travel();
   if (request.delay > 0s) co_await Sleep(request.delay);
+  if (request.link != nullptr) co_await Cross(*request.link, request.body_bytes);
   while (stalled_) co_await resumed_.Wait();
   if (fate == Fate::kFail || fate == Fate::kLandLate) reply.Set(Unavailable());
   if (fate == Fate::kFail) co_return;
   if (fate == Fate::kLandLate || fate == Fate::kHold) co_await Hold(request);
   Result<T> result = co_await effect(request);
   if constexpr (std::is_same_v<T, Bytes>) {
+    if (request.link != nullptr && result.ok()) co_await Cross(*request.link, result->size());
     if (fate == Fate::kGarble && result.ok() && !result->empty()) {
       result = Flipped(*result, world_.random().Below(result->size()));
     }
@@ -164,6 +170,17 @@ Future<Done> SimStore::Hold(Request& request) {
 Future<Done> SimStore::Travel(size_t bytes) {
   return Sleep(world_.random().Between(conditions_.least_latency, conditions_.most_latency) / 2 +
                Duration(bytes * 1'000'000 / conditions_.bytes_per_second));
+}
+
+// Requests take turns, as connections do, so those that begin together end together.
+Task<> SimStore::Cross(Link& link, size_t bytes) {
+  while (bytes > 0) {
+    const size_t turn = std::min<size_t>(bytes, 16 * kKiB);
+    bytes -= turn;
+    link.free_at =
+        std::max(link.free_at, Now()) + Duration(turn * 1'000'000 / link.bytes_per_second);
+    co_await Sleep(Elapsed(Now(), link.free_at));
+  }
 }
 
 Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes,

@@ -107,6 +107,10 @@ class SimStore {
   void SetCutOff(const std::string& process, bool cut_off);
   // The requests of processes with this name take this much longer, half of it each way.
   void SetDelay(const std::string& process, Duration delay) { delays_[process] = delay; }
+  // The objects that processes with this name create and get share one link of this width.
+  void Narrow(const std::string& process, uint64_t bytes_per_second) {
+    links_[process].bytes_per_second = bytes_per_second;
+  }
   // Drops each unsynced object, and undoes each recent delete, with this probability. Creates that
   // were syncing fail.
   void CutPower(double loss = 1);
@@ -134,12 +138,19 @@ class SimStore {
     Object object;
   };
 
+  struct Link {
+    uint64_t bytes_per_second = 0;
+    Instant free_at = kLongAgo;
+  };
+
   struct Request {
     const Process* client = nullptr;
     Fate fate = Fate::kNormal;
     std::optional<Future<Done>> trap_released;
     Duration delay{};
     bool reads_id = false;
+    size_t body_bytes = 0;
+    Link* link = nullptr;
   };
 
   Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);
@@ -149,6 +160,7 @@ class SimStore {
   Task<> Serve(Request request, Effect effect, Promise<Result<T>> reply);
   Future<Done> Hold(Request& request);
   Future<Done> Travel(size_t bytes = 0);
+  static Task<> Cross(Link& link, size_t bytes);
 
   Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes, Lane lane);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
@@ -165,6 +177,7 @@ class SimStore {
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
   std::map<std::string, Duration> delays_;
+  std::map<std::string, Link> links_;
   uint64_t capacity_ = UINT64_MAX;
   bool stalled_ = false;
   Signal resumed_;

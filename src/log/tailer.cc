@@ -13,10 +13,22 @@ namespace varve {
 namespace {
 
 constexpr int64_t kMaxReadAhead = 32;
+// The reads of one poll share the link and end together, and a caller that gives up on them loses
+// them all. So a poll asks for what the link carries in this time, or for one full record's worth.
+constexpr Duration kPollTime = 3s;
+constexpr size_t kLeastPollBytes = 1 * kMiB;
 // A jump leaves the caches cold, so it must spare this many records.
 constexpr int64_t kLeastJump = 8 * kMaxReadAhead;
 // How often a node that is that far behind sees whether it is gaining on the log.
 constexpr Duration kProgressInterval = 2s;
+
+// How many records to ask for, after a poll that read `records` of `bytes` in all.
+int64_t NextReadAhead(int64_t records, size_t bytes, Duration took) {
+  const size_t carried = bytes * (kPollTime / 1ms) / std::max<int64_t>(took / 1ms, 1);
+  const size_t fitting = records * std::max(carried, kLeastPollBytes) / std::max<size_t>(bytes, 1);
+  return std::clamp<int64_t>(static_cast<int64_t>(fitting), 1,
+                             std::min(2 * records, kMaxReadAhead));
+}
 
 }  // namespace
 
@@ -100,13 +112,16 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const int64_t read_ahead = std::exchange(read_ahead_, 1);
 
   LogPosition position = first;
+  size_t bytes = 0;
   for (const auto& read : reads) {
-    Result<Found> found = co_await Accept(position, co_await read, asked_at, reached_then);
+    Result<Record> record = co_await read;
+    if (record.ok()) bytes += record->bytes();
+    Result<Found> found = co_await Accept(position, std::move(record), asked_at, reached_then);
     if (!found.ok() || *found != Found::kMore) co_return found;
     position.slot = position.slot + 1;
   }
   for (const Future<Done>& look : looks) co_await look;
-  read_ahead_ = std::min(2 * read_ahead, kMaxReadAhead);
+  read_ahead_ = NextReadAhead(read_ahead, bytes, Elapsed(asked_at, Now()));
   co_return Found::kMore;
 }
 

@@ -47,6 +47,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
       throttle_(tuning),
+      window_(tuning, pace.least()),
       admission_(
           views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
@@ -198,7 +199,7 @@ Instant Sequencer::Admit() {
   if (!reserve_.Covers()) return Instant::max();
   if (Now() < throttle_.open_at()) return throttle_.open_at();
   const size_t bytes_before = open_bytes_;
-  while (open_bytes_ < tuning_.record_bytes) {
+  while (open_bytes_ < window_.batch_bytes() && window_.has_room()) {
     std::optional<Proposal> proposal = admission_.Next(*view, now);
     if (!proposal) break;
     AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
@@ -223,7 +224,7 @@ Instant Sequencer::SealTime() const {
     REACHED("sequencer.handover_waits_for_lull");
     return Instant::max();
   }
-  if (successor_ || open_bytes_ >= tuning_.record_bytes) return kLongAgo;
+  if (successor_ || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
   const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
   // In a full store, a log that has nearly used its share grows no faster than it must. What
   // changes no row is held back sooner, or a busy client would cost a root every few seconds.
@@ -268,7 +269,7 @@ void Sequencer::Seal() {
   if (std::exchange(state_changed_, false)) open_.state = state_;
 
   const Bytes encoded = Encode(open_);
-  in_flight_.emplace_back(std::exchange(open_, {}), closed_at);
+  in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
   in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
   if (successor_) {
@@ -338,7 +339,7 @@ bool Sequencer::IsWorthCutting(const View& view) const {
 
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
-  const auto& [batch, closed_at] = in_flight_.front();
+  const auto& [batch, closed_at, flight] = in_flight_.front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   clock_.OnConfirmed(batch.closed.ts, confirmation.began);
   if (part.last && loss_ts_ && batch.closed.ts > *loss_ts_) loss_ts_.reset();
@@ -350,6 +351,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   if (part.last) {
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
     cuts_in_flight_ -= batch.cut ? 1 : 0;
+    window_.OnConfirmed(flight, Elapsed(closed_at, Now()));
     in_flight_.pop_front();
   }
   if (confirmation.record.handover) ending_ = "it handed over";

@@ -12,6 +12,7 @@
 #include "sequencer/admission.h"
 #include "sequencer/census.h"
 #include "sequencer/cluster_clock.h"
+#include "sequencer/flight_window.h"
 #include "sequencer/judge.h"
 #include "sequencer/reserve.h"
 #include "sequencer/throttle.h"
@@ -64,6 +65,12 @@ class Sequencer {
   void OnLayersChanged();
 
  private:
+  struct Sent {
+    Batch batch;
+    Instant closed_at;
+    FlightWindow::Flight flight;
+  };
+
   void Wake() { wake_.Notify(); }
   Result<Receipt> Administer(const Command& command);
   // A wall clock that leaps ahead was stepped, or the machine was frozen. Only the other clocks can
@@ -100,10 +107,11 @@ class Sequencer {
   std::optional<Timestamp> loss_ts_;
   Judge judge_;
   Throttle throttle_;
+  FlightWindow window_;
 
   Batch open_;
   size_t open_bytes_ = 0;
-  std::deque<std::pair<Batch, Instant>> in_flight_;  // With when each was closed.
+  std::deque<Sent> in_flight_;
   size_t in_flight_bytes_ = 0;
   Instant sealed_at_ = kLongAgo;
   int64_t nodes_ = 1;

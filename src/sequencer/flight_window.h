@@ -1,0 +1,44 @@
+#pragma once
+
+#include "flow/tuning.h"
+
+namespace varve {
+
+// How many bytes of batches the leader may have on their way to the store. On a narrow link, full
+// records would queue behind each other until the lease lapsed, and pass for a slow store (F12).
+// So the window starts small, doubles with each round trip in which batches queue only briefly, and
+// shrinks when they queue for long. Once it is wide open, only the LogWriter's limits apply.
+class FlightWindow {
+ public:
+  // A batch, as it was sent.
+  struct Flight {
+    size_t bytes = 0;
+    size_t bytes_ahead = 0;  // Its own included.
+    size_t window_bytes = 0;
+  };
+
+  // `distance` is a first guess at how long the store takes over an empty record.
+  FlightWindow(const Tuning& tuning, Duration distance);
+
+  // A batch of this size is full.
+  size_t batch_bytes() const { return window_bytes_ / batches_; }
+  // False if commits that are larger than a batch have used up the window.
+  bool has_room() const {
+    return window_bytes_ == most_bytes_ || flying_bytes_ < window_bytes_ + batch_bytes();
+  }
+
+  Flight OnSent(size_t bytes);
+  void OnConfirmed(const Flight& flight, Duration took);
+
+ private:
+  const size_t batches_;
+  const size_t most_bytes_;
+  const size_t least_bytes_;
+  size_t window_bytes_;
+  size_t flying_bytes_ = 0;
+  // The part of a batch's time that a smaller window would not save.
+  Duration distance_;
+  Duration last_unqueued_;
+};
+
+}  // namespace varve

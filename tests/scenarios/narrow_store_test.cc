@@ -1,0 +1,103 @@
+// A node's requests share a narrow link to the store.
+#include <gtest/gtest-spi.h>
+
+#include "sim/world/random.h"
+#include "tests/scenarios/crowd.h"
+
+namespace varve::sim {
+namespace {
+
+class NarrowStore : public testing::Test {
+ protected:
+  // Rows of 3 KB that do not compress.
+  Commit Noise(int rows) {
+    Commit commit;
+    for (int i = 0; i < rows; ++i) {
+      std::string value(3000, '\0');
+      for (char& byte : value) byte = static_cast<char>(random_.Below(256));
+      commit.ops.push_back(Write(OpKind::kPut, Shipment(rows_++), value).ops.front());
+    }
+    return commit;
+  }
+
+  struct Loaded {
+    int64_t committed = 0;
+    Duration took{};
+  };
+
+  // Sends a pipeline of commits to the leader, and expects every node to serve reads meanwhile.
+  Loaded Load(int commits, int rows_each = 1) {
+    TestClient client = leader_.Connect();
+    std::vector<Pending<Result<Receipt>>> answers;
+    answers.reserve(commits);
+    for (int i = 0; i < commits; ++i) answers.push_back(client.SubmitAsync(Noise(rows_each)));
+    std::vector<Pending<std::string>> reads;
+    Loaded loaded;
+    for (; !answers.back().ready(); loaded.took += 50ms) {
+      for (TestNode& node : cluster_.nodes()) reads.push_back(node.GetAsync("absent"));
+      cluster_.RunFor(50ms);
+    }
+    for (auto& answer : answers) loaded.committed += answer.get().ok() ? 1 : 0;
+    EXPECT_TRUE(std::ranges::all_of(reads, [](auto& read) { return read.get() == kAbsent; }));
+    return loaded;
+  }
+
+  void NarrowAll(uint64_t bytes_per_second) {
+    for (TestNode& node : cluster_.nodes()) cluster_.store().Narrow(node.name(), bytes_per_second);
+  }
+
+  TestCluster cluster_;
+  TestNode& leader_ = cluster_.leader();
+  Random random_{1};
+  int rows_ = 0;
+};
+
+// The link needs 30 s for this log. A poll that is given up would add 14 s.
+TEST_F(NarrowStore, IsReplayedAtTheSpeedOfTheLink) {
+  TestNode& heir = cluster_.follower(0);
+  cluster_.follower(1).Kill();
+  heir.Kill();
+  for (int i = 0; i < 70; ++i) ASSERT_TRUE(leader_.Submit(Noise(100)).ok());
+  cluster_.RunFor(1s);
+  leader_.Kill();
+  NarrowAll(700'000);
+  const WorldTime began = cluster_.world().now();
+  heir.Restart();
+  cluster_.WaitUntil([&] { return heir.view()->leading; }, "the end of the replay");
+  heir.Put("after", "the replay");
+  EXPECT_LT(cluster_.world().now(), began + 35s);
+  EXPECT_EQ(heir.Get(Shipment(rows_ - 1)).size(), 3000);
+}
+
+// The reserve takes half of the link, which leaves about 1,200 rows in a write's 2.9 s.
+TEST_F(NarrowStore, CarriesWhatItCanAndKeepsTheLease) {
+  const int64_t epoch = EpochOf(leader_);
+  const uint64_t twins = cluster_.times_reached("log.twin_written");
+  NarrowAll(2'500'000);
+  for (int round = 0; round < 3; ++round) EXPECT_GT(Load(2000).committed, 800);
+  for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
+  EXPECT_EQ(EpochOf(leader_), epoch);
+  EXPECT_EQ(cluster_.times_reached("log.twin_written"), twins);
+}
+
+// The smallest window would need 14 s for each round.
+TEST_F(NarrowStore, IsNotSuspectedOfAStoreThatMovesAwayUnderLoad) {
+  Load(1500);
+  SetStoreLatency(cluster_, 400ms);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(Load(1500).committed, 1500);
+  EXPECT_LT(Load(1500).took, 1500ms);
+}
+
+// A round and its share of the reserve need 1.8 s of the link. But the reserve goes up in pieces
+// that take longer than a write may wait.
+TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(leader_.Submit(Noise(100)).ok());
+  cluster_.RunFor(1s);
+  NarrowAll(1'000'000);
+  int64_t committed = 0;
+  for (int round = 0; round < 60; ++round) committed += Load(10, 30).committed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(committed, 600), "committed");
+}
+
+}  // namespace
+}  // namespace varve::sim
