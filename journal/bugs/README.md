@@ -7,6 +7,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
+| [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. A stall of over 250 ms under heavy writes shrinks them again. |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
 | [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
@@ -20,6 +21,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
@@ -146,6 +148,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
 | [An older build hung on a newer store, or went on to harm it](old-release-hangs-on-new-store.md) | fixed | format: version 2 in `cluster`, records and roots, so there is no way back but a backup |
 | [A paused process could name a root of the store that replaced its own](old-root-names.md) | fixed | format: a new cluster's roots have its id in their names; one more get when a process first looks for a root |
+| [A node that outlived its store deleted one object of the new cluster](old-sweep-deletes-first-twin.md) | fixed | one small object stays in each store |
 | [A backup store took a cluster that 0.1.0 had restored from an older backup](older-restore-taken-by-backup-store.md) | fixed | Where 0.1.0 made the newest backup, the right cluster is refused if it has since replaced every row which that backup added. |
 | [One node's malformed address stopped every Python client](one-bad-address-stops-python.md) | fixed | none |
 | [One wrong wall clock had two votes](one-clock-votes-twice.md) | fixed | for up to 10 s after nodes go quiet, the rest may lack a majority for a step. |
@@ -193,6 +196,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
+| [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
 | [A reset during a cut hung clients, and made ioredis drop its watch](reset-in-a-cut.md) | fixed | a dead client's connection keeps its place until the kernel gives up, about 15 minutes, as in 0.1.0. While the node is paused, the kernel ends a cut connection after 9 s and not 6. |
