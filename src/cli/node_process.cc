@@ -184,8 +184,11 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
 Task<> NodeProcess::Drain() {
   draining_ = true;
   if (!server_) co_return;
+  // A lone node has no successor, so what it has received can be answered only while it leads.
+  const bool alone = node_->members().size() == 1;
+  if (alone) co_await server_->Drain(kDrainPatience);
   co_await RunOn(protocol_, [this] { return RetireNode(*node_); });
-  co_await server_->Drain(kDrainPatience);
+  if (!alone) co_await server_->Drain(kDrainPatience);
 }
 
 Task<> NodeProcess::Stop() {
