@@ -61,8 +61,9 @@ TEST(LargeBlob, IsRepackedOnceAStoreThatWasFullHasRoom) {
   TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 1s}});
   SimStore& store = cluster.store();
   Commit commit;
-  for (int i = 0; i < 10; ++i) {
-    commit.ops.push_back({.key = Shipment(i), .value = Bytes(Large('v', kMiB / 2))});
+  // A node's first blob takes no further value once it has 4 MiB.
+  for (int i = 0; i < 5; ++i) {
+    commit.ops.push_back({.key = Shipment(i), .value = Bytes(Large('v', kMiB - kKiB))});
   }
   ASSERT_EQ(Outcome(cluster.leader().Submit(std::move(commit))), "OK");
   ASSERT_EQ(store.Names("blobs/").size(), 1);
@@ -73,7 +74,7 @@ TEST(LargeBlob, IsRepackedOnceAStoreThatWasFullHasRoom) {
   store.SetCapacity(UINT64_MAX);
   cluster.WaitUntil(std::not_fn(full), "room");
 
-  for (int i = 0; i < 6; ++i) cluster.Delete(Shipment(i));
+  for (int i = 0; i < 3; ++i) cluster.Delete(Shipment(i));
   cluster.WaitUntil([&] { return store.TotalBytes("blobs/") < 3 * kMiB; }, "repacking", 30s);
   EXPECT_EQ(EpochOf(cluster.leader()), 1);
   cluster.ExpectMatchesOracle();
