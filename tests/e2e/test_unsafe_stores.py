@@ -137,7 +137,8 @@ def test_a_leader_ends_once_its_store_has_become_unsafe(
         wait_until(lambda: node.info()["varve_store_retries"] > before + 8, "the outage")
     proxy.answer("PUT", "/probes/", 200)
     assert node.wait_for_exit() == 2
-    assert "racing creates" in node.log()
+    # If the change comes in the middle of a trial, a lone create may show it before the races do.
+    assert re.search("racing creates|ignores create-if-absent", node.log())
 
 
 @pytest.mark.parametrize(
