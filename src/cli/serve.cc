@@ -42,6 +42,18 @@ Status CheckCertificate(const ServeOptions& options, const Member& self) {
   return kOk;
 }
 
+// The status page asks its own node as a client does, so it must trust a lone node's self-signed
+// certificate. Links between nodes do not use this context.
+Result<TlsContextPtr> TlsForStatusPage(const ServeOptions& options, const Member& self) {
+  const TlsContextPtr& tls = options.server.tls;
+  if (!tls) return tls;
+  ASSIGN_OR_RETURN(const Address address, ParseAddress(self.peer_address));
+  if (tls->CheckOwnCertificate(address.host).ok()) return tls;
+  TlsOptions trusting_itself = options.tls;
+  trusting_itself.authority_file = options.tls.certificate_file;
+  return TlsContext::Load(trusting_itself);
+}
+
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   Status started = co_await process.Start(std::move(ports));
   if (started.ok()) started = co_await process.KeepTryingStore();
@@ -88,12 +100,12 @@ Task<Status> Serve(ServeOptions options) {
   }
   CO_ASSIGN_OR_RETURN(NodePorts ports, NodePorts::Open(options));
   CO_RETURN_IF_ERROR(CheckCertificate(options, ports.self));
+  CO_ASSIGN_OR_RETURN(const TlsContextPtr page_tls, TlsForStatusPage(options, ports.self));
   options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
   StopSignals signals;
   NodeProcess process(options);
-  const Monitor monitor(process, std::move(ports.http),
-                        {options.server.password, options.server.tls});
+  const Monitor monitor(process, std::move(ports.http), {options.server.password, page_tls});
   const Promise<Status> end;
   TaskScope running;
   running.Spawn(StartOrEnd(process, std::move(ports), end));

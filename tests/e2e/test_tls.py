@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import socket
 import ssl
@@ -10,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE, varve, wait_until
+from harness import PATIENCE, fetch, varve, wait_until
 from rig.resp import frame
 from wire import Wire
 
@@ -74,6 +75,19 @@ def test_a_peer_that_trusts_itself_is_refused_all_the_same(secured, certify, tmp
     assert len(leader.call("NODES")) == 1
     cluster.add_node()
     wait_until(lambda: len(leader.call("NODES")) == 2)
+
+
+def test_a_lone_node_with_a_self_signed_certificate_sees_itself(start_cluster, certify):
+    options = certify("lone", signed=False)
+    del options["tls_ca"]
+    trust = {"ssl": True, "ssl_ca_certs": str(options["tls_cert"])}
+    [node] = start_cluster(1, client_options=trust, **options).nodes
+
+    def answers():
+        nodes = json.loads(fetch(node.url + "/status.json")[1])["nodes"]
+        return nodes and not nodes[0].get("error")
+
+    wait_until(answers)
 
 
 def test_a_goodbye_is_answered(secured):
