@@ -138,7 +138,9 @@ def test_restore_takes_the_dates_that_it_lists(shared_cluster, backups, new_stor
 
 def test_restore_does_not_guess_which_backup_is_meant(shared_cluster, tmp_path, new_store):
     node, backups = shared_cluster.nodes[0], tmp_path / "backups"
-    second = node.call("NOW") // 1_000_000 * 1_000_000
+    # The next second, since this one may have begun before the cluster did.
+    second = (node.call("NOW") // 1_000_000 + 1) * 1_000_000
+    wait_until(lambda: node.call("NOW") > second + 1)
     for ts in (second, second + 1):
         back_up(node, backups, "--at", ts)
     date = varve("restore", "--from", backups, "--list").stdout.split()[1]
