@@ -76,10 +76,24 @@ def check_full_but_serving(cluster, rows):
     assert "the store is full" in status.stderr
 
 
+def has_room(cluster, node):
+    """A node that took a write says that it is full only if a compaction has since filled it."""
+
+    def fillings():
+        return sum(each.log().count("the store is full: until") for each in cluster.nodes)
+
+    before = fillings()
+    if not commit(node, ["PUT", "after", "value"]):
+        return False
+    if not is_full(node):
+        return True
+    wait_until(lambda: fillings() > before, "the leader to say that it is full again")
+    return False
+
+
 def check_recovers(cluster, rows):
     for node in cluster.nodes:
-        wait_until(lambda node=node: commit(node, ["PUT", "after", "value"]), "room")
-        assert not is_full(node)
+        wait_until(lambda node=node: has_room(cluster, node), "room")
     keys = list(rows)
     for first in range(0, len(keys), 100):
         some = keys[first : first + 100]
