@@ -34,6 +34,17 @@ Error CannotLoad(std::string_view what, const std::string& file) {
                    TakeCause());
 }
 
+// OpenSSL decodes a certificate's extensions at its first use, on any thread, and publishes them in
+// a way that TSan cannot see. This uses each authority before there are other threads to do so.
+void DecodeAuthorities(SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i));
+    if (authority != nullptr) X509_check_purpose(authority, -1, 0);
+  }
+  ERR_clear_error();
+}
+
 }  // namespace
 
 Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
@@ -56,6 +67,7 @@ Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
   } else if (SSL_CTX_load_verify_file(context, options.authority_file.c_str()) != 1) {
     return CannotLoad("authority", options.authority_file);
   }
+  DecodeAuthorities(context);
   return std::make_shared<const TlsContext>(std::move(owner));
 }
 
