@@ -13,6 +13,16 @@ namespace {
 
 constexpr Duration kSavePatience = 30s;
 
+// A restore by release 0.1.0 recorded no lost history (G3). Its checkpoint 0 has the backup as its
+// horizon and the restore's date as its cut, whereas `init` puts them one retention apart.
+void InferLostHistory(Manifest& manifest) {
+  ClusterState& state = manifest.cut.state;
+  const Timestamp ts = manifest.cut.time.ts;
+  if (manifest.ref.id.value != 0 || state.added->lost_history != TimeSpan{}) return;
+  if (state.horizon <= Timestamp{} || state.horizon == ts - state.settings.retention) return;
+  state.added->lost_history = {state.horizon + 1us, ts};
+}
+
 bool IsSound(const TableInfo& table) {
   return table.root_size > 0 && table.root_size < table.size && table.first_key <= table.last_key &&
          table.oldest_ts <= table.newest_ts && table.rows > 0 && table.deletes <= table.rows;
@@ -61,6 +71,7 @@ Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
     co_return MakeError(ErrorCode::kCorrupt, "{} has an impossible time or setting", name);
   }
   CO_RETURN_IF_ERROR(CheckTree(manifest.tree, name));
+  InferLostHistory(manifest);
   co_return manifest;
 }
 

@@ -71,6 +71,12 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                  Wake();
                }}) {
   const ViewPtr view = views.Load();
+  // Release 0.1.0 restored this store, and nothing has been logged since. The old cluster may have
+  // run until now, so the lost history is still open, as after a restore by this release (G3).
+  if (TimeSpan& lost = state_.added->lost_history;
+      lost != TimeSpan{} && lost.until == view->applied_ts() && state_.added->reigns.empty()) {
+    lost.until = Timestamp::Max();
+  }
   clock_.Resume(*view, state_);
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_changed_ = true;
