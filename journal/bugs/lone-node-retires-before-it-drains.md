@@ -11,6 +11,6 @@ and an age on one with no trusted clock.
 
 **Cause.** The node gave up the lead first, and then drained its connections. Those reads waited for a leader, and there was no other node.
 
-**Fix.** A node that knows of no other drains first.
+**Fix.** A node that knows of no other that may lead drains first. The first fix counted all nodes, and so missed a leader whose followers are all `--never-lead`.
 
 **Test.** `test_a_lone_node_answers_the_reads_that_it_has_received`.

@@ -1,5 +1,7 @@
 #include "cli/node_process.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
@@ -184,8 +186,10 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
 Task<> NodeProcess::Drain() {
   draining_ = true;
   if (!server_) co_return;
-  // A lone node has no successor, so what it has received can be answered only while it leads.
-  const bool alone = node_->members().size() == 1;
+  // With no successor, what this node has received can be answered only while it leads.
+  const bool alone = std::ranges::none_of(node_->members(), [this](const Member& member) {
+    return member.may_lead && member.name != options_.name;
+  });
   if (alone) co_await server_->Drain(kDrainPatience);
   co_await RunOn(protocol_, [this] { return RetireNode(*node_); });
   if (!alone) co_await server_->Drain(kDrainPatience);

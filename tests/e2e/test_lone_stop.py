@@ -9,8 +9,12 @@ from rig.resp import Failure, frame
 
 
 @pytest.mark.parametrize("when", ["LATEST", "-1ms"])
-def test_a_lone_node_answers_the_reads_that_it_has_received(start_cluster, connect, when):
-    [node] = start_cluster(nodes=1, trust_clock=False, lease="30s").nodes
+@pytest.mark.parametrize("follower", [False, True])
+def test_a_lone_node_answers_the_reads_that_it_has_received(start_cluster, connect, when, follower):
+    cluster = start_cluster(nodes=1, trust_clock=False, lease="30s")
+    [node] = cluster.nodes
+    if follower:
+        cluster.add_node(never_lead=True)
     node.call("PUT", "k", "v")
     db = connect(node)
     replies = []
