@@ -63,15 +63,17 @@ Manifest WithBackup(Manifest manifest, const Request& request) {
   return manifest;
 }
 
+Error Overtaken() {
+  return {ErrorCode::kConflict, "another backup to this store finished first; try again"};
+}
+
 // Makes a saved manifest the one after `last`'s, which fails every other attempt that began there.
 Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
   const Storage& storage = last.checkpoint->storage();
   const CheckpointRef ref = manifest.ref;
   Roots roots(*storage.store, storage.cluster, last.root);
   CO_ASSIGN_OR_RETURN(const Root standing, co_await roots.Publish({.checkpoint = ref}));
-  if (standing.checkpoint != ref) {
-    co_return Error{ErrorCode::kConflict, "another backup to this store finished first; try again"};
-  }
+  if (standing.checkpoint != ref) co_return Overtaken();
   const Backups next{standing, std::make_shared<const Checkpoint>(storage, std::move(manifest))};
   CO_RETURN_IF_ERROR(co_await Sweep(next.checkpoint));
   co_return next;
@@ -102,8 +104,11 @@ Task<Result<Backups>> OpenBackups(Storage storage) {
     CO_RETURN_IF_ERROR(co_await WriteFirstRoot(*storage.store, storage.cluster, {}, {}, {}, {}));
     CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
   }
-  CO_RETURN_IF_ERROR(co_await CheckNothingIsLost(backups));
-  co_return backups;
+  const Status whole = co_await CheckNothingIsLost(backups);
+  if (whole.ok()) co_return backups;
+  // The sweep of a newer backup rightly deletes what only this one needed.
+  const Result<Backups> newest = co_await LoadBackups(storage);
+  co_return newest.ok() && newest->root.number > backups.root.number ? Overtaken() : whole.error();
 }
 
 // Saves the manifest too, but writes no root.
@@ -197,8 +202,16 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
 
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
-  Result<BackupReport> report =
-      co_await BackupPinned(client, lineage, ts, std::move(before), options);
+  Result<BackupReport> report = co_await BackupPinned(client, lineage, ts, before, options);
+  if (report.Is(ErrorCode::kNotFound) || report.Is(ErrorCode::kUnavailable) ||
+      report.Is(ErrorCode::kCorrupt)) {
+    // A backup that is neither the last nor this one may have swept what this one was reading.
+    const Result<Backups> newest = co_await LoadBackups(storage.get());
+    if (newest.ok() && newest->checkpoint->cut_ts() > before.checkpoint->cut_ts() &&
+        newest->checkpoint->cut_ts() != ts) {
+      report = Overtaken();
+    }
+  }
   std::ignore = co_await pin.Release();  // If this fails, the pin soon expires.
   // If the store has been replaced, that is why an object was missing, or why the backup is gone.
   const Status still_owned = co_await owned.Check();

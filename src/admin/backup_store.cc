@@ -54,6 +54,30 @@ Task<Status> SaveBackupId(Store& store, ClusterId id) {
                                    Lane::kClient, 10s);
 }
 
+Task<Result<ClusterId>> MakeBackupStore(Store& store) {
+  // The trial writes, so it must not run in a store that holds something else.
+  CO_RETURN_IF_ERROR(co_await CheckIsEmpty(store));
+  CO_RETURN_IF_ERROR(co_await TryOutStore(store));
+  const ClusterId id{Executor::Current().Random()};
+  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kBackups, store, SaveBackupId(store, id)));
+  co_return id;
+}
+
+Task<Result<Backups>> LoadAt(Storage storage, Root root) {
+  Result<Manifest> manifest = Manifest();
+  if (root.number == 0) {
+    CO_RETURN_IF_ERROR(co_await CheckNeverHadRoot(*storage.store));
+  } else {
+    manifest = co_await LoadManifest(storage, root.checkpoint);
+  }
+  if (manifest.Is(ErrorCode::kNotFound)) {
+    co_return Lost(fmt::format("{}, or else {}, which replaced it", ManifestName(root.checkpoint),
+                               RootName(root.number + 1)));
+  }
+  CO_RETURN_IF_ERROR(manifest);
+  co_return Backups{root, std::make_shared<const Checkpoint>(storage, *std::move(manifest))};
+}
+
 }  // namespace
 
 Task<Result<ClusterId>> LoadBackupId(Store& store) {
@@ -74,12 +98,11 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
     if (!tried.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(tried);
   }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
-  // The trial writes, so it must not run in a store that holds something else.
-  CO_RETURN_IF_ERROR(co_await CheckIsEmpty(store));
-  CO_RETURN_IF_ERROR(co_await TryOutStore(store));
-  const ClusterId id{Executor::Current().Random()};
-  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kBackups, store, SaveBackupId(store, id)));
-  co_return id;
+  const Result<ClusterId> made = co_await MakeBackupStore(store);
+  if (!made.Is(ErrorCode::kInvalid) && !made.Is(ErrorCode::kExists)) co_return made;
+  // Another first backup may have just made it.
+  const Result<ClusterId> rivals = co_await LoadBackupId(store);
+  co_return rivals.ok() ? rivals : made;
 }
 
 Task<Result<Backups>> LoadBackups(Storage storage) {
@@ -91,19 +114,15 @@ Task<Result<Backups>> LoadBackups(Storage storage) {
     CO_ASSIGN_OR_RETURN(listed, co_await LoadRoot(store, storage.cluster, numbers.back()));
   }
   Roots roots(store, storage.cluster, listed);
-  CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Advance());
-  Result<Manifest> manifest = Manifest();
-  if (root.number == 0) {
-    CO_RETURN_IF_ERROR(co_await CheckNeverHadRoot(store));
-  } else {
-    manifest = co_await LoadManifest(storage, root.checkpoint);
+  CO_ASSIGN_OR_RETURN(Root root, co_await roots.Advance());
+  for (;;) {
+    const Result<Backups> backups = co_await LoadAt(storage, root);
+    if (!backups.Is(ErrorCode::kCorrupt)) co_return backups;
+    // Another backup may have finished meanwhile, and swept what this root refers to.
+    CO_ASSIGN_OR_RETURN(const Root newest, co_await roots.Advance());
+    if (newest.number == root.number) co_return backups;
+    root = newest;
   }
-  if (manifest.Is(ErrorCode::kNotFound)) {
-    co_return Lost(fmt::format("{}, or else {}, which replaced it", ManifestName(root.checkpoint),
-                               RootName(root.number + 1)));
-  }
-  CO_RETURN_IF_ERROR(manifest);
-  co_return Backups{root, std::make_shared<const Checkpoint>(storage, *std::move(manifest))};
 }
 
 Task<Status> CheckNothingIsLost(const Backups& backups) {

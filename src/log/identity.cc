@@ -43,7 +43,13 @@ Task<Error> ExplainAbsence(Store& store) {
 Task<Status> CheckUnclaimed(Store& store) {
   const Result<Identity> found = co_await LoadIdentity(store);
   if (found.Is(ErrorCode::kNotFound)) co_return kOk;
-  co_return found.ok() ? Taken() : found.error();
+  CO_RETURN_IF_ERROR(found);
+  if (const auto roots = co_await ListRoots(store); roots.ok() && roots->empty()) {
+    co_return MakeError(ErrorCode::kInvalid,
+                        "the store already holds a cluster, but no root of it. If an `init` or a "
+                        "`restore` was interrupted here, empty the store and run it again");
+  }
+  co_return Taken();
 }
 
 Task<Status> ClaimStore(Store& store, Identity identity) {

@@ -54,11 +54,14 @@ class Proxy(http.server.ThreadingHTTPServer):
 
     @contextlib.contextmanager
     def holding(self, method, part):
-        """Holds up such requests meanwhile. Gives a function that waits for the first."""
+        """Holds up such requests meanwhile. Gives a function that waits for the first.
+
+        In `part`, `$` stands for the end of the path.
+        """
         arrived, released, first_copies = threading.Event(), threading.Event(), {}
 
         def hold(its_method, path):
-            if its_method != method or part not in path or released.is_set():
+            if its_method != method or part not in f"{path}$" or released.is_set():
                 return None
             copy = first_copies.setdefault(path, threading.get_ident())
             arrived.set()

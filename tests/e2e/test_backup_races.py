@@ -79,6 +79,30 @@ def test_a_backup_that_outlives_its_store_spares_the_next(serve, proxy, folder, 
     assert serve(tmp_path / "restored").digest() == node.digest()
 
 
+@pytest.mark.parametrize("part", ["/manifests/", "prefix=backups%2F$", "/tables/"])
+def test_an_overtaken_backup_does_not_blame_the_store(serve, proxy, part):
+    node = serve()
+
+    def back_up_a_change():
+        node.call("PUT", "key", uuid.uuid4().hex)
+        back_up_directly(proxy, node, "--keep", 1)
+
+    back_up_a_change()
+    with held(proxy, "GET", part, "backup", "--node", node.address, "--to", BACKUPS) as slow:
+        for _ in range(4):
+            back_up_a_change()
+    assert slow.returncode == 0 or "finished first" in slow.output, slow.output
+    varve("verify", "--store", BACKUPS)
+
+
+def test_first_backups_share_the_store_that_one_of_them_makes(serve, proxy):
+    node = serve()
+    command = ("backup", "--node", node.address, "--to", BACKUPS)
+    with held(proxy, "PUT", "/probes/claim", *command) as slow:
+        back_up_directly(proxy, node)
+    assert slow.returncode == 0, slow.output
+
+
 @pytest.mark.parametrize("rival", ["init", "restore"])
 @pytest.mark.parametrize("first", ["cluster", "backup"])
 def test_only_one_command_gets_an_empty_store(serve, proxy, folder, tmp_path, rival, first):
@@ -120,6 +144,14 @@ def test_a_restore_outlasts_a_backup_that_moves_its_rows(serve, proxy, folder, t
     else:
         assert "Restored 4 rows" in restore.output
         assert serve(restored).digest() == expected
+
+
+def test_an_interrupted_restore_is_named_by_the_next(serve, tmp_path):
+    back_up(serve(), tmp_path / "backups")
+    command = ("restore", "--from", tmp_path / "backups", "--store", tmp_path / "restored")
+    varve(*command)
+    shutil.rmtree(tmp_path / "restored" / "roots")  # A restore writes its root last.
+    assert "interrupted here, empty the store" in varve(*command, check=False).stderr
 
 
 def test_a_killed_backups_leftovers_make_way(serve, small_disk):  # noqa: F811
