@@ -20,9 +20,13 @@ add_custom_command(
   VERBATIM)
 
 file(GLOB run_sources CONFIGURE_DEPENDS run/*.cc)
-add_executable(varve-sim ${run_sources} branches.inc)
+list(FILTER run_sources EXCLUDE REGEX "/(main|sweep)\\.cc$")
+add_library(varve_sim_run STATIC ${run_sources})
+target_link_libraries(varve_sim_run PUBLIC varve_sim)
+
+add_executable(varve-sim run/main.cc run/sweep.cc branches.inc)
 target_include_directories(varve-sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(varve-sim PRIVATE varve_sim CLI11::CLI11)
+target_link_libraries(varve-sim PRIVATE varve_sim_run CLI11::CLI11)
 
 # A sanitizer leaves time for too few seeds to reach every marked branch.
 if(VARVE_SANITIZE)
