@@ -12,6 +12,8 @@ went on elsewhere. The old write then committed over a newer one.
 **Cause.** A close counted as giving up only after 0.1 s with no traffic, and such a connection is never quiet.
 
 **Fix.** It also counts if the node has owed a reply for 0.5 s, or has just been paused for 1 s. The first try allowed 1 s, and the review's own case, with
-a wait of 0.55 s, still failed. Less would refuse the end of a piped load whenever one commit was slow. What is left is among [the late writes](abandoned-write-commits-later.md).
+a wait of 0.55 s, still failed. Less would refuse the end of a piped load whenever one commit was slow. A tester then found that a half-closed pipeline on a store 0.6 s
+away lost its last write, so after such a wait the writes that can leave within 0.1 s still do. What is left is among [the late writes](abandoned-write-commits-later.md).
 
-**Tests.** `test_a_busy_connection_that_closes_in_a_pause_has_given_up` and `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up` in `tests/e2e/test_late_writes.py`
+**Tests.** `test_a_busy_connection_that_closes_in_a_pause_has_given_up`, `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up` and
+`test_a_half_close_behind_a_slow_commit_is_not_giving_up` in `tests/e2e/test_late_writes.py`

@@ -10,4 +10,8 @@ date to settle when its node was paused for 6.7 s. At the thaw it needed the sto
 The wait for a date counted as catching up. A read that began with only that wait, and opens over 2 s later, can only have been paused, so it now gets its time anew.
 Never counting the wait would have let a read take 5.25 s on a store that hangs.
 
-Test: `test_a_pause_while_a_date_settles_is_not_taken_for_lag` in `tests/e2e/test_uncached_reads.py`.
+The audit later found it again. The record fits two causes, and both are cured. Records that had waited through the pause were applied as new, which
+made the date young again. So a read now keeps the soonest moment at which any View let it settle. And a pause could fall between a look at the read and the check of its time,
+which now starts anew too. No test can aim a pause there.
+
+Tests: `DateSettling.*`, and `test_a_pause_while_a_date_settles_is_not_taken_for_lag` in `tests/e2e/test_uncached_reads.py`.

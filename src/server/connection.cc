@@ -200,8 +200,17 @@ void Connection::OnData(std::string_view bytes) {
 void Connection::OnHangUp(Duration quiet) {
   const bool just_resumed = worker_.pauses().JustResumed();
   const bool held_up = Now() < doubted_until_ || (just_resumed && worker_.service().options.tls);
-  const bool kept_waiting = unanswered_since_ && Now() >= *unanswered_since_ + kLongWait;
-  if (quiet >= kLeastPatience || held_up || kept_waiting) interpreter_.client().session.Abandon();
+  if (quiet >= kLeastPatience || held_up) {
+    interpreter_.client().session.Abandon();
+  } else if (unanswered_since_ && Now() >= *unanswered_since_ + kLongWait) {
+    tasks_.Spawn(AbandonSoon());
+  }
+}
+
+// The wait may only be a slow store's. So writes that nothing holds up are let go first.
+Task<> Connection::AbandonSoon() {
+  co_await Sleep(kLeastPatience);
+  interpreter_.client().session.Abandon();
 }
 
 void Connection::OnDrained() {

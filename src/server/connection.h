@@ -62,6 +62,7 @@ class Connection final : private Stream::Handler {
   void NoteIfSocketDrained();
   Task<> PumpNextTurn();
   Task<> AwaitLateClose();
+  Task<> AbandonSoon();
   Task<> Finish();
 
   bool replies_backed_up() const;

@@ -424,6 +424,8 @@ void ReadPipeline::CheckTime(Instant now) {
     deadline = std::max(deadline, turn.began + TransferTime(bytes));
   }
   if (now < deadline) return;
+  // Its date has settled by now, so the node was paused after it last looked.
+  if (turn.settling && !turn.opened) return turn_.reset();
 
   // The store is not to blame if catching up left it little of the time.
   const Duration behind = Elapsed(turn.began, turn.opened.value_or(deadline));

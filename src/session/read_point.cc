@@ -127,9 +127,12 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       break;
   }
   if (ts <= view.applied_ts()) {
+    if (!request.when.is_date) return ts;
     // Time counts as well as records, since a date must not need a leader.
     const Duration past = view.applied_ts() - ts + Elapsed(view.applied_by, now);
-    if (request.when.is_date && past < kDateSettling) return NotYet();
+    if (past >= kDateSettling) return ts;
+    request.settled_at = std::min(request.settled_at, now + (kDateSettling - past));
+    if (now < request.settled_at) return NotYet();
     return ts;
   }
   // A View that is older than the request may lack a step of the clock. An age is never ahead.

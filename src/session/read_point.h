@@ -36,6 +36,9 @@ struct ReadRequest {
   // When its turn came, if it had to follow other requests. An age may count from any moment
   // between its arrival and this, so that pipelined reads do not each wait for the log in turn.
   Instant turn_at = arrived;
+  // When a date will be old enough, by the soonest reckoning of any View. A later View can put it
+  // later, since records that waited through a pause count as new.
+  Instant settled_at = Instant::max();
 };
 
 // Short enough to need no allocation: most LATEST reads meet it once.

@@ -64,7 +64,8 @@ def test_a_minio_that_takes_under_a_second_is_served(proxied_store, proxy, start
     try:
         # By then, no lease is left from when the store was quick.
         wait_until(lambda: len(records) > 4, "some slow records")
-        assert wait_until(lambda: node.call("GET", "key"), "a read") == b"value"
+        reads = wait_until(lambda: [node.call("GET", "key") for _ in range(3)], "reads in a row")
+        assert reads == [b"value"] * 3
     finally:
         proxy.intercept = lambda *_: None
 

@@ -86,8 +86,9 @@ def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(start_clus
     leader.pause()
     # The first waits for the leader, and holds up the write.
     wire.send(frame("CHECKPOINT") + frame("SET", "k", "abandoned"))
-    send_steadily(wire, 2)
+    send_steadily(wire, 1.2)
     wire.socket.shutdown(socket.SHUT_WR)
+    time.sleep(1)  # The client goes on elsewhere.
     leader.resume()
     wire.read()
     assert wire.read().word == "LAGGING"
@@ -401,6 +402,30 @@ def test_a_client_that_is_cut_off_before_it_is_accepted_is_reset(lone, connect):
     heal(wire)
     wire.send(frame("SET", "k", "late"))
     assert wire.rest() == b""
+
+
+def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
+    idle, watching = connect(lone), connect(lone)
+    assert (idle("PING"), watching("WATCH", "k")) == ("PONG", "OK")
+    deafen(idle)
+    deafen(watching)
+    wait_for_clients(lone, 2, timeout=30)
+    wait_for_clients(lone, 1, timeout=90)
+
+
+def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, connect):
+    node = start_cluster(1, store_delay="700ms", lease="10s").nodes[0]
+
+    def is_served():  # On a busy machine one try may be held up for long enough to be refused.
+        wire = connect(node)
+        wire.send(frame("SET", "first", 1))
+        time.sleep(0.6)
+        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        wire.send(frame("SET", "last", 1))
+        wire.socket.shutdown(socket.SHUT_WR)
+        return wire.rest() == b"+OK\r\n" * 2
+
+    wait_until(is_served)
 
 
 def test_a_long_pipeline_that_is_half_closed_is_applied_whole(lone, connect):

@@ -1,0 +1,25 @@
+// A read by a recent date waits until the log can no longer put that date in doubt.
+#include <gtest/gtest.h>
+
+#include "session/read_point.h"
+
+namespace varve {
+namespace {
+
+TEST(DateSettling, IsNotPutOffByRecordsThatWaitedThroughAPause) {
+  constexpr Timestamp kDate{1'800'000'000'000'000};
+  const Instant began = Instant{} + 1h;
+  ReadRequest request{When::Date(kDate), began, began};
+  View view{.state = std::make_shared<const ClusterState>(),
+            .applied = {kDate + 1s},
+            .applied_by = began};
+  EXPECT_TRUE(ChooseTimestamp(request, view, began, true).Is(ErrorCode::kNotYet));
+  EXPECT_TRUE(ChooseTimestamp(request, view, began + 200ms, true).Is(ErrorCode::kNotYet));
+
+  view.applied = {kDate + 1100ms};
+  view.applied_by = began + 6s;
+  EXPECT_TRUE(ChooseTimestamp(request, view, began + 6s, true).ok());
+}
+
+}  // namespace
+}  // namespace varve
