@@ -38,3 +38,17 @@ failed, and no answer was wrong.
 - A tenth of the peak on 4 nodes and a syncing MinIO showed nothing: it overloaded MinIO under both builds, and the median write took
   from 18 to 369 ms with the old and from 102 to 324 ms with the new. So the get that follows each create there is not measured.
 - Also not measured: TLS, many idle connections, the time of a failover, and a run of full size or length.
+
+## With the fixes to connections, blob sizes and narrow links
+
+Commits d52d0aa and 33737ef ran in turn, three times each, on 32 cores of AMD EPYC with a directory and trusted clocks:
+`varve bench harrowgate --nodes 4 --rows 1000000 --rate 0.25 --warm-up 10s --length 40s --checkpoint-interval 5s --retention 10s --scan-length 10s --node-threads 2`.
+No answer was wrong. Waits are in ms.
+
+| Build | Reads: p50 | p99 | p99.9 | Worst second | µs of a follower for each request | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| d52d0aa | 0.53, 0.52, 0.51 | 1.66, 1.57, 1.57 | 3.1, 2.4, 3.0 | 2.8, 1.9, 6.8 | 36.3, 34.9, 34.8 | 2 of 3 |
+| 33737ef | 0.53, 0.52, 0.53 | 1.61, 1.63, 1.68 | 3.0, 3.5, 4.2 | 2.3, 5.9, 24.6 | 35.7, 35.3, 35.9 | 1 of 3 |
+
+CPU and the usual waits are within the old build's range. The new build's worst seconds were worse. In each run that was not held, the generator
+itself was 1 to 5 ms late in that second, so three runs do not tell whether the fixes are to blame.

@@ -7,21 +7,25 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
-| [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. A stall of over 250 ms under heavy writes shrinks them again. |
+| [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
 | [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [A follower that is behind idles between failed reads of the log](lagging-between-tries-to-read-the-log.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
+| [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
+| [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | open | none |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
+| [The simulator notes two kinds of trouble as shorter than they are](troubles-noted-too-short.md) | open, in the simulator alone | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
@@ -91,7 +95,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [In a full store a candidate adopted records with no twin, and a late fence cut off its writes](full-store-adopts-without-twin.md) | fixed | A failover in a full store needs room for a copy of the dead leader's unconfirmed records, usually a few bytes and at most about 4 MiB. The reserve gives it. If others have taken the reserve's room too, and there is no garbage, there is no leader until there is room. |
 | [One other writer of a key made GETDEL and SET with GET fail every time](getdel-starved-by-other-writers.md) | fixed | an op's version may be `kAnyVersion` in the peer protocol; under a race these commands take a second commit and read |
 | [A write that was given up held up its node's other writes](given-up-write-holds-the-window.md) | fixed | none |
-| [A MinIO that took 0.5 to 1 s over a request served nothing at the default lease](half-second-minio-serves-nothing.md) | fixed | On every S3 server but Amazon's, a leader whose own requests take 0.5 to 1 s now stretches its lease, to 4 to 8 s, and does not yield to a quicker node. A leader whose log has stalled there steps down 2 s later. Candidates do not wait for that. |
+| [A MinIO that took 0.5 to 1 s over a request served nothing at the default lease](half-second-minio-serves-nothing.md) | fixed | On every S3 server but Amazon's, a leader whose own requests take 0.5 to 1 s now stretches its lease, to 4 to 8 s, and does not yield to a quicker node. After stalls, [the lease can stay twice as long as before](stretched-lease-outlasts-a-stall.md). A leader whose log has stalled there steps down 2 s later. Candidates do not wait for that. |
 | [A leader with tiny queues drops healthy followers](healthy-follower-dropped-for-a-roster.md) | fixed | none |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
@@ -125,6 +129,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The lease runs out in the middle of a handover](lease-lapses-within-a-handover.md) | fixed | none |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [After a long pause, a loader that kept its socket full was refused for as long as it went on](loader-refused-to-its-end.md) | fixed | A write that began over 8 MiB behind what the node's socket held is no longer taken for late. |
+| [A lone node that is told to stop refuses the reads that it has received](lone-node-retires-before-it-drains.md) | fixed | a lone node gives up the lead after its drain, which may take 5 s |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
 | [The leader's lookup outlives the write, which gets UNKNOWN](lookup-outlives-its-write.md) | fixed | none |
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
@@ -147,6 +152,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a slow store, an unreachable leader won its own handover again and again](old-leader-wins-its-handover.md) | fixed | if a named successor fails on a slow store, the others wait nine requests' time, not a lease. The old leader waits an eighth of a lease and twelve requests more. |
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
 | [An older build hung on a newer store, or went on to harm it](old-release-hangs-on-new-store.md) | fixed | format: version 2 in `cluster`, records and roots, so there is no way back but a backup |
+| [A store that an earlier release restored answered for the time that it had lost](old-restore-answers-lost-time.md) | fixed | none |
 | [A paused process could name a root of the store that replaced its own](old-root-names.md) | fixed | format: a new cluster's roots have its id in their names; one more get when a process first looks for a root |
 | [A node that outlived its store deleted one object of the new cluster](old-sweep-deletes-first-twin.md) | fixed | one small object stays in each store |
 | [A backup store took a cluster that 0.1.0 had restored from an older backup](older-restore-taken-by-backup-store.md) | fixed | Where 0.1.0 made the newest backup, the right cluster is refused if it has since replaced every row which that backup added. |
@@ -154,6 +160,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One wrong wall clock had two votes](one-clock-votes-twice.md) | fixed | for up to 10 s after nodes go quiet, the rest may lack a majority for a step. |
 | [One object that could not be deleted stopped all collection](one-undeletable-object.md) | fixed | none |
 | [A file system that ran out of inodes left no leader](out-of-inodes.md) | fixed | 256 more objects of one byte in the reserve; a candidate in a full store lists it every 5 s |
+| [A backup that another overtook called a sound store corrupt](overlapping-backup-says-corrupt.md) | fixed | a backup that misses an object looks for a newer root before it fails |
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
 | [A node did not notice a cut if its own link was down](own-link-down-hides-cut.md) | fixed | none |
@@ -197,6 +204,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
+| [The rerun of an interrupted restore gave no cause and no remedy](rerun-of-interrupted-restore.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
 | [A reset during a cut hung clients, and made ioredis drop its watch](reset-in-a-cut.md) | fixed | a dead client's connection keeps its place until the kernel gives up, about 15 minutes, as in 0.1.0. While the node is paused, the kernel ends a cut connection after 9 s and not 6. |
@@ -230,7 +238,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
+| [Short stalls halved the writes on a wide link to the store](stalls-shrink-a-wide-link.md) | fixed | on a link that suddenly becomes narrow, the leader takes one more round trip to notice. At 8 Mbit/s some reads are now refused too, in [a case that was already open](bulk-load-collapses-a-narrow-store.md). |
 | [The status page said Healthy with nodes dead or the store stalled](status-page-says-healthy.md) | fixed | a node that is removed on purpose shows as a problem for 10 minutes |
+| [A lone node with a self-signed certificate reported itself down](status-page-self-signed.md) | fixed | none |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. A stall of over 250 ms under heavy writes shrinks them again.
+Cost: An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again.
 
 **Found by** the third independent review of the core.
 
@@ -32,4 +32,4 @@ at once, unpaced. Pacing them as checkpoints are would not help, since uploads a
 Neither was changed. Pieces that are sized by time, and a floor that follows the link, are the fixes to try. Both touch what keeps a full or distant store working.
 
 **Tests.** `NarrowStore.CarriesWhatItCanAndKeepsTheLease`, and `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` for the window's own risk.
-`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes. No test shows the later bounce, since the simulated link loses no packets.
+`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. No test shows the later bounce, since the simulated link loses no packets.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: On every S3 server but Amazon's, a leader whose own requests take 0.5 to 1 s now stretches its lease, to 4 to 8 s, and does not yield to a quicker node.
+Cost: On every S3 server but Amazon's, a leader whose own requests take 0.5 to 1 s now stretches its lease, to 4 to 8 s, and does not yield to a quicker node. After stalls, [the lease can stay twice as long as before](stretched-lease-outlasts-a-stall.md).
 A leader whose log has stalled there steps down 2 s later. Candidates do not wait for that.
 
 **Found by** the review of the fixes for slow stores. c7f69b5 served such a store.

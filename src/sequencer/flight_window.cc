@@ -23,7 +23,7 @@ FlightWindow::FlightWindow(const Tuning& tuning, Duration distance)
 
 FlightWindow::Flight FlightWindow::OnSent(size_t bytes) {
   flying_bytes_ += bytes;
-  return {bytes, flying_bytes_, window_bytes_};
+  return {bytes, flying_bytes_, window_bytes_, last_was_late_};
 }
 
 void FlightWindow::OnConfirmed(const Flight& flight, Duration took) {
@@ -37,7 +37,10 @@ void FlightWindow::OnConfirmed(const Flight& flight, Duration took) {
   const Duration queued = std::max<Duration>(took - distance_, 1us);
   // At this batch's rate, so many bytes would have queued for just the longest time.
   const size_t fitting = flight.bytes_ahead * (kLongestQueue / 1us) / (queued / 1us);
-  if (queued > kLongestQueue && !unqueued) {
+  last_was_late_ = queued > kLongestQueue && !unqueued;
+  if (last_was_late_) {
+    // One stall delays every batch in flight. Only a queue also delays those that are sent next.
+    if (!flight.follows_late) return;
     window_bytes_ = std::max(std::min(window_bytes_, fitting) * 3 / 4, least_bytes_);
   } else if (2 * batches_ * flight.bytes >= flight.window_bytes) {
     // Only a batch that was at least half full says that the link can take more.

@@ -7,7 +7,8 @@ namespace varve {
 // How many bytes of batches the leader may have on their way to the store. On a narrow link, full
 // records would queue behind each other until the lease lapsed, and pass for a slow store (F12).
 // So the window starts small, doubles with each round trip in which batches queue only briefly, and
-// shrinks when they queue for long. Once it is wide open, only the LogWriter's limits apply.
+// shrinks when they queue for long in two round trips running. Once it is wide open, only the
+// LogWriter's limits apply.
 class FlightWindow {
  public:
   // A batch, as it was sent.
@@ -15,6 +16,7 @@ class FlightWindow {
     size_t bytes = 0;
     size_t bytes_ahead = 0;  // Its own included.
     size_t window_bytes = 0;
+    bool follows_late = false;  // The last batch to be confirmed by then had queued for long.
   };
 
   // `distance` is a first guess at how long the store takes over an empty record.
@@ -36,6 +38,7 @@ class FlightWindow {
   const size_t least_bytes_;
   size_t window_bytes_;
   size_t flying_bytes_ = 0;
+  bool last_was_late_ = false;
   // The part of a batch's time that a smaller window would not save.
   Duration distance_;
   Duration last_unqueued_;

@@ -25,7 +25,7 @@ class NarrowStore : public testing::Test {
     Duration took{};
   };
 
-  // Sends a pipeline of commits to the leader, and expects every node to serve reads meanwhile.
+  // Sends a pipeline of commits to the leader, and reads at every node meanwhile.
   Loaded Load(int commits, int rows_each = 1) {
     TestClient client = leader_.Connect();
     std::vector<Pending<Result<Receipt>>> answers;
@@ -38,7 +38,7 @@ class NarrowStore : public testing::Test {
       cluster_.RunFor(50ms);
     }
     for (auto& answer : answers) loaded.committed += answer.get().ok() ? 1 : 0;
-    EXPECT_TRUE(std::ranges::all_of(reads, [](auto& read) { return read.get() == kAbsent; }));
+    for (auto& read : reads) failed_reads_ += read.get() == kAbsent ? 0 : 1;
     return loaded;
   }
 
@@ -50,6 +50,7 @@ class NarrowStore : public testing::Test {
   TestNode& leader_ = cluster_.leader();
   Random random_{1};
   int rows_ = 0;
+  int failed_reads_ = 0;
 };
 
 // The link needs 30 s for this log. A poll that is given up would add 14 s.
@@ -76,6 +77,7 @@ TEST_F(NarrowStore, CarriesWhatItCanAndKeepsTheLease) {
   NarrowAll(2'500'000);
   for (int round = 0; round < 3; ++round) EXPECT_GT(Load(2000).committed, 800);
   for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
+  EXPECT_EQ(failed_reads_, 0);
   EXPECT_EQ(EpochOf(leader_), epoch);
   EXPECT_EQ(cluster_.times_reached("log.twin_written"), twins);
 }
@@ -86,10 +88,11 @@ TEST_F(NarrowStore, IsNotSuspectedOfAStoreThatMovesAwayUnderLoad) {
   SetStoreLatency(cluster_, 400ms);
   for (int round = 0; round < 3; ++round) EXPECT_EQ(Load(1500).committed, 1500);
   EXPECT_LT(Load(1500).took, 1500ms);
+  EXPECT_EQ(failed_reads_, 0);
 }
 
 // A round and its share of the reserve need 1.8 s of the link. But the reserve goes up in pieces
-// that take longer than a write may wait.
+// that take longer than a write may wait, and crowd out the records that renew the lease.
 TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
   for (int i = 0; i < 200; ++i) ASSERT_TRUE(leader_.Submit(Noise(100)).ok());
   cluster_.RunFor(1s);
@@ -97,6 +100,7 @@ TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
   int64_t committed = 0;
   for (int round = 0; round < 60; ++round) committed += Load(10, 30).committed;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(committed, 600), "committed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
 }
 
 }  // namespace

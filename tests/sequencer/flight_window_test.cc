@@ -1,0 +1,30 @@
+#include "sequencer/flight_window.h"
+
+#include <vector>
+
+#include <gtest/gtest.h>
+
+namespace varve {
+namespace {
+
+// Fills the window, and has each batch take this long.
+void Round(FlightWindow& window, Duration took) {
+  std::vector<FlightWindow::Flight> flights(Tuning{}.records_in_flight);
+  for (auto& flight : flights) flight = window.OnSent(window.batch_bytes());
+  for (const auto& flight : flights) window.OnConfirmed(flight, took);
+}
+
+TEST(FlightWindow, ShrinksForAQueueButNotForAShortStall) {
+  const Tuning tuning;
+  FlightWindow window(tuning, 150ms);
+  for (int round = 0; round < 5; ++round) Round(window, 150ms);
+  ASSERT_EQ(window.batch_bytes(), tuning.record_bytes);
+
+  for (const Duration took : {450ms, 150ms, 450ms}) Round(window, took);
+  EXPECT_EQ(window.batch_bytes(), tuning.record_bytes);
+  Round(window, 450ms);
+  EXPECT_LT(window.batch_bytes(), tuning.record_bytes);
+}
+
+}  // namespace
+}  // namespace varve
