@@ -2,6 +2,8 @@
 
 State: open
 
+Cost: none
+
 **Found by** the developer of [the fix for a store that was not yet served](old-restore-answers-lost-time.md).
 
 **How it shows.** Release 0.1.0 restores a backup and serves it, and the cluster is upgraded within the retention. Reads and `READAT` between the backup
