@@ -7,6 +7,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
+| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
@@ -18,6 +19,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
+| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | open | none |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
@@ -81,6 +83,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store on a mount with `nobarrier` was accepted](ext4-with-nobarrier.md) | fixed | `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a mount of ext4, until it has `barrier` or `VARVE_ACCEPT_NO_JOURNAL=yes` is set. |
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
+| [A write with a very far deadline overflowed the leader's clock arithmetic](far-deadline-overflows.md) | fixed | none |
 | [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | fixed | A node's check of its last record reads up to 1 KiB of it, where it read one byte. |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
 | [A node that had just become ready refused the next write](first-write-after-readiness-refused.md) | fixed | one more reading of the clock each time that replies are sent |

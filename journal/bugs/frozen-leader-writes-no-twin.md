@@ -21,6 +21,9 @@ fence. So any cure adds a request to every record, wherever the clock might have
 **The bid is the fix left to try.** It was not kept because it is unfinished, and a change to elections that nobody has reviewed. The model and the random simulation do not
 have it, nothing collects bids, and a full store has not been tried. Its look could run beside the reading of the store's id, which should remove its cost in time.
 
+It has since been [finished](../bid-before-fence-finished.patch), against commit fba1dee, with the model, the simulation and a full store. It cures the tester's case, and
+`SlowMinio` passes. It still lacks an independent review and a large sweep.
+
 Undoing L12 was weighed. Without twins the same loss needs no freeze, so they stay.
 
 Tests, in `tests/scenarios/overwritten_record_test.cc`: `FrozenLeader.OpenBugWritesNoTwinAndLosesItsRecordToALateFence` is expected to fail.

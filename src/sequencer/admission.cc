@@ -33,7 +33,10 @@ std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
     const Connection connection(queue_.front().id.origin, queue_.front().session);
     const bool parked = parked_.contains(connection);
     if (!parked && Judge::CanDecide(queue_.front(), view)) return TakeFront();
-    const Instant overdue_at = Now() + (queue_.front().steady_deadline - now.steady()) + 1us;
+    // A peer may name any deadline, and a far one would overflow an Instant.
+    const Timestamp deadline =
+        std::clamp(queue_.front().steady_deadline, now.steady() - 1h, now.steady() + 1h);
+    const Instant overdue_at = Now() + (deadline - now.steady()) + 1us;
     parked_[connection].push_back(std::move(queue_.front()));
     queue_.pop_front();
     if (!parked) tasks_.Spawn(LookAgain(connection, overdue_at));

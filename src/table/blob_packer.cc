@@ -110,7 +110,9 @@ class Packer final : public BlobPacker {
 
   // A small blob that was in time says nothing of the link's width.
   void NoteUpload(uint64_t size, Duration took, bool landed) {
-    if (landed) quickest_ = std::min(quickest_, took);
+    // What even the least blob takes is distance, so a store that has become slower shows there.
+    const bool least = timely_bytes_ == kLeastTimelyBytes && size < 2 * kLeastTimelyBytes;
+    if (landed) quickest_ = least ? took : std::min(quickest_, took);
     if (took <= upload_time() && (size < timely_bytes_ || !landed)) return;
     timely_bytes_ =
         std::max<uint64_t>(kLeastTimelyBytes, upload_time() * size / std::max<Duration>(took, 1ms));

@@ -549,3 +549,21 @@ def test_a_pipeline_that_is_slow_to_arrive_after_a_cut_does_not_land_on_a_newer_
         wire.read()
 
     expect_newer_values_to_stay(lone, connect, deliver_late)
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenError, reason="a paused node sees no silence")
+def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one(
+    lone, connect
+):
+    def deliver_late(wire, key):
+        assert wire("PING") == "PONG"
+        lone.pause()
+        deafen(wire)
+        time.sleep(6.2)  # Longer than the silence that ends a connection.
+        heal(wire)
+        time.sleep(1.5)  # The kernel's next probe is answered.
+        lone.resume()
+        wait_until(lambda: lone.call("SET", key, "newer"))
+        wire("SET", key, "abandoned")
+
+    expect_newer_values_to_stay(lone, connect, deliver_late)

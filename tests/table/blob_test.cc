@@ -190,6 +190,13 @@ TEST_F(CrowdedBlobTest, SoItDoesIfEachValueTakesSeconds) {
   EXPECT_GT(Offer(30, 8 * kMiB, 20s), 180 * kMiB);
 }
 
+// Blobs of the least size would carry under 50 MiB.
+TEST_F(CrowdedBlobTest, BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide) {
+  Pack(RandomValue(5000));
+  box_.objects().conditions().least_latency = box_.objects().conditions().most_latency = 600ms;
+  EXPECT_GT(Offer(120, 200'000, 10s), 100 * kMiB);
+}
+
 TEST_F(CrowdedBlobTest, BlobsGrowAgainAfterAStall) {
   box_.objects().SetStalled(true);
   auto held = Add(RandomValue(5000));
