@@ -10,4 +10,4 @@ Cost: none
 
 **Fix.** At most an hour counts. A lookup takes under 2 s anyway.
 
-**Test.** That target, under UBSan. Its failing input now passes.
+**Test.** The last seed of that target, in `FuzzTarget.TakesEachOfItsSeedsAllTheWay`. Without the fix it fails under UBSan.

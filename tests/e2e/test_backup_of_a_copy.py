@@ -43,9 +43,9 @@ def test_the_original_needs_the_operators_word_once(start_cluster, tmp_path):
     back_up(cluster.leader(), backups)
 
 
-def test_a_copy_is_refused_by_its_rows_if_the_backup_names_no_leader(start_cluster, tmp_path):
-    """As for the backups of 0.1.0, or here one at a pin that is older than 32 leaders."""
-    store, backups = tmp_path / "store", tmp_path / "backups"
+def back_up_naming_no_leader(start_cluster, tmp_path):
+    """As 0.1.0 did, or here at a pin that is older than 32 leaders. Then starts an earlier copy."""
+    store = tmp_path / "store"
     varve("init", "--store", store)
     first = start_cluster(1, store=store).leader()
     first.call("PUT", "key", "value")
@@ -54,30 +54,24 @@ def test_a_copy_is_refused_by_its_rows_if_the_backup_names_no_leader(start_clust
     original = start_cluster(2, store=store)
     ts = wait_until(lambda: original.leader().call("PUT", "new", "value"), "a write")
     change_leaders(original)
-    varve("backup", "--node", original.leader().address, "--to", backups, "--at", ts)
+    varve("backup", "--node", original.leader().address, "--to", tmp_path / "backups", "--at", ts)
+    return original.leader(), start_cluster(1, store=tmp_path / "copy").leader(), ts
 
-    copy = start_cluster(1, store=tmp_path / "copy").leader()
+
+def assert_told_apart(original, copy, backups):
     result = back_up(copy, backups, check=False)
     assert (result.returncode, "--not-a-copy" in result.stderr) == (2, True), result
-    back_up(original.leader(), backups)
+    back_up(original, backups)
+
+
+def test_a_copy_is_refused_by_its_rows_if_the_backup_names_no_leader(start_cluster, tmp_path):
+    original, copy, _ = back_up_naming_no_leader(start_cluster, tmp_path)
+    assert_told_apart(original, copy, tmp_path / "backups")
 
 
 def test_a_copy_is_refused_once_that_backup_is_below_the_horizon(start_cluster, tmp_path):
-    store, backups = tmp_path / "store", tmp_path / "backups"
-    varve("init", "--store", store)
-    first = start_cluster(1, store=store).leader()
-    first.call("PUT", "key", "value")
-    first.stop()
-    shutil.copytree(store, tmp_path / "copy")
-    original = start_cluster(2, store=store)
-    ts = wait_until(lambda: original.leader().call("PUT", "new", "value"), "a write")
-    change_leaders(original)
-    varve("backup", "--node", original.leader().address, "--to", backups, "--at", ts)
-
-    copy = start_cluster(1, store=tmp_path / "copy").leader()
-    for node in (copy, original.leader()):
+    original, copy, ts = back_up_naming_no_leader(start_cluster, tmp_path)
+    for node in (copy, original):
         node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
         wait_until(lambda node=node: node.info()["varve_horizon_ts"] > ts, "the horizon to move")
-    result = back_up(copy, backups, check=False)
-    assert (result.returncode, "--not-a-copy" in result.stderr) == (2, True), result
-    back_up(original.leader(), backups)
+    assert_told_apart(original, copy, tmp_path / "backups")

@@ -145,6 +145,10 @@ Inputs ToLeaderSeeds() {
               Text(ToLeader(Unsubscribe{})), Text(ToLeader(RelayFailed{"host:3"})),
               Text(ToLeader(Subscribe{Slot{2}}))}));
   }
+  // With no evidence it waits for a lookup, until a deadline that no Instant can hold.
+  const Forward patient{.proposals = {{{7, 1}, 1, kStart + 24h * 365 * 1000, commit}}};
+  seeds.push_back(Join(
+      {Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})), Text(ToLeader(patient))}));
   return seeds;
 }
 

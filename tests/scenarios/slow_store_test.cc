@@ -31,31 +31,50 @@ void ExpectSteadyService(TestCluster& cluster) {
 
 class SlowStore : public testing::TestWithParam<int> {
  protected:
-  SlowStore() { cluster_.Put("k", "v"); }
+  explicit SlowStore(bool may_misplace = false)
+      : recovery_(10s + (may_misplace ? 40 : 20) * latency_) {
+    cluster_.store().conditions().may_misplace = may_misplace;
+    cluster_.Put("k", "v");
+  }
+
+  void ExpectServiceAfterSlowing() {
+    SetLatency(cluster_, latency_);
+    cluster_.RunFor(recovery_);
+    ExpectSteadyService(cluster_);
+  }
+
+  void ExpectFirstSuccessorToServe() {
+    SetLatency(cluster_, latency_);
+    cluster_.RunFor(recovery_);
+    TestNode& old = cluster_.leader();
+    const int64_t epoch = EpochOf(old);
+    old.Kill();
+    cluster_.RunFor(recovery_);
+    old.Restart();
+    cluster_.RunFor(recovery_);
+    ExpectSteadyService(cluster_);
+    EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
+  }
+
+  void ExpectCutOffLeaderReplaced() {
+    SetLatency(cluster_, latency_);
+    cluster_.RunFor(recovery_);
+    TestNode& old = cluster_.leader();
+    const int64_t epoch = EpochOf(old);
+    old.Isolate();
+    cluster_.RunFor(recovery_);
+    EXPECT_EQ(EpochOf(old), epoch + 1);
+    EXPECT_FALSE(old.view()->leading);
+  }
 
   const Duration latency_ = GetParam() * 1ms;
-  const Duration recovery_ = 10s + 20 * latency_;
+  const Duration recovery_;
   TestCluster cluster_{{.node = {.trust_clock = false}}};
 };
 
-TEST_P(SlowStore, IsServedAfterItTurnsSlow) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  ExpectSteadyService(cluster_);
-}
+TEST_P(SlowStore, IsServedAfterItTurnsSlow) { ExpectServiceAfterSlowing(); }
 
-TEST_P(SlowStore, IsServedByTheFirstSuccessor) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  TestNode& old = cluster_.leader();
-  const int64_t epoch = EpochOf(old);
-  old.Kill();
-  cluster_.RunFor(recovery_);
-  old.Restart();
-  cluster_.RunFor(recovery_);
-  ExpectSteadyService(cluster_);
-  EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
-}
+TEST_P(SlowStore, IsServedByTheFirstSuccessor) { ExpectFirstSuccessorToServe(); }
 
 TEST_P(SlowStore, IsServedAfterAStall) {
   SetLatency(cluster_, latency_);
@@ -94,61 +113,21 @@ TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
   }
 }
 
-TEST_P(SlowStore, IsServedByAnotherNodeIfTheLeaderIsCutOff) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  TestNode& old = cluster_.leader();
-  const int64_t epoch = EpochOf(old);
-  old.Isolate();
-  cluster_.RunFor(recovery_);
-  EXPECT_EQ(EpochOf(old), epoch + 1);
-  EXPECT_FALSE(old.view()->leading);
-}
+TEST_P(SlowStore, IsServedByAnotherNodeIfTheLeaderIsCutOff) { ExpectCutOffLeaderReplaced(); }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowStore, testing::Values(300, 420, 600, 700, 750, 950));
 
 // Each create there is two requests.
-class SlowMinio : public testing::TestWithParam<int> {
+class SlowMinio : public SlowStore {
  protected:
-  SlowMinio() {
-    cluster_.store().conditions().may_misplace = true;
-    cluster_.Put("k", "v");
-  }
-
-  const Duration latency_ = GetParam() * 1ms;
-  const Duration recovery_ = 10s + 40 * latency_;
-  TestCluster cluster_{{.node = {.trust_clock = false}}};
+  SlowMinio() : SlowStore(/*may_misplace=*/true) {}
 };
 
-TEST_P(SlowMinio, IsServedAfterItTurnsSlow) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  ExpectSteadyService(cluster_);
-}
+TEST_P(SlowMinio, IsServedAfterItTurnsSlow) { ExpectServiceAfterSlowing(); }
 
-TEST_P(SlowMinio, IsServedByTheFirstSuccessor) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  TestNode& old = cluster_.leader();
-  const int64_t epoch = EpochOf(old);
-  old.Kill();
-  cluster_.RunFor(recovery_);
-  old.Restart();
-  cluster_.RunFor(recovery_);
-  ExpectSteadyService(cluster_);
-  EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
-}
+TEST_P(SlowMinio, IsServedByTheFirstSuccessor) { ExpectFirstSuccessorToServe(); }
 
-TEST_P(SlowMinio, IsServedByAnotherNodeIfTheLeaderIsCutOff) {
-  SetLatency(cluster_, latency_);
-  cluster_.RunFor(recovery_);
-  TestNode& old = cluster_.leader();
-  const int64_t epoch = EpochOf(old);
-  old.Isolate();
-  cluster_.RunFor(recovery_);
-  EXPECT_EQ(EpochOf(old), epoch + 1);
-  EXPECT_FALSE(old.view()->leading);
-}
+TEST_P(SlowMinio, IsServedByAnotherNodeIfTheLeaderIsCutOff) { ExpectCutOffLeaderReplaced(); }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowMinio, testing::Values(300, 550, 750, 950));
 
