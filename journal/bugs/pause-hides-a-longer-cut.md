@@ -1,16 +1,21 @@
 # A pause of the node hides a cut of up to 9 s, and a write that was given up commits
 
-State: open
+State: fixed, for a client that closes
 
-Cost: none
+Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. After a pause of 5 s, a connection that had input waiting also gets `LAGGING` for the writes that come in that wait.
 
 **Found by** a tester of [the fix for resets in a cut](reset-in-a-cut.md), which raised the bound from 6 s.
 
-**How it shows.** Clients were cut off for 7.3 s while their node was paused. They gave up and wrote newer values elsewhere. Their kernels then resent the old writes, and 9 of 12 committed.
+**How it showed.** Clients were cut off for 7.3 s while their node was paused. They gave up and wrote newer values elsewhere. Their kernels then resent the old writes, and 9 of 12 committed.
 
-**Cause.** A paused node cannot see the silence, and the kernel now resets only after 9 s, so that a running node gets there first. The fix stays, since the bug that it cured
+**Cause.** A paused node cannot see the silence, and the kernel now resets only after 9 s, so that a running node gets there first. That fix stays, since the bug that it cured
 lost writes after a cut alone.
 
-**To try.** After a pause of 2.5 s, treat every connection as if it had missed a probe. That should cover clients that close, in shorter cuts too.
+**Fix.** After a pause of 2.5 s, every connection is treated as if it had missed a probe. Nothing is reset or closed. `varve_client_cuts` still counts only the cuts that the node saw.
 
-**Test.** `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` in `tests/e2e/test_late_writes.py` is expected to fail.
+**What is left.** A client that gives up without closing, after a cut of under 9 s, looks like one that was idle through the pause. Refusing it would refuse every
+connection's first write after a pause. The kernel's counts of segments show missed probes, but only on a connection that had carried no data since the node last read
+them, so they were not used. A pause of under 2.5 s can still hide a cut of under 5 s.
+
+**Tests**, in `tests/e2e/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`. In
+`test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.

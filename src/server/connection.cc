@@ -39,6 +39,8 @@ constexpr Duration kLongestHold = 1s;
 // A kernel doubles its wait between resends, so the last can come as long after a cut as that
 // lasted.
 constexpr Duration kResendTime = 2 * kLongSilence;
+// A running node notices any cut of this length, so a pause as long may have hidden one.
+constexpr Duration kNoticedCut = kMissedProbe + kInspectionInterval;
 // A client that closes after waiting this long for a reply has timed out.
 constexpr Duration kLongWait = 500ms;
 constexpr Duration kSparedTime = 60s;
@@ -76,12 +78,13 @@ void Connection::DistrustInput() {
 }
 
 // If much input has piled up, more of it, and the client's close, may be stuck in its machine.
-void Connection::OnPause(bool is_long) {
+void Connection::OnPause(Duration length, bool is_long) {
   const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
   const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
   if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) tasks_.Spawn(AwaitLateClose());
   if (is_long) DistrustInput();
   doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
+  if (is_long || length >= kNoticedCut) SuspectCut();
 }
 
 void Connection::Drain() {
@@ -128,7 +131,12 @@ void Connection::WatchBacklog() {
 }
 
 void Connection::NoteCut() {
-  if (std::exchange(doubted_until_, Now() + kResendTime) < Now() || !was_cut_) client_cuts.Add();
+  if (!std::exchange(silent_, true)) client_cuts.Add();
+  SuspectCut();
+}
+
+void Connection::SuspectCut() {
+  doubted_until_ = Now() + kResendTime;
   was_cut_ = true;
 }
 
@@ -139,7 +147,10 @@ bool Connection::WatchSilence() {
   // The kernel resends the last replies and the close, and gives up by itself.
   if (spared_until_) return finished_ || Now() < *spared_until_;
   const Duration silence = SilenceOf(stream_.socket_number());
-  if (silence < kMissedProbe) return true;
+  if (silence < kMissedProbe) {
+    silent_ = false;
+    return true;
+  }
   NoteCut();
   if (silence < kLongSilence) return true;
   OutliveCuts();
@@ -409,7 +420,7 @@ Task<> Connection::AwaitLateClose() {
     coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
   }
   const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
-  if (!coming && !mid_request) doubted_until_ = kLongAgo;
+  if (!coming && !mid_request && !was_cut_) doubted_until_ = kLongAgo;
   client.may_be_gone = false;
   NoteIfSocketDrained();
   Pump();

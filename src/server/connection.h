@@ -21,7 +21,7 @@ class Connection final : private Stream::Handler {
 
   // After a pause, or a wait to be accepted. If it was long, no request that may have been sent
   // during it changes the cluster (W6).
-  void OnPause(bool is_long);
+  void OnPause(Duration length, bool is_long);
   // Answers what the client has already sent, and closes.
   void Drain();
   // Near the end of a drain: starts no more writes, and waits for no transaction.
@@ -77,6 +77,8 @@ class Connection final : private Stream::Handler {
   bool IsStale(const CommandSpec& spec);
   void WatchBacklog();
   void NoteCut();
+  // The next input may be a resend, with the close of a client that gave up behind it.
+  void SuspectCut();
   // False if the connection should be reset.
   bool WatchSilence();
   void OutliveCuts();
@@ -113,7 +115,8 @@ class Connection final : private Stream::Handler {
   // Until then, input and a close may be what a cut or a pause held up.
   Instant doubted_until_ = kLongAgo;
   Instant hold_ends_ = kLongAgo;  // Of AwaitLateClose.
-  bool was_cut_ = false;          // And no input has come since.
+  bool was_cut_ = false;          // Or may have been, and no input has come since.
+  bool silent_ = false;           // At the last look. Each cut is counted once.
   bool outlives_cuts_ = false;
   // A connection that was cut off has until then to come to its last request.
   std::optional<Instant> spared_until_;

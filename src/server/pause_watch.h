@@ -19,7 +19,7 @@ inline constexpr Duration kShortPause = 1s;
 // stopped or the machine frozen (W6).
 class PauseWatch {
  public:
-  using Handler = std::function<void(bool is_long)>;
+  using Handler = std::function<void(Duration length, bool is_long)>;
 
   PauseWatch(const Freezes& freezes, Handler on_pause)
       : freezes_(freezes), on_pause_(std::move(on_pause)) {
@@ -36,7 +36,7 @@ class PauseWatch {
     if (gap > kTick + kLeastPatience) resumed_at_ = now;
     last_awake_ = now;
     thawed_at_ = thawed_at;
-    if (is_long || gap > kShortPause) on_pause_(is_long);
+    if (is_long || gap > kShortPause) on_pause_(gap, is_long);
   }
 
   Instant checked_at() const { return last_awake_; }

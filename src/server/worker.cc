@@ -37,7 +37,7 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   connections_[connection] = std::move(owned);
   const Duration wait = Elapsed(since, Now());
   const bool is_long = wait > kLongPause || since <= service_.node.freezes().long_noticed_at();
-  if (is_long || wait > kShortPause) connection->OnPause(is_long);
+  if (is_long || wait > kShortPause) connection->OnPause(wait, is_long);
 }
 
 void Worker::Drain(Instant deadline, Promise<Done> done) {
@@ -58,8 +58,8 @@ void Worker::Destroy(Connection& connection) {
   if (drained_ && connections_.empty()) drained_->Set({});
 }
 
-void Worker::OnPause(bool is_long) {
-  for (const auto& [connection, owner] : connections_) connection->OnPause(is_long);
+void Worker::OnPause(Duration length, bool is_long) {
+  for (const auto& [connection, owner] : connections_) connection->OnPause(length, is_long);
 }
 
 Task<> Worker::Patrol() {

@@ -37,7 +37,7 @@ class Worker {
   void Destroy(Connection& connection);
 
  private:
-  void OnPause(bool is_long);
+  void OnPause(Duration length, bool is_long);
   Task<> EndDrain(Instant at);
   Task<> Patrol();
   void InspectAll();

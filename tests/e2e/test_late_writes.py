@@ -59,6 +59,13 @@ def wait_for_clients(node, count, **options):
     wait_until(lambda: node.info()["connected_clients"] == count, f"{count} clients", **options)
 
 
+def send_with_the_close(wire, request):
+    """In one packet, as a kernel resends them."""
+    wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    wire.send(request)
+    wire.socket.shutdown(socket.SHUT_WR)
+
+
 def send_steadily(wire, seconds):
     """As the other callers do, on a connection that they share."""
     end = time.monotonic() + seconds
@@ -255,9 +262,7 @@ def test_a_close_behind_a_write_that_is_slow_to_arrive_after_a_cut_is_giving_up(
     with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
         wire.send(request[:5])
         time.sleep(1.5)
-        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        wire.send(request[5:])
-        wire.socket.shutdown(socket.SHUT_WR)
+        send_with_the_close(wire, request[5:])
     assert wire.rest() != b"+OK\r\n"
     assert lone.call("GET", "k") == b"kept"
 
@@ -302,6 +307,41 @@ def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
 
     assert wait_until(reply_after_a_cut).startswith(b"-LAGGING" if closes else b"+OK")
     assert lone.call("GET", "k") == (b"kept" if closes else b"held")
+
+
+def hide_a_cut_in_a_pause(node, wire, seconds):
+    assert wire("PING") == "PONG"
+    node.pause()
+    deafen(wire)
+    time.sleep(seconds)
+    heal(wire)
+    time.sleep(1.5)  # The kernel's next probe is answered.
+    node.resume()
+
+
+@pytest.mark.parametrize("seconds", [2.5, 6.2])
+def test_a_close_after_a_cut_that_a_pause_hid_is_giving_up(lone, connect, seconds):
+    def reply_after_a_cut():
+        wire = connect(lone)
+        hide_a_cut_in_a_pause(lone, wire, seconds)
+        wait_until(lambda: lone.call("SET", "k", "newer"))
+        time.sleep(1.5)  # Until the resend. Just after a pause any close is giving up.
+        with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
+            send_with_the_close(wire, frame("SET", "k", "abandoned"))
+        return wire.rest()
+
+    assert wait_until(reply_after_a_cut, timeout=60).startswith(b"-LAGGING")
+    assert wait_until(lambda: lone.call("GET", "k")) == b"newer"
+
+
+def test_a_pause_with_no_cut_costs_a_client_that_waits_nothing_but_time(lone, connect):
+    wire = connect(lone)
+    assert wire("PING") == "PONG"
+    lone.pause()
+    time.sleep(3)  # Long enough to hide a cut.
+    lone.resume()
+    wait_until(lambda: lone.call("SET", "later", 1))
+    assert wire("SET", "k", 1) == "OK"
 
 
 def test_a_write_that_comes_after_a_cut_behind_unread_replies_is_dropped(lone, connect):
@@ -420,9 +460,7 @@ def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, conne
         wire = connect(node)
         wire.send(frame("SET", "first", 1))
         time.sleep(0.6)
-        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        wire.send(frame("SET", "last", 1))
-        wire.socket.shutdown(socket.SHUT_WR)
+        send_with_the_close(wire, frame("SET", "last", 1))
         return wire.rest() == b"+OK\r\n" * 2
 
     wait_until(is_served)
@@ -556,13 +594,7 @@ def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_ne
     lone, connect
 ):
     def deliver_late(wire, key):
-        assert wire("PING") == "PONG"
-        lone.pause()
-        deafen(wire)
-        time.sleep(6.2)  # Longer than the silence that ends a connection.
-        heal(wire)
-        time.sleep(1.5)  # The kernel's next probe is answered.
-        lone.resume()
+        hide_a_cut_in_a_pause(lone, wire, 6.2)  # Longer than the silence that ends a connection.
         wait_until(lambda: lone.call("SET", key, "newer"))
         wire("SET", key, "abandoned")
 
