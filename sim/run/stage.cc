@@ -50,7 +50,9 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   network().conditions() = plan.network;
   store().SetTap(std::bind_front(&StoreWitness::Watch, &witness));
   hooks().WatchStalls([this](Process& process, std::string_view point, Duration stall) {
-    Note(Harm::kTaskHeld, process.name(), stall, std::string(point));
+    // The task sleeps by its node's clock, which drifts.
+    const WorldTime length = process.TrueTimeOf(process.Now() + stall) - world().now();
+    Note(Harm::kTaskHeld, process.name(), length, std::string(point));
   });
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];

@@ -41,6 +41,8 @@ class Process {
   bool alive() const { return alive_; }
 
   Instant Now() const;
+  // No earlier than the true time at which Now() reaches `when`.
+  WorldTime TrueTimeOf(Instant when) const;
   Timestamp WallTime() const;
   void StepWallClock(Duration step) { error_.wall_offset += step; }
 
@@ -49,9 +51,6 @@ class Process {
 
  private:
   class Thread;
-
-  // No earlier than the true time at which Now() reaches `when`.
-  WorldTime TrueTimeOf(Instant when) const;
 
   World& world_;
   std::string name_;

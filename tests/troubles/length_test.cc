@@ -20,11 +20,10 @@ WorldTime UnnotedPartOfAHold(int64_t drift_ppm) {
   return stage.world().now() - stage.history.troubles.back().to;
 }
 
-TEST(HeldTask, IsNotedInFullOnATrueClock) { EXPECT_LT(UnnotedPartOfAHold(0), 1ms); }
-
-TEST(HeldTask, OpenBugIsNotedShortOnASlowClock) {
-  const WorldTime unnoted = UnnotedPartOfAHold(-10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unnoted, 1ms), "unnoted");
+TEST(HeldTask, IsNotedForItsTrueLengthOnAnyClock) {
+  for (const int64_t drift_ppm : {-10'000, 0, 10'000}) {
+    EXPECT_LT(std::chrono::abs(UnnotedPartOfAHold(drift_ppm)), 1ms) << drift_ppm;
+  }
 }
 
 // A follower fails to read a root, and so pauses. Another of its tasks asks for `next` at once.
