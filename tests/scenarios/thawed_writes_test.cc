@@ -1,4 +1,6 @@
 // A write that comes just after a freeze has all its time, though the node's clock stood still.
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -22,6 +24,33 @@ TEST(WriteAfterAFreeze, IsNotRefusedByTheClockOfBefore) {
   cluster.RunFor(5ms);
   cluster.Heal();
   EXPECT_EQ(Outcome(write.get()), "OK");
+}
+
+// The node sleeps until its leader, now frozen too, has been replaced and the log has been
+// collected. It gets a write as it wakes. Returns how long the answer takes.
+WorldTime WaitAfterMissingAFailover(bool clock_stops) {
+  TestCluster cluster({.nodes = 2, .settings = {.retention = 1h, .lease = 3s}});
+  TestNode& old = cluster.leader();
+  TestNode& node = cluster.AddNode({.may_lead = false, .trust_clock = false});
+  cluster.RunFor(5s);
+  node.Put("before", "v");
+  clock_stops ? node.FreezeWithClock() : node.Freeze();
+  old.Freeze();
+  CollectWithoutStragglers(cluster);
+  node.Thaw();
+  const WorldTime thawed = cluster.world().now();
+  EXPECT_THAT(Outcome(node.Submit(Write(OpKind::kPut, "k", "v"))), testing::AnyOf("OK", "UNKNOWN"));
+  return cluster.world().now() - thawed;
+}
+
+TEST(WriteAfterAFreeze, IsAnsweredAtOnceByANodeWhoseClockRanOn) {
+  EXPECT_LT(WaitAfterMissingAFailover(/*clock_stops=*/false), 300ms);
+}
+
+TEST(WriteAfterAFreeze, OpenBugWaitsForAPushFromADeposedLeader) {
+  const WorldTime wait = WaitAfterMissingAFailover(/*clock_stops=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 300ms), "wait");
+  EXPECT_LT(wait, 1500ms);
 }
 
 }  // namespace

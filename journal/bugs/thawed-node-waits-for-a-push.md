@@ -1,0 +1,21 @@
+# A node that was frozen with its clock waits for a push from a leader that is long gone
+
+State: open
+
+Cost: none
+
+**Found by** a sweep of the simulator: seed 50073976 at fba1dee and 64de7b3. No data is lost, and no answer is wrong.
+
+**How it shows.** `n2` is frozen with its only clock from 78.1 s to 107.4 s. Its leader is frozen too from 79.4 s, so their link stays open. Two other nodes lead
+meanwhile, and collect the log. As it wakes, `n2` sends a waiting `PIN` to the old leader. It first reads the store 843 ms later, which is 3/8 of the lease.
+Then it jumps to a checkpoint, and answers `UNKNOWN`.
+
+That answer is right, since the node has skipped the records that would hold the verdict. The seed fails because it comes late: the checker wants trouble
+just before a jump, and does not count the wait as a part of the freeze.
+
+**Cause.** By the node's clock its last push has only just come, so `Follower::PollTime` waits for the next, as it does when any leader falls silent.
+
+**Why it is open.** Until it hears from the store or a peer, such a node has no sign that time has passed. Only a shorter wait would help, and then the followers of
+every idle leader would poll the store between its pushes. No fix was tried, and the checker is unchanged, so a long sweep may fail such a seed again.
+
+**Test.** `WriteAfterAFreeze.OpenBugWaitsForAPushFromADeposedLeader` is expected to fail. In its control the node's clock runs on.
