@@ -199,6 +199,9 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
   if (record) {
     Append(*std::move(record));
   } else if (position.slot <= reached_then) {
+    // What led here may have lost its slot, and then the log goes on elsewhere (L12).
+    CO_RETURN_IF_ERROR(co_await Reread());
+    if (position != next_) co_return Found::kMore;
     co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store",
                         RecordName(position));
   } else {

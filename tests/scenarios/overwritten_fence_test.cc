@@ -153,5 +153,38 @@ TEST_P(FenceWithATwin, IsFollowedByNodesThatStartAfterItWasReplaced) {
 
 INSTANTIATE_TEST_SUITE_P(All, FenceWithATwin, testing::Bool());
 
+// A node sleeps through a failover, after which the dead leader's last record replaces the fence.
+class FenceUnderALateRecord : public testing::Test {
+ protected:
+  FenceUnderALateRecord() {
+    const int64_t epoch = EpochOf(old);
+    cluster.Put("before", "v");
+    cluster.CatchUp();
+    SimStore::Trap record(cluster.store(), Creates(LogOfEpoch(epoch), old, 1), Fate::kHold);
+    WaitUntilCaught(cluster, record);
+    const std::string slot = record.caught().front();
+    sleeper.Freeze();
+    old.Kill();
+    cluster.Put("lock", "new");
+    cluster.Checkpoint();
+    cluster.store().Remove(slot);
+    record.Release();
+    cluster.WaitUntil([&] { return cluster.store().Read(slot).has_value(); }, "the late create");
+  }
+
+  TestCluster cluster{{.nodes = 2}};
+  TestNode& old = cluster.leader();
+  TestNode& sleeper = cluster.AddNode({.may_lead = false, .watches_store = true});
+};
+
+TEST_F(FenceUnderALateRecord, IsFoundByANodeThatHasReadTheRecord) {
+  // A jump to the new checkpoint would hide the error.
+  const SimStore::Trap jump(cluster.store(), {StoreOp::kGet, "manifests/", sleeper.name()},
+                            Fate::kFail);
+  sleeper.Thaw();
+  cluster.RunFor(500ms);
+  EXPECT_EQ(sleeper.Get("lock"), "new");
+}
+
 }  // namespace
 }  // namespace varve::sim
