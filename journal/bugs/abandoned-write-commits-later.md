@@ -51,8 +51,8 @@ There the write carries a deadline, which bounds the window.
 | What remains | The write can be judged until |
 | --- | --- |
 | It had left for the leader when the node saw the close | 2.9 s after its turn, and 0.5 s more for each MiB |
-| A cut of under 2.5 s, or one that a pause of the node hid. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
-| A cut of under 6 s, if the client gives up without closing | The same |
+| A cut of under 2.5 s, or of under 5 s if a pause of under 2.5 s hid it. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
+| A cut of under 6 s, or [9 s in a pause](pause-hides-a-longer-cut.md), if the client gives up without closing | The same |
 | The client closed within 0.1 s of traffic and [0.5 s of a reply](busy-connection-gives-up-unseen.md), so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
 | A pipeline that takes over 1 s to arrive after the fault, or lay behind a full window in a pause of under 1 s | A reply has met the closed socket, and its reset has come back |
 | A cut while the client's machine had no room for replies, if it ends before three probes have gone unanswered. They are up to 2 min apart. | As long after the resend |
@@ -67,12 +67,18 @@ missing time into the request.
 probes can help. `TCP_RTO_MAX_MS` caps their spacing, but only from Linux 6.15. With [a cap of 1 s](../shut-window-probes.patch) a cut of
 9 s ended in a reset, as it should. But the kernel derives its own patience from that cap. It ended a connection inside `WATCH` within a cut of 20 s,
 which the node spares so that no client goes on unguarded. It also reset a resting reader with a shrunk buffer after a cut of 3 s. Both survive
-without the cap. Not tried: setting the cap only while the window is shut, nothing is in flight and no transaction has begun.
+without the cap.
+
+**The same, only while the window is shut**, nothing is in flight and no transaction has begun. In [this version](../shut-window-probes-only-while-shut.patch) the cap also
+grows with the silence. The late write was refused in 5 tries of 5, and both of those clients survived, as did a resting reader in a cut of 25 s. But it harmed
+clients that had no cut at all. The kernel drops a closed socket's unsent bytes once its doubled wait has reached the cap. A reader that was resting with a reply of 1 MiB
+got only 124 KiB of it if the node stopped or was killed. So it did if it closed its own half after 15 s, although the cap was lifted first: each
+probe still counts as a doubling, and no option resets that count. Without the cap the whole reply arrived in each case.
 
 **Holding writes for as long as input keeps coming.** With the limit of 1 s taken out, a client that sent a request every 50 ms got no reply in 20 s,
 where 4 s are promised. Its write committed all the same, since a close counts as giving up for only 12 s. Any other limit, in time or in bytes,
 only moves the hole: until its close arrives, a client that gave up sends the same bytes as one that waits. Refusing the writes at the limit
 was not tried. It would fail every busy loader after each pause of 1 s.
 
-Tests: `tests/e2e/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. Three show what is left, and are expected to fail: the ones with a
-proxy, with a cut behind unread replies, and with a pipeline that is slow to arrive.
+Tests: `tests/e2e/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. Five show what is left, and are expected to fail: the ones with a
+proxy, with a cut behind unread replies, with a pipeline that is slow to arrive, with a cut in a pause, and with a busy connection that soon gives up.

@@ -86,19 +86,52 @@ def test_a_busy_connection_that_closes_in_a_pause_has_given_up(lone, connect):
     assert wait_until(lambda: lone.call("GET", "k")) == b"kept"
 
 
-def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(start_cluster, connect):
+@pytest.fixture
+def pair(start_cluster):
+    """A leader that keeps the lead through a short pause, and its follower."""
     cluster = start_cluster(nodes=1, lease="10s")
-    leader, wire = cluster.nodes[0], connect(cluster.add_node(never_lead=True))
-    assert wire("SET", "k", "kept") == "OK"
+    return cluster.nodes[0], cluster.add_node(never_lead=True)
+
+
+def give_up_while_busy(leader, wire, key, wait):
+    """Closes a follower's connection, with no quiet before it, and leaves the leader paused.
+
+    Returns the time at which the write was sent.
+    """
+    wait_until(lambda: wire("SET", key, "kept") == "OK")
     leader.pause()
+    sent = time.monotonic()
     # The first waits for the leader, and holds up the write.
-    wire.send(frame("CHECKPOINT") + frame("SET", "k", "abandoned"))
-    send_steadily(wire, 1.2)
-    wire.socket.shutdown(socket.SHUT_WR)
+    wire.send(frame("SET", "other", 1, "GET") + frame("SET", key, "abandoned"))
+    send_steadily(wire, wait)
+    send_with_the_close(wire, frame("PING"))
+    return sent
+
+
+def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(pair, connect):
+    leader, wire = pair[0], connect(pair[1])
+    give_up_while_busy(leader, wire, "k", 1.2)
     time.sleep(1)  # The client goes on elsewhere.
     leader.resume()
     wire.read()
     assert wire.read().word == "LAGGING"
+    assert leader.call("GET", "k") == b"kept"
+
+
+def test_a_wait_of_half_a_second_is_long_and_its_writes_stop_a_tenth_later(pair, connect):
+    leader, follower = pair
+
+    # A busy machine can shorten either time as the node sees it, or stretch it for the client.
+    def is_refused_in_time():
+        wire = connect(follower)
+        sent = give_up_while_busy(leader, wire, "k", 0.52)
+        time.sleep(0.12)
+        leader.resume()
+        wire.read()
+        in_time = time.monotonic() < sent + 0.8  # The write has had its turn by now.
+        return "LAGGING" in str(wire.read()) and in_time
+
+    wait_until(is_refused_in_time)
     assert leader.call("GET", "k") == b"kept"
 
 
@@ -532,12 +565,12 @@ def test_a_write_that_a_proxy_held_does_not_land_on_a_newer_one(lone, connect, f
         raise OverwrittenError
 
 
-def expect_newer_values_to_stay(node, connect, deliver_late):
-    """`deliver_late(wire, key)` sets the key to "newer", and ends a cut with an older write.
+def expect_newer_values_to_stay(node, connect, deliver_late, tries=5):
+    """`deliver_late(wire, key)` sets the key to "newer", and lets an older write through.
 
     On a slow machine a try can end in a reset or a refusal, so one that ends well proves little.
     """
-    for key in range(5):
+    for key in range(tries):
         with contextlib.suppress(ConnectionError):
             deliver_late(connect(node), key)
         if wait_until(lambda key=key: node.call("GET", key)) != b"newer":
@@ -599,3 +632,20 @@ def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_ne
         wire("SET", key, "abandoned")
 
     expect_newer_values_to_stay(lone, connect, deliver_late)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="it looks like a pipeline's half-close"
+)
+def test_a_write_that_a_busy_connection_soon_gave_up_does_not_land_on_a_newer_one(pair, connect):
+    leader, follower = pair
+
+    def deliver_late(wire, key):
+        elsewhere = connect(leader)
+        give_up_while_busy(leader, wire, key, 0.1)
+        elsewhere.send(frame("SET", key, "newer"))
+        leader.resume()
+        assert elsewhere.read() == "OK"
+        wire.rest()
+
+    expect_newer_values_to_stay(follower, connect, deliver_late, tries=50)
