@@ -197,6 +197,13 @@ TEST_F(CrowdedBlobTest, BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide) {
   EXPECT_GT(Offer(120, 200'000, 10s), 100 * kMiB);
 }
 
+// Each client can send about one value a second, and blobs of the least size carry 3 MiB a second.
+TEST_F(CrowdedBlobTest, SoTheyDoIfOneUploadTakesASecond) {
+  Pack(RandomValue(5000));
+  box_.objects().conditions().least_latency = box_.objects().conditions().most_latency = 1s;
+  EXPECT_GT(Offer(120, 200'000, 20s), 200 * kMiB);
+}
+
 TEST_F(CrowdedBlobTest, BlobsGrowAgainAfterAStall) {
   box_.objects().SetStalled(true);
   auto held = Add(RandomValue(5000));
