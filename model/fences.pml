@@ -10,7 +10,8 @@
  * no twin of a candidate's, so L8 and L10 stand alone, and only agreement is checked. That holds for one
  * failure, and not for three.
  *
- * A leader is taken to know when its lease has run out. One whose clock stood still does not.
+ * With -DFREEZES no leader can tell that its lease has run out, as if its clock stood still, and
+ * only bids warn it. Otherwise each can, and there are no bids.
  */
 
 #ifndef CANDIDATES
@@ -30,6 +31,13 @@ byte object[4 * SLOTS];
 byte twin[4 * SLOTS];
 byte number[4];      /* Of each directory's epoch. */
 bool lapsed[4];      /* Its lease has run out. Until then its leader looks for no other. */
+#ifdef FREEZES
+bool bid[4 * SLOTS];
+bool saw_bid[4];
+#define WARY(d) saw_bid[d]
+#else
+#define WARY(d) lapsed[d]
+#endif
 byte faults;
 byte late_name, late_content; /* A second copy that is on its way. */
 bool copied;
@@ -69,9 +77,15 @@ inline create_twin(name, content) {
 }
 
 inline append(d, s) {
+#ifdef WITHOUT_L12_RECORD_BEFORE_LOOK
+  saw_bid[d] = bid[AT(d, s)];
+#endif
   create(AT(d, s), RECORD);
+#if defined(FREEZES) && !defined(WITHOUT_L12_RECORD_BEFORE_LOOK)
+  saw_bid[d] = bid[AT(d, s)];
+#endif
 #ifndef WITHOUT_L12_LEADER_TWINS
-  if :: lapsed[d] -> create_twin(AT(d, s), RECORD) :: else fi
+  if :: WARY(d) -> create_twin(AT(d, s), RECORD) :: else fi
 #endif
 }
 
@@ -83,7 +97,7 @@ inline rely_on(slot, content) {
 active proctype FirstLeader() {
   append(0, 0);
 #ifndef WITHOUT_L8_LEADER_LOOKS
-  !(lapsed[0] && SUCCEEDED(0));
+  !(WARY(0) && SUCCEEDED(0));
 #endif
   d_step { rely_on(0, RECORD) }
 }
@@ -105,9 +119,22 @@ active [CANDIDATES] proctype Candidate() {
        if :: seen[slot] != RECORD -> directory = seen[slot] :: else fi;
        slot++
      }
+#ifdef FREEZES
+  :: object[AT(directory, slot)] == MISSING;
+#else
   :: d_step { object[AT(directory, slot)] == MISSING -> lapsed[directory] = true };
+#endif
      break
   od;
+#ifdef FREEZES
+  /* The bid goes beside the twins, which are at other slots. Here its look is as early as can be. */
+#ifndef WITHOUT_L12_BID
+  bid[AT(directory, slot)] = true;
+#endif
+#ifndef WITHOUT_L12_LOOK_AFTER_BID
+  object[AT(directory, slot)] == MISSING;
+#endif
+#endif
 #if !defined(WITHOUT_L12_ADOPTER_TWINS) && !defined(LOST_TWINS)
   for (k : 0 .. slot - 1) { create_twin(name[k], seen[k]) }
 #endif
@@ -132,7 +159,7 @@ active [CANDIDATES] proctype Candidate() {
 #ifndef WITHOUT_L10_RECORD_FIRST
   append(own, slot + 1);
 #endif
-  !(lapsed[own] && SUCCEEDED(own));
+  !(WARY(own) && SUCCEEDED(own));
 
   for (k : 0 .. slot) {
     if

@@ -33,6 +33,8 @@ if(VARVE_SANITIZE)
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 200)
 else()
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
+  add_test(NAME Simulation.FailingMinio
+           COMMAND varve-sim --jobs 1 --count 500 --failing-minio 71002596)
   add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
 endif()
 set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)

@@ -32,7 +32,7 @@ Names that only one node writes could. The first form of twins was such a name, 
 would be a new election protocol, which has not been tried.
 
 At first [a candidate in a full store copied no records](full-store-adopts-without-twin.md). A version before that skipped the twins of fences too, and a scenario showed this very bug again.
-[A leader whose clock stood still](frozen-leader-writes-no-twin.md) is open. L10's delete stays for a slot whose twin is missing.
+[A leader whose clock stood still](frozen-leader-writes-no-twin.md) needed a fix of its own. L10's delete stays for a slot whose twin is missing.
 
 `model/fences.pml` now has a node that starts afresh at any moment, a second copy of a create, and a node that never leads. The fresh node must find all that anyone
 relied on, no rival, and no sign of a lost fence. That fails without the leader's, the adopter's or the fence's twin. `-DLOST_TWINS` checks L8 and L10 alone.

@@ -1,6 +1,6 @@
 # One read error in MinIO let a deposed leader overwrite its fence
 
-State: fixed, except for [a leader whose clock stood still](frozen-leader-writes-no-twin.md)
+State: fixed. [A leader whose clock stood still](frozen-leader-writes-no-twin.md) needed a fix of its own
 
 Cost: a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first
 record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written

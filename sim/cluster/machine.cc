@@ -15,7 +15,8 @@ Task<> ExpectNoLoss(OwnedStore& store) {
   INVARIANT(false, loss.message);
 }
 
-Task<> NoteIn(OwnedStore& store, LogPosition position) {
+Task<> NoteIn(OwnedStore& store, LogPosition& applied, LogPosition position) {
+  applied = position;
   store.Note(position);
   co_return;
 }
@@ -32,6 +33,7 @@ struct Machine::Run {
   std::unique_ptr<Store> store;
   std::unique_ptr<Store> watched_store;
   std::unique_ptr<OwnedStore> watch;
+  LogPosition applied;
   std::unique_ptr<Transport> transport;
   std::shared_ptr<SimDisk> disk;
   std::unique_ptr<Cache> cache;
@@ -53,6 +55,8 @@ Node& Machine::node() const {
   INVARIANT(serving(), "only a machine that is serving has a node");
   return *run_->node;
 }
+
+LogPosition Machine::applied() const { return run_->applied; }
 
 SimDisk& Machine::disk() const {
   INVARIANT(running() && run_->disk, "only a process with a disk cache has a disk");
@@ -117,7 +121,9 @@ Task<> Machine::Boot(Run& run) {
     ExitSoon(/*start_again=*/true);
     co_return;
   }
-  if (options_.watches_store) run.node->Inform(std::bind_front(NoteIn, std::ref(*run.watch)));
+  if (options_.watches_store) {
+    run.node->Inform(std::bind_front(NoteIn, std::ref(*run.watch), std::ref(run.applied)));
+  }
   run.serving->Post([&run] { run.gateway = std::make_unique<Gateway>(*run.node); });
 }
 

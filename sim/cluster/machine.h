@@ -40,6 +40,9 @@ class Machine {
   Node& node() const;
   ViewPtr view() const { return node().view(); }
 
+  // The last record that it has applied, if it watches the store.
+  LogPosition applied() const;
+
   // Runs a task on the serving thread, until it ends or the process does. Needs serving().
   void Serve(absl::AnyInvocable<Task<>(Gateway&, ReadBudget&)> connection);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "log/record.h"
 
 namespace varve::sim {
 namespace {
@@ -23,6 +24,9 @@ Nemesis::Nemesis(Stage& stage)
                             &Nemesis::CutOffFromStore, &Nemesis::StallStore, &Nemesis::DegradeStore,
                             &Nemesis::TrapRequests, &Nemesis::TrapRequests, &Nemesis::GarbleReads,
                             &Nemesis::CutPower, &Nemesis::FillStore})) {
+  if (stage.plan.store.may_misplace) {
+    kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
+  }
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   NoteClockErrors();
   if (striking_) scope_.Spawn(Run());
@@ -112,6 +116,34 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   process.PauseWithClock();
   co_await Sleep(length);
   Thaw(victim, process);
+}
+
+// A leader is frozen with a record on its way. That lands first, and the fences for its slot land
+// once the leader has died unheard, when the store lets one replace it. Faults that are drawn one
+// by one almost never line up so.
+Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
+  if (!victim.serving() || !victim.view()->leading) co_return;
+  Announce("hold a record and its rivals", victim, length);
+  SimStore::Trap record(stage_.store(), {StoreOp::kCreate, "log/", victim.name(), 1}, Fate::kHold);
+  for (const Instant deadline = Now() + 1s; record.caught().empty(); co_await Sleep(1ms)) {
+    if (Now() > deadline) co_return;
+  }
+  const std::optional<LogPosition> slot = ParseRecordName(record.caught().front());
+  if (!slot) co_return;
+  const SimStore::Trap fences(
+      stage_.store(), {.op = StoreOp::kCreate, .prefix = RecordName(*slot), .whole_name = true},
+      Fate::kHold);
+  const SimStore::Trap next_record(
+      stage_.store(), {StoreOp::kCreate, RecordName({slot->epoch, slot->slot + 1}), victim.name()},
+      Fate::kFail);
+  co_await FreezeWithClock(victim, std::max(length, stage_.plan.settings.lease));
+  const Duration last_moments = random_.Between(0s, 8 * stage_.plan.store.most_latency);
+  scope_.Spawn(Isolate(victim, last_moments));
+  record.Release();
+  co_await Sleep(last_moments);
+  // Replacing a record that its leader has not confirmed can cost other nodes a spell of CORRUPT.
+  if (victim.serving() && victim.applied() == *slot) stage_.store().LetReplace(RecordName(*slot));
+  scope_.Spawn(Kill(victim, length));
 }
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,

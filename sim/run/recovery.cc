@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "compaction/room.h"
+#include "log/bid.h"
 #include "log/twin.h"
 #include "sim/run/truth.h"
 
@@ -78,6 +79,10 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
     if (needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||
         !stage.store().Read(name)) {
       return true;
+    }
+    // CollectLog says why an ended epoch keeps its bids.
+    if (const std::optional<LogPosition> bid = ParseBidName(name)) {
+      return bid->epoch != stage.Leader().view()->leadership->epoch;
     }
     // Each epoch keeps its fence.
     return name.starts_with("log/") && fenced.insert(name.substr(0, name.rfind('/'))).second;

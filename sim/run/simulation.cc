@@ -81,9 +81,11 @@ Totals Count(Stage& stage, const Nemesis& nemesis) {
 
 }  // namespace
 
-RunReport Simulate(uint64_t seed, size_t nodes) {
+RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio) {
   Random random(~seed);
-  Stage stage(seed, DrawPlan(random, nodes));
+  Plan plan = DrawPlan(random, nodes);
+  plan.store.may_misplace = failing_minio;
+  Stage stage(seed, std::move(plan));
   spdlog::info("seed {}: {}", seed, Describe(stage.plan));
   History& history = stage.history;
   const Workload workload(stage);

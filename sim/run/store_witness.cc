@@ -26,10 +26,15 @@ class StoreWitness::Tap : public Store {
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    return CreateInSteps(std::move(name), std::move(bytes), lane, {});
+  }
+
+  Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
+                               const Promise<Done>& stored) override {
     Candidacy* candidacy = witness_.NoteRecord(node_, name, bytes);
     if (name.starts_with("manifests/")) witness_.history_.manifests.emplace(name, witness_.now());
     return witness_.Follow({node_, name, witness_.now(), {}, {}, candidacy},
-                           store_->Create(name, bytes, lane));
+                           store_->CreateInSteps(name, bytes, lane, stored));
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
@@ -55,6 +60,7 @@ class StoreWitness::Tap : public Store {
     return witness_.Follow({node_, names.front(), witness_.now()}, store_->Delete(names));
   }
 
+  bool may_misplace() const override { return store_->may_misplace(); }
   std::optional<Timestamp> date() const override { return store_->date(); }
 
  private:

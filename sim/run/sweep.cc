@@ -46,8 +46,9 @@ void Add(Tally& tally, const RunReport& report) {
 [[noreturn]] void RunSeed(const SweepOptions& options, uint64_t seed, Tally& tally) {
   const rlimit cpu{kCpuSecondsPerNode * std::max<size_t>(options.nodes, 7), RLIM_INFINITY};
   setrlimit(RLIMIT_CPU, &cpu);
-  RunReport report = Simulate(seed, options.nodes);
-  if (seed % options.replay_every == 0 && Simulate(seed, options.nodes).trace != report.trace) {
+  RunReport report = Simulate(seed, options.nodes, options.failing_minio);
+  if (seed % options.replay_every == 0 &&
+      Simulate(seed, options.nodes, options.failing_minio).trace != report.trace) {
     report.violations.emplace_back("the seed does not replay");
   }
   Add(tally, report);

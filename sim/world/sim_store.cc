@@ -30,10 +30,16 @@ class SimStore::Client : public Store {
   Client(SimStore& store, Process& process) : store_(store), process_(process) { LearnDate(); }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
+    return CreateInSteps(std::move(name), std::move(bytes), lane, {});
+  }
+
+  Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
+                               const Promise<Done>& stored) override {
     store_.world_.Note(Checksum(bytes.view()));
     LearnDate();
     Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
     admitted.reads_id = may_misplace();
+    admitted.stored = stored;
     admitted.body_bytes = bytes.size();
     return store_.Submit<Done>(std::move(admitted),
                                [&store = store_, name, bytes, lane](Request& request) {
@@ -83,7 +89,8 @@ SimStore::Trap::Trap(SimStore& store, StoreFilter filter, Fate fate)
 }
 
 bool SimStore::Trap::Catches(const Process& client, StoreOp op, std::string_view name) const {
-  return name.starts_with(filter_.prefix) && filter_.op.value_or(op) == op &&
+  return (filter_.whole_name ? name == filter_.prefix : name.starts_with(filter_.prefix)) &&
+         filter_.op.value_or(op) == op &&
          (filter_.process.empty() || filter_.process == client.name()) &&
          caught_.size() < filter_.limit;
 }
@@ -150,8 +157,10 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
     }
   }
   if (request.reads_id) {
+    co_await Sleep(request.delay);
+    if (result.ok() && fate != Fate::kLandLate && fate != Fate::kLoseReply) request.stored->Set({});
     co_await Travel();
-    co_await Sleep(2 * request.delay);
+    co_await Sleep(request.delay);
     co_await Travel();
   }
   if (fate == Fate::kHoldReply) co_await Hold(request);
@@ -191,7 +200,10 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
     co_await Travel();
     co_return Error{ErrorCode::kFull, "the simulated store has no room"};
   }
-  if (!objects_.try_emplace(name, Object{bytes}).second) {
+  const auto [object, is_new] = objects_.try_emplace(name, Object{bytes});
+  if (!is_new && object->second.bytes != bytes && replaceable_.erase(name) > 0) {
+    object->second.bytes = bytes;
+  } else if (!is_new) {
     co_await Travel();
     co_return MakeError(ErrorCode::kExists, "{} exists", name);
   }

@@ -58,6 +58,7 @@ struct StoreFilter {
   std::string prefix;  // Of the object's name, of any name in a delete, or of a listing's prefix.
   std::string process;
   size_t limit = SIZE_MAX;  // Only this many requests.
+  bool whole_name = false;  // The prefix must be all of it.
 };
 
 // An object store that does all that Store's contract allows. An object is unsynced from when it
@@ -115,6 +116,9 @@ class SimStore {
   // were syncing fail.
   void CutPower(double loss = 1);
 
+  // As on a failing drive, the next create of other bytes under this name replaces the object.
+  void LetReplace(std::string name) { replaceable_.insert(std::move(name)); }
+
   // Direct access, with no delay and no fault.
   std::vector<std::string> Names(std::string_view prefix = "") const;
   std::optional<Bytes> Read(const std::string& name) const;
@@ -149,6 +153,7 @@ class SimStore {
     std::optional<Future<Done>> trap_released;
     Duration delay{};
     bool reads_id = false;
+    std::optional<Promise<Done>> stored;  // Set before that reading.
     size_t body_bytes = 0;
     Link* link = nullptr;
   };
@@ -176,6 +181,7 @@ class SimStore {
   std::list<Deleted> deleted_;  // Oldest first.
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
+  std::set<std::string> replaceable_;
   std::map<std::string, Duration> delays_;
   std::map<std::string, Link> links_;
   uint64_t capacity_ = UINT64_MAX;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hooks.h"
+#include "log/bid.h"
 #include "log/listing.h"
 #include "log/twin.h"
 
@@ -58,6 +59,8 @@ Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor
     }
   }
   for (ObjectInfo& object : listed) {
+    const std::optional<LogPosition> bid = ParseBidName(object.name);
+    if (bid && bid->epoch == own && bid->slot <= floor) doomed.push_back(object.name);
     const std::optional<LogPosition> twin = ParseTwinName(object.name);
     if (!twin || twin->epoch == Epoch{}) continue;
     if (twin->epoch.number <= own.number && twin->slot <= floor) {

@@ -19,6 +19,8 @@ struct LogMark {
 // epoch (L3). The floor must be in a root, and at most a slot that the caller confirmed or applied.
 // Twins go too, but for the first fence's. Its name has no nonce, so a process that was paused
 // before the delete could hit that of a cluster which has since replaced its own.
+// Bids go only in the caller's own epoch. An earlier epoch's leader may still be frozen, and on
+// thawing needs the bid to learn that its record is contested (L12).
 Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark);
 
 }  // namespace varve

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "base/quantities.h"
+#include "log/bid.h"
 #include "log/listing.h"
 #include "log/twin.h"
 #include "store/create.h"
@@ -142,11 +143,14 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
 // A fence that is still on its way may replace the record, so the twin decides between them (L12).
 Task<Status> LogWriter::Write(Record record, Bytes object, Instant unfenced_until) {
   const std::string name = RecordName(record.position);
-  const auto may_be_fenced = [&] { return Now() >= std::max(leased_until_, unfenced_until); };
+  bool has_bid = false;
+  const auto may_be_fenced = [&] {
+    return has_bid || Now() >= std::max(leased_until_, unfenced_until);
+  };
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
     Status created = kOk;
     if (may_be_fenced()) created = co_await LookForSuccessor();
-    if (created.ok()) created = co_await Timed(CreateExactly(store_, name, object, Lane::kLog, 0s));
+    if (created.ok()) created = co_await Timed(CreateRecord(record.position, object, has_bid));
     if (created.ok() && may_be_fenced()) {
       REACHED("log.twin_written");
       created = co_await Timed(CreateTwin(store_, cluster_, record, object));
@@ -165,6 +169,14 @@ Task<Status> LogWriter::Write(Record record, Bytes object, Instant unfenced_unti
       REACHED("store.create_retried");
     }
   }
+}
+
+Task<Status> LogWriter::CreateRecord(LogPosition position, Bytes object, bool& has_bid) {
+  if (!store_.may_misplace()) {
+    co_return co_await CreateExactly(store_, RecordName(position), object, Lane::kLog, 0s);
+  }
+  CO_ASSIGN_OR_RETURN(has_bid, co_await CreateAndLookForBid(store_, position, object));
+  co_return kOk;
 }
 
 Task<Status> LogWriter::Timed(Task<Status> create) {

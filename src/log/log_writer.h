@@ -82,6 +82,8 @@ class LogWriter {
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
   Task<Status> Write(Record record, Bytes object, Instant unfenced_until);
+  // One attempt. It sets `has_bid` if a candidate may have bid for the slot.
+  Task<Status> CreateRecord(LogPosition position, Bytes object, bool& has_bid);
   Task<Status> Timed(Task<Status> create);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();

@@ -60,8 +60,8 @@ class OwnedStore::Claim {
     while (owner_ != Owner::kNobody && creates_ > 0 && Now() < deadline) co_await Sleep(10ms);
   }
 
-  static Task<Status> Create(std::shared_ptr<Claim> self, std::string name, Bytes bytes,
-                             Lane lane) {
+  static Task<Status> Create(std::shared_ptr<Claim> self, std::string name, Bytes bytes, Lane lane,
+                             Promise<Done> stored) {
     ++self->creates_;
     const absl::Cleanup ended = [&self] { --self->creates_; };
     const Instant began = Now();
@@ -81,6 +81,7 @@ class OwnedStore::Claim {
     const Instant checked_at = std::min(Now(), check_due);
     const Status created = co_await creation;
     const Instant answered_at = Now();
+    if (created.ok()) stored.Set({});
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
       owned = co_await self->Check(quick_lane);
     }
@@ -217,8 +218,13 @@ Task<Error> OwnedStore::AwaitLoss() {
 }
 
 Future<Status> OwnedStore::Create(std::string name, Bytes bytes, Lane lane) {
+  return CreateInSteps(std::move(name), std::move(bytes), lane, {});
+}
+
+Future<Status> OwnedStore::CreateInSteps(std::string name, Bytes bytes, Lane lane,
+                                         const Promise<Done>& stored) {
   return Start(Executor::Current().tasks(),
-               Claim::Create(claim_, std::move(name), std::move(bytes), lane));
+               Claim::Create(claim_, std::move(name), std::move(bytes), lane, stored));
 }
 
 Future<Status> OwnedStore::Delete(std::vector<std::string> names) {

@@ -35,6 +35,8 @@ class OwnedStore : public Store {
   bool answers() const { return Now() < answers_until_.load(); }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
+  Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
+                               const Promise<Done>& stored) override;
   Future<Status> Delete(std::vector<std::string> names) override;
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {

@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/envelope.h"
+#include "log/bid.h"
 #include "log/listing.h"
 #include "log/roots.h"
 #include "log/twin.h"
@@ -41,7 +42,8 @@ Task<Result<bool>> WentOn(Store& store, LogPosition position, const Root& root) 
   const std::string name = RecordName(position);
   CO_ASSIGN_OR_RETURN(const auto later, co_await store.List(name.substr(0, name.rfind('/') + 1),
                                                             TwinName(name), Lane::kLog));
-  co_return !later.empty();
+  co_return std::ranges::any_of(later,
+                                [](const ObjectInfo& each) { return !ParseBidName(each.name); });
 }
 
 }  // namespace

@@ -13,4 +13,7 @@ namespace varve {
 Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lane,
                            Duration patience);
 
+// Takes the answer to one such create, and turns kExists into success if the name holds `bytes`.
+Task<Status> AcceptOwnBytes(Store& store, std::string name, Bytes bytes, Lane lane, Status created);
+
 }  // namespace varve

@@ -59,6 +59,13 @@ class Store {
   // earlier attempt of the caller's.
   virtual Future<Status> Create(std::string name, Bytes bytes, Lane lane) = 0;
 
+  // As Create. A store that follows a create with checks of its own sets `stored` before them, so
+  // that the caller's next request can run beside them. The create may still fail after that.
+  virtual Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
+                                       const Promise<Done>& /*stored*/) {
+    return Create(std::move(name), std::move(bytes), lane);
+  }
+
   // Fails with kNotFound. The result is short, or empty, if the object ends within the range.
   // If the future is dropped while the get waits its turn, it may never be sent.
   virtual Future<Result<Bytes>> Get(std::string name, GetOptions options) = 0;

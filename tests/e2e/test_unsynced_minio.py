@@ -59,7 +59,7 @@ def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluste
             sent.set()
         if request.command != "PUT" or not sent.is_set() or healed.is_set():
             return ask_store(request, body)
-        if request.path.endswith(".twin"):
+        if request.path.endswith((".twin", ".bid")):
             # Or the candidate would never get to its fence. Nor would it after a second copy
             # was told that the twin exists, since it then waits for another create's answer.
             status, answer = ask_store(request, body)

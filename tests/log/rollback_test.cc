@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/envelope.h"
+#include "log/bid.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
 #include "log/roots.h"
@@ -201,6 +202,13 @@ TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
 TEST_F(Rollback, IsNotHiddenByTheTwinOfAFenceInTheLostRecordsSlot) {
   Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
   objects_.Write(TwinName(Name(2)), *objects_.Read(Name(2)));
+  Checkpoint(9);
+  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
+}
+
+TEST_F(Rollback, IsNotHiddenByABidBeyondTheLostRecordsSlot) {
+  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
+  objects_.Write(BidName({kOld, {3}}), Bytes::Copy("."));
   Checkpoint(9);
   EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
 }

@@ -266,41 +266,6 @@ TEST_F(OverwrittenRecord, DoesNotCutOffASuccessorThatWasElectedInAFullStore) {
   EXPECT_EQ(old.Get("lock"), "new");
 }
 
-// A leader knows that a fence may be on its way only by its own clock.
-TEST(FrozenLeader, OpenBugWritesNoTwinAndLosesItsRecordToALateFence) {
-  TestCluster cluster({.nodes = 2});
-  for (TestNode& node : cluster.nodes()) {
-    node.options().host_clock = node.options().trust_clock = false;
-  }
-  cluster.store().conditions().may_misplace = true;
-  RestartAll(cluster);
-  TestNode& old = cluster.leader();
-  TestNode& next = cluster.follower();
-  cluster.Put("before", "v");
-  SimStore::Trap record(cluster.store(), Creates("log/", old, 1), Fate::kHold);
-  auto write = old.SubmitAsync(Write(OpKind::kInsert, "lock", "old"));
-  WaitUntilCaught(cluster, record);
-  const std::string slot = record.caught().front();
-  const LogPosition position = *ParseRecordName(slot);
-  const SimStore::Trap next_record(
-      cluster.store(), Creates(RecordName({position.epoch, position.slot + 1}), old), Fate::kFail);
-  SimStore::Trap fence(cluster.store(), Creates(slot, next), Fate::kHold);
-  old.FreezeWithClock();
-  WaitUntilCaught(cluster, fence);
-  next.Freeze();
-  next.Isolate();
-  record.Release();
-  old.Thaw();
-  ASSERT_EQ(Outcome(write.get()), "OK");
-  old.Kill();
-  cluster.store().Remove(slot);
-  fence.Release();
-  next.Thaw();
-  cluster.RunFor(5s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
-}
-
 TEST_F(OverwrittenRecord, HasItsTwinCollected) {
   next_record.reset();
   record->Release();

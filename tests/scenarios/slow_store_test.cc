@@ -129,6 +129,22 @@ TEST_P(SlowMinio, IsServedByTheFirstSuccessor) { ExpectFirstSuccessorToServe(); 
 
 TEST_P(SlowMinio, IsServedByAnotherNodeIfTheLeaderIsCutOff) { ExpectCutOffLeaderReplaced(); }
 
+// A shorter one runs out before the next record has landed, which then needs a twin and a listing.
+TEST_P(SlowMinio, HasASuccessorWhoseFirstLeaseIsFourCreates) {
+  SetLatency(cluster_, latency_);
+  cluster_.RunFor(recovery_);
+  const std::string log = fmt::format("log/{:016x}-", EpochOf(cluster_.leader()) + 1);
+  const SimStore::Trap first(cluster_.store(), {StoreOp::kCreate, log, "", 1}, Fate::kNormal);
+  cluster_.leader().Isolate();
+  WaitUntilCaught(cluster_, first);
+  const std::string name = first.caught().front();
+  cluster_.WaitUntil([&] { return cluster_.store().Read(name).has_value(); }, "the record");
+
+  const Result<Record> record =
+      UnsealRecord(cluster_.cluster_id(), *ParseRecordName(name), *cluster_.store().Read(name));
+  EXPECT_GE(record->lease, 4 * 2 * latency_ * 97 / 100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowMinio, testing::Values(300, 550, 750, 950));
 
 TEST(TooSlowMinio, IsServedOnceTheLeaseIsRaised) {

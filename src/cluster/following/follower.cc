@@ -9,6 +9,7 @@
 #include "base/hooks.h"
 #include "cluster/following/leader_clock.h"
 #include "cluster/messages/complaints.h"
+#include "log/bid.h"
 
 namespace varve {
 namespace {
@@ -326,14 +327,28 @@ Task<Status> Follower::ConfirmEnd() {
 Task<Status> Follower::Campaign() {
   if (fence_unanswered()) co_return co_await SendFence();
   const LogPosition position = tailer_.next();
+  // The bid goes beside the other requests, so as not to hold up the election. Nobody leads before
+  // the first fence, so that needs none.
+  Store& store = *node_.shared.environment.storage.store;
+  TaskScope scope;
+  std::optional<Future<Result<bool>>> bid;
+  if (store.may_misplace() && position.epoch != Epoch{}) bid = Start(scope, Bid(store, position));
   const Instant looked_at = Now();
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
-  node_.election_pace.Note(looked_at);
+  // Where a create is two requests, the look would make the first lease too short (F12).
+  if (!bid) node_.election_pace.Note(looked_at);
   const auto at_end = [&] { return tailer_.next() == position && !tailer_.has_gap(); };
   if (!at_end()) co_return kOk;
   const Status twinned = co_await tailer_.TwinUnconfirmed();
   if (twinned.Is(ErrorCode::kFull)) co_await MakeRoom();
   CO_RETURN_IF_ERROR(twinned);
+  if (bid) {
+    const Result<bool> still_empty = co_await *bid;
+    if (still_empty.Is(ErrorCode::kFull)) co_await MakeRoom();
+    CO_RETURN_IF_ERROR(still_empty);
+    node_.election_pace.Note(looked_at);
+    if (!*still_empty) co_return kOk;
+  }
   if (!at_end()) co_return kOk;
 
   if (!HasTimeLeft(node_.replica.view().applied)) {

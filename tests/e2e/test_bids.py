@@ -1,0 +1,27 @@
+"""On MinIO a failover leaves a bid in the log, which the tools must pass over."""
+
+import uuid
+
+from backups import back_up
+from harness import varve, wait_until
+
+
+def test_a_store_with_bids_is_verified_backed_up_and_restored(
+    minio, proxied_store, proxy, start_cluster
+):
+    created = []
+    proxy.intercept = lambda method, path: created.append(path) if method == "PUT" else None
+    cluster = start_cluster(2, store=proxied_store)
+    leader, follower = cluster.leader(), cluster.follower()
+    leader.call("PUT", "key", "value")
+    leader.kill()
+    wait_until(lambda: follower.call("PUT", "later", "value"), "a failover")
+    assert any(path.endswith(".bid") for path in created)
+
+    backups, restored = (f"{minio}/{uuid.uuid4().hex}" for _ in range(2))
+    varve("verify", "--store", proxied_store)
+    back_up(follower, backups)
+    varve("restore", "--from", backups, "--store", restored)
+    varve("verify", "--store", restored)
+    node = start_cluster(1, store=restored).leader()
+    assert [node.call("GET", key) for key in ("key", "later")] == [b"value"] * 2
