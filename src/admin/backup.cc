@@ -185,6 +185,12 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
     CO_ASSIGN_OR_RETURN(const std::optional<Backups> cleared, co_await ClearLeftovers(before));
     if (cleared) counts = co_await Attempt(client, request, *cleared);
   }
+  if (counts.Is(ErrorCode::kFull)) {
+    co_return MakeError(ErrorCode::kFull,
+                        "{}. A backup store frees space only after a new backup is whole, and may "
+                        "need twice what it holds. Give it more room, or back up to an empty store",
+                        counts.error().message);
+  }
   CO_RETURN_IF_ERROR(counts);
   co_return BackupReport{ts, *counts};
 }

@@ -42,16 +42,13 @@ Status CheckCertificate(const ServeOptions& options, const Member& self) {
   return kOk;
 }
 
-// The status page asks its own node as a client does, so it must trust a lone node's self-signed
-// certificate. Links between nodes do not use this context.
+// The status page asks its own node as a client does, so it must trust a lone node's certificate,
+// whoever signed it. Links between nodes do not use this context.
 Result<TlsContextPtr> TlsForStatusPage(const ServeOptions& options, const Member& self) {
   const TlsContextPtr& tls = options.server.tls;
   if (!tls) return tls;
   ASSIGN_OR_RETURN(const Address address, ParseAddress(self.peer_address));
-  if (tls->CheckOwnCertificate(address.host).ok()) return tls;
-  TlsOptions trusting_itself = options.tls;
-  trusting_itself.authority_file = options.tls.certificate_file;
-  return TlsContext::Load(trusting_itself);
+  return tls->CheckOwnCertificate(address.host).ok() ? tls : tls->TrustingOnlyItself();
 }
 
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {

@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "base/prefetch.h"
 #include "base/quantities.h"
+#include "client/info.h"
 
 namespace varve::client {
 namespace {
@@ -80,6 +81,7 @@ void Connection::CheckCluster(const Result<std::string_view>& info) {
     refusal_ = MakeError(ErrorCode::kInvalid, "it now belongs to another cluster than {}",
                          credentials_.cluster_id);
   } else {
+    if (const auto fields = ParseInfo(*info); fields.ok()) node_name_ = fields->Text("varve_name");
     stream_->Write(*held_);
     held_.reset();
   }
@@ -127,7 +129,14 @@ Status Connection::CheckProgress() {
 
 Task<> Connection::Ping(Duration timeout) {
   Connection other(address_, credentials_);
-  if ((co_await other.Call({"PING"}, timeout)).ok()) alive_at_ = Now();
+  if (!(co_await other.Call({"PING"}, timeout)).ok()) co_return;
+  // Behind a balancer another node may have answered, and is asked whether this one is live.
+  if (other.node_name_ != node_name_) {
+    const Result<Bytes> reply = co_await other.Call({"NODES"}, timeout);
+    const auto nodes = reply.ok() ? ParseNodes(reply->view()) : reply.error();
+    if (!nodes.ok() || std::ranges::count(*nodes, node_name_, &NodeEntry::name) == 0) co_return;
+  }
+  alive_at_ = Now();
 }
 
 void Connection::OnData(std::string_view bytes) {

@@ -90,6 +90,7 @@ class Connection : private Stream::Handler {
 
   const std::string address_;
   Credentials credentials_;
+  std::string node_name_;  // Known once its cluster has been checked.
   std::deque<Waiting> waiting_;
   Instant silent_since_;
   Instant alive_at_ = kLongAgo;  // When the node last answered on another connection.

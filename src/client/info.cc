@@ -35,6 +35,19 @@ Result<Info> ParseInfo(std::string_view reply) {
   return info;
 }
 
+Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
+  ReplyReader reader(reply);
+  std::vector<NodeEntry> nodes(reader.Array());
+  for (NodeEntry& node : nodes) {
+    reader.ExpectArray(3);
+    node.name = reader.Text();
+    node.address = reader.Text();
+    node.leader = reader.Text() == "leader";
+  }
+  RETURN_IF_ERROR(reader.Finish());
+  return nodes;
+}
+
 Task<Result<Info>> FetchInfo(Connection& connection, Duration timeout) {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await connection.Call({"INFO"}, timeout));
   co_return ParseInfo(reply.view());

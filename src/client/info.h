@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "client/connection.h"
 
@@ -22,7 +23,15 @@ struct Info {
   std::map<std::string, std::string, std::less<>> fields;
 };
 
+// One entry of its reply to NODES.
+struct NodeEntry {
+  std::string name;
+  std::string address;
+  bool leader = false;
+};
+
 Result<Info> ParseInfo(std::string_view reply);
+Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply);
 Task<Result<Info>> FetchInfo(Connection& connection, Duration timeout = kReplyTimeout);
 
 }  // namespace varve::client

@@ -2,27 +2,12 @@
 
 #include <algorithm>
 
-#include "client/info.h"
-
 namespace varve::client {
 namespace {
 
 // Between two questions to one node, or to all of them.
 constexpr Duration kInterval = 2s;
 constexpr Duration kSurveyTimeout = 2s;
-
-Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
-  ReplyReader reader(reply);
-  std::vector<NodeEntry> nodes(reader.Array());
-  for (NodeEntry& node : nodes) {
-    reader.ExpectArray(3);
-    node.name = reader.Text();
-    node.address = reader.Text();
-    node.leader = reader.Text() == "leader";
-  }
-  RETURN_IF_ERROR(reader.Finish());
-  return nodes;
-}
 
 }  // namespace
 

@@ -5,14 +5,9 @@
 
 #include "base/async.h"
 #include "client/connection.h"
+#include "client/info.h"
 
 namespace varve::client {
-
-struct NodeEntry {
-  std::string name;
-  std::string address;
-  bool leader = false;
-};
 
 // The nodes that some clients may use, and which of them are worth trying. Nodes are numbered as
 // they are learned, and never forgotten: one that is cut off lists too few. It belongs to one loop.

@@ -45,6 +45,13 @@ void DecodeAuthorities(SSL_CTX* context) {
   ERR_clear_error();
 }
 
+// Its verdict replaces OpenSSL's, at each step of the check.
+int IsOwnCertificate(int /*verdict*/, X509_STORE_CTX* check) {
+  const auto* ssl = static_cast<const SSL*>(
+      X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  return X509_cmp(X509_STORE_CTX_get0_cert(check), SSL_get_certificate(ssl)) == 0 ? 1 : 0;
+}
+
 }  // namespace
 
 Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
@@ -72,7 +79,11 @@ Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
 }
 
 TlsContextPtr TlsContext::Mutual() const {
-  return std::make_shared<const TlsContext>(context_, /*mutual=*/true);
+  return std::make_shared<const TlsContext>(context_, Trust::kMutual);
+}
+
+TlsContextPtr TlsContext::TrustingOnlyItself() const {
+  return std::make_shared<const TlsContext>(context_, Trust::kOnlyItself);
 }
 
 Status TlsContext::CheckOwnCertificate(const std::string& host) const {
@@ -101,7 +112,7 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (dialled_host.empty()) {
     SSL_set_accept_state(ssl_.get());
-    if (!context.mutual_) return;
+    if (context.trust_ != TlsContext::Trust::kMutual) return;
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     // A node has one certificate, which need only be fit for a server.
     SSL_set_purpose(ssl_.get(), X509_PURPOSE_SSL_SERVER);
@@ -109,7 +120,8 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
     return;
   }
   SSL_set_connect_state(ssl_.get());
-  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER,
+                 context.trust_ == TlsContext::Trust::kOnlyItself ? IsOwnCertificate : nullptr);
   SSL_set1_host(ssl_.get(), dialled_host.c_str());
 }
 

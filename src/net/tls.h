@@ -24,11 +24,15 @@ class TlsContext {
  public:
   static Result<std::shared_ptr<const TlsContext>> Load(const TlsOptions& options);
 
-  explicit TlsContext(std::shared_ptr<SSL_CTX> context, bool mutual = false)
-      : context_(std::move(context)), mutual_(mutual) {}
+  enum class Trust : uint8_t { kServerChecked, kMutual, kOnlyItself };
+
+  explicit TlsContext(std::shared_ptr<SSL_CTX> context, Trust trust = Trust::kServerChecked)
+      : context_(std::move(context)), trust_(trust) {}
 
   // The same, but an end that accepts a connection demands a trusted certificate too.
   std::shared_ptr<const TlsContext> Mutual() const;
+  // The same, but an end that dials accepts just its own certificate, whatever that names.
+  std::shared_ptr<const TlsContext> TrustingOnlyItself() const;
   // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
   // if no trusted authority signed it.
   Status CheckOwnCertificate(const std::string& host) const;
@@ -37,7 +41,7 @@ class TlsContext {
   friend class TlsSession;
 
   std::shared_ptr<SSL_CTX> context_;
-  bool mutual_;
+  Trust trust_;
 };
 
 // Null for plain TCP.

@@ -179,6 +179,27 @@ TEST_F(ClientTest, NodeThatAnswersElsewhereIsWaitedForButNotForEver) {
   EXPECT_GE(Now() - start, 2500ms);
 }
 
+// Behind a balancer, the second connection may reach another node.
+TEST_F(ClientTest, AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne) {
+  const auto bulk = [](std::string_view text) {
+    return fmt::format("${}\r\n{}\r\n", text.size(), text);
+  };
+  for (const bool listed : {false, true}) {
+    std::deque<std::string> script(20, bulk("varve_cluster_id:1\r\nvarve_name:other\r\n"));
+    script[0] = bulk("varve_cluster_id:1\r\nvarve_name:silent\r\n");
+    const std::string nodes =
+        "*1\r\n*3\r\n" + bulk(listed ? "silent" : "other") + bulk("host:1") + bulk("leader");
+    const ScriptedNode node(script,
+                            {{"PING", "+PONG\r\n"}, {"NODES", nodes}, {"RANGE 9", kStaySilent}});
+    Connection connection(node.address(), {.cluster_id = "1"});
+    const Instant start = Now();
+    auto page = connection.Call({"RANGE", "9"}, 2s);
+    connection.AllowWork(listed ? 500ms : 1h);
+    EXPECT_TRUE(Await(std::move(page)).Is(ErrorCode::kUnknown));
+    EXPECT_GE(Now() - start, listed ? 2500ms : 2s);
+  }
+}
+
 TEST_F(ClientTest, DeadlineOfAnyRequestResetsTheConnection) {
   const ScriptedNode node({kStaySilent, kStaySilent});
   Connection connection(node.address(), {});

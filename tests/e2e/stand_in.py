@@ -6,8 +6,6 @@ import threading
 
 from rig.resp import frame
 
-INFO = b"$18\r\nvarve_cluster_id:1"
-
 
 class Relay(socketserver.StreamRequestHandler):
     """Lets `server.script` answer writes and reads of keys. NODES gives `server.nodes`."""
@@ -21,8 +19,11 @@ class Relay(socketserver.StreamRequestHandler):
             elif words[0] == b"NODES":
                 nodes = b"".join(frame(*node) for node in self.server.nodes)
                 reply = (b"*%d\r\n" % len(self.server.nodes) + nodes).removesuffix(b"\r\n")
+            elif words[0] == b"INFO":
+                info = b"varve_cluster_id:1\r\nvarve_name:" + self.server.name.encode()
+                reply = b"$%d\r\n%s" % (len(info), info)
             else:
-                reply = {b"INFO": INFO, b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
+                reply = {b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
             if reply is None:
                 return
             self.wfile.write(reply + b"\r\n")
@@ -32,11 +33,18 @@ class Relay(socketserver.StreamRequestHandler):
 
 
 @contextlib.contextmanager
-def stand_in():
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
-        server.daemon_threads = True
+def stand_in(name="a"):
+    with serving(Relay) as server:
+        server.name = name
         server.copies = []
         server.nodes = []
+        yield server
+
+
+@contextlib.contextmanager
+def serving(handler):
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler) as server:
+        server.daemon_threads = True
         server.address = f"127.0.0.1:{server.server_address[1]}"
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:

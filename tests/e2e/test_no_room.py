@@ -1,9 +1,12 @@
 """A store that runs out of inodes, or whose room another program has taken."""
 
 import contextlib
+import itertools
+import os
 
 import pytest
 import redis
+from backups import back_up
 from harness import varve, wait_until
 from small_disk import mounted_tmpfs
 
@@ -33,3 +36,27 @@ def test_store_with_no_room_no_reserve_and_no_garbage_has_a_leader(disk, start_c
     node = start_cluster(nodes=0, store=disk / "store").add_node(wait=False)
     wait_until(lambda: node.call("PING"))
     node.call("GET", "k")
+
+
+def back_up_changes_until_full(node, store):
+    """More than half of the disk is live, so a merge has no room, though each backup's rows do."""
+    keys = [f"key/{number:06}" for number in range(72_000)]
+    for changed in [keys, *(keys[turn::20] for turn in range(12))]:
+        for start in range(0, len(changed), 1800):
+            ops = [("PUT", key, os.urandom(500)) for key in changed[start : start + 1800]]
+            wait_until(lambda ops=ops: node.call("COMMIT", *itertools.chain(*ops)), "a commit")
+        result = back_up(node, store, "--keep=1", check=False)
+        if result.returncode != 0:
+            break
+    return result
+
+
+def test_backup_store_that_is_full_says_what_to_do(disk, start_cluster):
+    result = back_up_changes_until_full(start_cluster(1).leader(), disk / "backups")
+    assert (result.returncode, "Give it more room" in result.stderr) == (1, True), result
+    varve("verify", "--store", disk / "backups")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge needs room for a copy")
+def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster):
+    assert back_up_changes_until_full(start_cluster(1).leader(), disk / "backups").returncode == 0

@@ -77,10 +77,13 @@ def test_a_peer_that_trusts_itself_is_refused_all_the_same(secured, certify, tmp
     wait_until(lambda: len(leader.call("NODES")) == 2)
 
 
-def test_a_lone_node_with_a_self_signed_certificate_sees_itself(start_cluster, certify):
-    options = certify("lone", signed=False)
+@pytest.mark.parametrize(
+    "kind", [{"signed": False}, {"signed": True}, {"signed": False, "host": "DNS:other.test"}]
+)
+def test_a_lone_node_that_trusts_no_authority_sees_itself(start_cluster, certify, kind):
+    options = certify("lone", **kind)
     del options["tls_ca"]
-    trust = {"ssl": True, "ssl_ca_certs": str(options["tls_cert"])}
+    trust = {"ssl": True, "ssl_cert_reqs": "none"}
     [node] = start_cluster(1, client_options=trust, **options).nodes
 
     def answers():

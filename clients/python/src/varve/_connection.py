@@ -33,6 +33,7 @@ class Connection(redis.Connection):
     """Its timeout is `greeting_seconds` until `limit`, and then `extra_seconds` over the usual."""
 
     _sock: socket.socket
+    node_name: str | None = None
 
     def __init__(
         self, host: str, port: int, access: Access, greeting_seconds: float, extra_seconds: float

@@ -12,7 +12,7 @@ import redis
 
 from . import errors
 from ._connection import Access, Connection
-from .values import Word, parse_info
+from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
@@ -74,7 +74,9 @@ class Link:
             try:
                 connection.connect()
                 connection.send_command("INFO")
-                self._identity.check(self.address, parse_info(connection.read_response()))
+                info = parse_info(connection.read_response())
+                self._identity.check(self.address, info)
+                connection.node_name = info.get("varve_name")
             except redis.RedisError as error:
                 raise self._translate(error, errors.UnreachableError) from None
             connection.limit()
@@ -104,7 +106,7 @@ class Link:
                 connection.disconnect()
 
     def await_reply(self, connection: Any, seconds: float, on_alive: Callable[[], None]) -> None:
-        """Waits up to `seconds` past the timeout, for as long as the node answers a PING."""
+        """Waits up to `seconds` past the timeout, for as long as the node shows that it runs."""
         timeout = self._access.timeout
         end = time.monotonic() + timeout + seconds
         with contextlib.ExitStack() as on_failure:
@@ -113,7 +115,7 @@ class Link:
                 while not connection.can_read(timeout * _SHARE_BEFORE_PING):
                     if time.monotonic() >= end:
                         raise redis.TimeoutError("it runs, but has not replied in time")
-                    self._ping(timeout * (1 - _SHARE_BEFORE_PING))
+                    self._check_alive(connection.node_name, timeout * (1 - _SHARE_BEFORE_PING))
                     on_alive()
             except redis.RedisError as error:
                 raise self._translate(error, NoReplyError) from None
@@ -147,11 +149,16 @@ class Link:
             while True:
                 self._idle.pop().disconnect()
 
-    def _ping(self, seconds: float) -> None:
+    def _check_alive(self, name: str | None, seconds: float) -> None:
+        """Behind a balancer another node may answer, and is asked whether this one is live."""
         try:
-            self.exchange(self.open(0, seconds), ["PING"], lambda: seconds)
+            other = self.open(0, seconds)
+            same = other.node_name == name
+            reply = self.exchange(other, ["PING" if same else "NODES"], lambda: seconds)
         except errors.VarveError as error:  # The request that is waiting has been sent.
             raise NoReplyError(str(error)) from None
+        if not same and all(node.name != name for node in parse_nodes(reply)):
+            raise NoReplyError(f"no answer from {self.address}: {name} is no longer live")
 
     def _translate(
         self, error: redis.RedisError, broken: type[errors.UnreachableError]

@@ -12,7 +12,7 @@ from ._attempts import Attempts
 from ._connection import Access
 from ._forks import in_child
 from ._link import Identity, Link, NoReplyError, is_own
-from .values import Node, Word
+from .values import Word, parse_nodes
 
 # A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
 LONGEST_READ_SECONDS = 40 + 128
@@ -213,7 +213,3 @@ class Router:
 
 def _nothing() -> None:
     pass
-
-
-def parse_nodes(reply: list[list[bytes]]) -> list[Node]:
-    return [Node(*(word.decode() for word in node)) for node in reply]

@@ -13,7 +13,7 @@ from ._attempts import Attempts
 from ._connection import Access
 from ._high_water import HighWater
 from ._paging import PageQuery, parse_rows
-from ._router import LONGEST_READ_SECONDS, Router, parse_nodes
+from ._router import LONGEST_READ_SECONDS, Router
 from ._writer import write
 from .ops import Op
 from .snapshot import Snapshot
@@ -30,6 +30,7 @@ from .values import (
     Word,
     option_words,
     parse_info,
+    parse_nodes,
     when_word,
 )
 

@@ -89,3 +89,7 @@ class Node(NamedTuple):
     name: str
     address: str
     role: str
+
+
+def parse_nodes(reply: list[list[bytes]]) -> list[Node]:
+    return [Node(*(word.decode() for word in node)) for node in reply]
