@@ -31,9 +31,16 @@ monotonic one by over 1 s now judges no commit for 0.25 s. By then it has heard 
 loses the log, no doubt comes. That is up to 250 ms where the store's date is too coarse to show the freeze, as S3's can be for one of under 2 s. The dates of
 those last records then show writes from after the thaw.
 
-With both clocks stopped, nothing that reads the log can cure it. Take a write that is sent at T + 1.8 s to a leader that was frozen from T, and one that is sent at T and
-whose record takes 1.8 s to reach the store. If the leader then dies, the logs are the same, and the date T must hide the first write and show the second. So a cure must
-either refuse the last dates of every leader that dies, or have the leader ask another machine the time before each batch. A lone node has none to ask.
+With both clocks stopped, nothing that reads the log can cure it. Take a write that is sent at T + 1.8 s to a leader that was frozen from T, and one that is sent at T to
+a leader that never froze. Both are stamped T. If the leader then dies, the logs are the same, and a node that starts later has nothing else to go by. The date T must hide the
+first write, but it stands for the timestamp T, which shows the second. That leaves these, and the first was the attempt that failed:
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the last dates of every leader that dies | Holding them back broke `past-reads-go-on`, as above. The next leader cannot tell either, so a refusal would have to last, after every crash. |
+| Refuse them only on a node that saw the last records come late | Not built. A node that starts later, was cut off or was frozen too still serves them. |
+| Answer those dates from an earlier timestamp | Not built. The clock may already be 1 s off, so this would put dates outside the tolerance after crashes with no freeze. |
+| Have the leader ask another machine the time before each batch | Not built. It adds a round trip to every commit, a lone node has none to ask, and the store's date is too coarse. |
 
 Also, from reading the code: if only the store's clock shows the freeze, and a create takes about a second or more, the doubt can still come later than that.
 It takes an S3 store, and a lease raised to suit it. A directory and the simulated store give their date when a request begins, and a scenario with 2 s did not show it.

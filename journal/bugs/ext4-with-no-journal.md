@@ -16,4 +16,27 @@ The first form of the refusal also stopped the README's first example, in `/tmp`
 machine empties `/tmp` when it starts. So a store in `/tmp` is let through, though not one on a volume that is mounted under it.
 A `syncfs` after each create was considered in place of the refusal, and not tried: a later split of a directory's block, cut short, could still lose entries that were synced.
 
+## A second way for the repair to lose records
+
+With the risk accepted, the script for [a failed sync](failed-directory-sync.md) sometimes ended in `CORRUPT ... was confirmed, but is missing`, with no fault but the
+cut. A shorter form cut the power just after a new store's first write. That gave the same error, or more often an absent key.
+
+The confirmed records are on the disk before `e2fsck` runs. A deleted name need not be off it, and with no journal nothing orders that against the reuse of its inode. The
+trial deletes its probes, and the log's folders then get their inodes. `e2fsck` finds two names for one folder, keeps the first that it meets, which may be the
+probe's, and clears the one in `log/`.
+
+| What ran before the cut | Cuts | Lost synced files in the repair |
+| --- | --- | --- |
+| Varve, no journal | 650 | 43 |
+| Varve, with a journal | 122 | 0 |
+| Varve with [a sync after each delete](../sync-after-delete.patch), no journal | 193 | 3 |
+| A script with no Varve that writes, syncs, renames and deletes in the same way, no journal | 280 | 9 |
+| The same script, with a journal | 196 | 0 |
+
+The counts show what can happen, not how often. A MinIO on the same machine was calling `sync`, which writes out every file system, and left nothing to repair in most cuts. A test of
+power cuts should not run beside one.
+
+The patch was not kept, since it adds syncs on every safe file system and does not make this one safe. The name that a file had in `.tmp/` goes stale in the same way, which would take a third sync in every create.
+And one of its three losses came with doubly claimed blocks, as above.
+
 Tests: `tests/e2e/test_no_journal.py`.

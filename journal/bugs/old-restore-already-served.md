@@ -12,6 +12,22 @@ It ends when the horizon passes the cluster's start.
 
 **Cause.** That release did not record when the cluster began, and checkpoint 0 and the first records are collected. `origin` gives only the start of the span.
 
-**Not tried.** Refusing everything from the backup to the upgrade would hide real history and break pins, and stores must open whole.
+**Why no fix is exact.** Restore a backup with that release, and copy the store to make A and B.
+
+1. Serve A for a second, take a timestamp T from `NOW`, and stop it.
+2. Two seconds later, serve B for a second, and stop it.
+3. Start both, and let them make checkpoints.
+
+A must answer at T, which it gave out and a client may have pinned. B must refuse T, since the old cluster may have written until B's start. But no object says which store is which. What is left of the
+first epoch is its fences, and they and the roots hold no time. The manifests' times date from the second start or later, and both clocks have gained about the same in total.
+This was run with 28b78c3 and with c7f69b5. Each left the same kinds of object in A and B, and 0.2.0 answered at T in both.
+
+So a fix must refuse some real history, and stores must open whole. None of these was built:
+
+| Refuse from the backup up to | What it would hide |
+| --- | --- |
+| The upgrade | All history and every pin. 28b78c3 wrote no `origin`, so that would have to go for every store of that release, restored or not. |
+| The first commit that the store still has | T in A, and its pins. A store of 28b78c3 that was never restored would lose the quiet time after its horizon. Finding that commit takes a scan of the tables. |
+| The time at which the store says that the first fence was made | Everything before the copy, in a store that has been copied or moved. |
 
 **Test.** `OldRestore.OpenBugRefusesLostTimeAfterThatReleaseHasCheckpointed`.
