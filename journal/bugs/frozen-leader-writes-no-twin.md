@@ -43,9 +43,8 @@ A trial let any create replace any record or fence, at random. Of 1,500 seeds, w
 None of the five showed a loss or a wrong answer before it stopped. The trial showed two needless errors that do not depend on bids. Neither has been shown on real processes, and
 `--failing-minio` does not draw them, since it replaces only records that their leader has confirmed.
 
-- A node that has read what then loses its slot finds the next slot missing, and says `CORRUPT` where it could read the slot's twin.
-- Once a late record has replaced the fence that ended an epoch, collection deletes it, against L3. A node that last applied a record of that epoch then takes
-  the store for rolled back, and stops. Those were the five seeds.
+- [A node that had read a slot's loser said `CORRUPT`](corrupt-after-a-slots-loser.md). It is fixed.
+- [A node took the store for rolled back](replaced-fence-taken-for-a-rollback.md) once a late record had replaced a fence. Those were the five seeds. It is fixed.
 
 Of 4,000 seeds with `--failing-minio`, one failed: 71002596. Its cause is older than bids: [a new leader's first lease was half as long as it should be](first-lease-too-short-on-minio.md).
 

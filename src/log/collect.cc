@@ -23,23 +23,22 @@ constexpr Duration kLongestLoneListing = 3s;
 // it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
 // down from the top reads few records.
 Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) {
-  for (auto next = records.end(); next != records.begin();) {
-    if (--next == records.begin()) {
-      records.erase(next);  // Nothing else is left to be the fence.
-      break;
-    }
-    const Result<Bytes> object = co_await store.Get(RecordName(*next), {.lane = Lane::kBulk});
-    if (object.Is(ErrorCode::kNotFound)) continue;
-    CO_RETURN_IF_ERROR(object);
-    const Result<Record> record = UnsealRecord(cluster, *next, *object);
+  for (auto next = records.end(); records.size() > 1 && next != records.begin();) {
+    const Result<Bytes> object = co_await store.Get(RecordName(*--next), {.lane = Lane::kBulk});
+    if (!object.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(object);
+    const Result<Record> record =
+        object.ok() ? UnsealRecord(cluster, *next, *object) : object.error();
     if (record.ok() && record->fence() == nullptr) {
       REACHED("collect.record_past_fence");
       continue;
     }
     next = records.erase(next);
     // An unreadable record may be the fence, or the fence may still lie below.
-    if (record.ok()) break;
+    if (record.ok()) co_return kOk;
   }
+  // Nothing else is left to be the fence, or a late record has replaced it. The highest record then
+  // shows as well that the epoch went on past each one that was confirmed.
+  records.pop_back();
   co_return kOk;
 }
 

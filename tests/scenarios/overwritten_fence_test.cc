@@ -186,5 +186,13 @@ TEST_F(FenceUnderALateRecord, IsFoundByANodeThatHasReadTheRecord) {
   EXPECT_EQ(sleeper.Get("lock"), "new");
 }
 
+TEST_F(FenceUnderALateRecord, IsNotTakenForARollbackOnceTheEpochIsCollected) {
+  CollectWithoutStragglers(cluster);
+  EXPECT_EQ(cluster.store().Names(LogOfEpoch(EpochOf(sleeper))).size(), 1);
+  sleeper.Thaw();
+  cluster.RunFor(5s);
+  EXPECT_EQ(sleeper.Get("lock"), "new");
+}
+
 }  // namespace
 }  // namespace varve::sim
