@@ -1,20 +1,21 @@
-# A follower that is behind idles between failed reads of the log
+# A follower that was behind idled between failed reads of the log
 
-State: open
+State: fixed
 
-Cost: none
+Cost: While its reads of the log fail, a follower tries up to 20 times a second, as often as it polls a sound store. It was 2 to 4 times.
 
-A sweep of the simulator found it. `varve-sim 31103643` fails at d52d0aa and at 33737ef: two `LATEST` reads on `n0` get
-`LAGGING` with no excuse. No data is lost, and no answer is wrong.
+**Found by** sweeps of the simulator: seeds 31103643, 40018945, 40096462 and 50014983, which all fail at 64de7b3. No data was lost, and no answer was wrong.
 
-`n0` has restarted and is behind. It is cut off from the store until 3.6 s, and from 1.8 s half of all requests to the
-store fail. It asks again and again for slot 9, and catches up only at 9.9 s, by jumping to a checkpoint. The trace shows
-no read of the log from 4.535 s to 4.965 s, nor from 4.990 s to 5.441 s. The checker counts the failure before each of
-these pauses as over when the pause begins, so it no longer takes the node to be catching up.
+**How it showed.** While many requests to the store failed, a follower answered `LAGGING` or `UNKNOWN` for far longer than they made necessary.
+In 50014983 it took 16 s to get past its new leader's fence, and for nearly all of that time it had no request under way.
 
-The pauses fit the backoff in `Follower::Run`, which has grown to 500 ms during the cut, and starts again only after a
-whole look at the log has succeeded. A look takes several requests, and fails if any one does. The first guess was the
-full store, but nothing in the trace points to it.
+**Cause.** A look at the log takes three requests, or about eight at a fence, and starts over if any of them fails. The pause between looks grew to 500 ms,
+and shrank only once a whole look had succeeded. The first guesses were a full store, and [a false history](troubles-noted-too-short.md).
 
-No fix has been tried, and the seed is the only test. Two things to try: repeat the one request that failed instead of
-the whole look, or shorten the pause once the store answers some requests.
+**Fix.** A look that the store did not answer is tried again within 50 ms of its start. The longer pause stays for a damaged log, a full ingest and a failed try to take over.
+Repeating only the request that failed was not tried: the S3 client does so already, and the search for roots has many other callers.
+
+Any change of a pause gives a seed another course, so each was run with the fix switched on only from the trouble onwards. All four pass. The follower's last failed look
+is then at 188.4 s instead of 204.1 s in 50014983, and at 4.4 s instead of 10.4 s in 31103643.
+
+**Test.** `FailedReads.DoNotKeepAFollowerFromItsNewLeaderForLong` gets `LAGGING` without the fix. `FailedReads.AreRepeatedNoFasterThanAFollowerPolls` bounds the cost.

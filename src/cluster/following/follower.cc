@@ -21,7 +21,7 @@ constexpr Duration kLeastFenceLease = 1s;
 constexpr Duration kStoreTimeout = 10s;
 // A record crosses the link up to four times to get its twin, so this suits one of 1 Mbit/s.
 constexpr size_t kLeastTwinnedBytesPerSecond = 32 * kKiB;
-// Between tries to read the log that fail.
+// Between tries that fail, such as at a damaged log or to take over.
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kHandoverPollInterval = 2ms;
 constexpr Duration kLongestPollInterval = 50ms;
@@ -68,6 +68,9 @@ Task<> Follower::Run() {
     on_light_work(false);
     const Instant asked_at = Now();
     Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
+    // A look takes several requests, and any may fail. So it is tried again as often as a poll.
+    const bool unanswered = at_tail.Is(ErrorCode::kUnavailable) && !node_.replica.full();
+    const Duration longest_pause = unanswered ? kLongestPollInterval : kLongestPause;
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
     if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
@@ -86,7 +89,7 @@ Task<> Follower::Run() {
     } else {
       Report(at_tail.error());
       // A try that was slow to fail has been pause enough.
-      co_await backoff.Wait().OrAt(asked_at + kLongestPause, kOk);
+      co_await backoff.Wait().OrAt(asked_at + longest_pause, kOk);
     }
   }
   node_.shares_store = true;

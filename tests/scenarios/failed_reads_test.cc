@@ -1,0 +1,33 @@
+// A follower that depends on a store in which many reads fail.
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+// Getting past a fence takes about eight requests, and starts over if any of them fails.
+TEST(FailedReads, DoNotKeepAFollowerFromItsNewLeaderForLong) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& node = cluster.AddNode({.may_lead = false});
+  node.Put("before", "v");
+  node.Freeze();
+  cluster.leader().Kill();
+  cluster.Put("k", "v");
+  const SimStore::Trap failing(cluster.store(), {StoreOp::kGet, "roots/", node.name(), 40},
+                               Fate::kFail);
+  node.Thaw();
+  EXPECT_EQ(node.Get("k"), "v");
+  EXPECT_EQ(failing.caught().size(), 40);
+}
+
+TEST(FailedReads, AreRepeatedNoFasterThanAFollowerPolls) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& node = cluster.follower();
+  node.Isolate();
+  const SimStore::Trap failing(cluster.store(), {StoreOp::kGet, "log/", node.name()}, Fate::kFail);
+  cluster.RunFor(10s);
+  EXPECT_GT(failing.caught().size(), 0);
+  EXPECT_LT(failing.caught().size(), 250);
+}
+
+}  // namespace
+}  // namespace varve::sim
