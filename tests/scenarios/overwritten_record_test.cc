@@ -206,6 +206,42 @@ TEST_F(OverwrittenRecord, OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
 }
 
+TEST_F(OverwrittenRecord, OpenBugCutsOffASuccessorIfItsLateTwinReplacesTheFences) {
+  SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  record->Release();
+  WaitUntilCaught(cluster, twin);
+  old.Kill();
+  LetTheFenceReplaceIt();
+  next.Thaw();
+  next.Put("lock", "new");
+  next.Kill();
+  cluster.store().LetReplace(TwinName(slot));
+  twin.Release();
+  cluster.RunFor(100ms);
+  next.Restart();
+  cluster.RunFor(5s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "new"), "CORRUPT");
+}
+
+// Here the record is the late one, and its leader finds it in both the slot and the twin.
+TEST_F(OverwrittenRecord, OpenBugIsLostIfItReplacedAFenceWhoseTwinLandsLast) {
+  SimStore::Trap other_twin(cluster.store(), Creates(TwinName(slot), next), Fate::kHold);
+  fence->Release();
+  next.Thaw();
+  WaitUntilCaught(cluster, other_twin);
+  cluster.store().LetReplace(slot);
+  record->Release();
+  ASSERT_EQ(Outcome(write->get()), "OK");
+  old.Kill();
+  cluster.store().LetReplace(TwinName(slot));
+  other_twin.Release();
+  cluster.RunFor(3s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next.Get("lock"), "old"), kAbsent);
+}
+
 TEST_F(OverwrittenRecord, IsNotLostIfItsAdopterFoundTheStoreFull) {
   const SimStore::Trap twin(cluster.store(), Creates(TwinName(slot), old), Fate::kHold);
   const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
