@@ -29,7 +29,7 @@ whose record replaces a fence no longer acknowledges that either.
 - For the same reason a bid is no sign that an epoch went on, when a node looks for a rollback.
 - A bid that does not fit makes room as a fence does. The first fence of a store needs none.
 - The test of the clock stays. Other stores have only that, and earlier builds do not bid.
-- It does not cure [a twin that is replaced too](late-twin-blocks-the-log-for-good.md). A bid tells both sides that there is a race, and not who won.
+- It does not cure [a twin that is replaced too](replaced-twin-loses-a-write.md). A bid tells both sides that there is a race, and not who won.
 
 ## Limits
 

@@ -27,9 +27,7 @@ its twin before anyone relies on it.
 
 One limit remains, and it needs the store to fail twice at one slot. The twin's name may be replaced as well. Two different twins could not exist before, so this is new.
 A node reads the twin before it creates one for its fence, which leaves a window of one request in which the other twin must land and the store must fail again.
-A write can then be lost. More names for both to create cannot cure that: each is one more create that can be late and replace the other's, and leave no trace of it.
-Names that only one node writes could. The first form of twins was such a name, and failed as above, since one round cannot show who went on. Further rounds, as in Disk Paxos,
-would be a new election protocol, which has not been tried.
+[A write can then be lost](replaced-twin-loses-a-write.md).
 
 At first [a candidate in a full store copied no records](full-store-adopts-without-twin.md). A version before that skipped the twins of fences too, and a scenario showed this very bug again.
 [A leader whose clock stood still](frozen-leader-writes-no-twin.md) needed a fix of its own. L10's delete stays for a slot whose twin is missing.
@@ -42,4 +40,3 @@ On MinIO, the tester's random delays and kills ran for 59 rounds, in which 372 c
 
 Tests: `LosesToAFenceThatHasItsTwinFirst`, `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` and `ThatASuccessorAdoptedIsNotLost` in
 `tests/scenarios/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/overwritten_fence_test.cc`.
-The limit has `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`.
