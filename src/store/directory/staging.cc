@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -31,6 +32,13 @@ void SpreadFolders(const File& directory) {
   ioctl(directory.fd(), FS_IOC_SETFLAGS, &flags);
 }
 
+// A writer locks its file before the first byte, and the lock ends with its process.
+bool HasNoWriter(const File& folder, const std::string& name, const struct stat& status) {
+  if (!S_ISREG(status.st_mode) || status.st_size == 0) return false;
+  const Result<File> file = folder.Open(name, O_RDONLY | O_NOFOLLOW);
+  return file.ok() && flock(file->fd(), LOCK_SH | LOCK_NB) == 0;
+}
+
 }  // namespace
 
 Staging::Staging(const File& root) : root_(root), next_(RandomStart()) {}
@@ -40,13 +48,15 @@ Result<Staging::Temporary> Staging::Create() {
   const uint64_t number = next_++;
   const std::string folder = fmt::format("{}{:016x}/", kTop, number / kFilesPerFolder);
   std::string name = fmt::format("{}{:016x}", folder, number);
-  if (Result<File> file = root_.Open(name, kFlags); file.ok()) {
-    return Temporary{std::move(name), *std::move(file)};
-  }
+  const auto open = [&]() -> Result<Temporary> {
+    ASSIGN_OR_RETURN(File file, root_.Open(name, kFlags));
+    flock(file.fd(), LOCK_EX | LOCK_NB);
+    return Temporary{std::move(name), std::move(file)};
+  };
+  if (Result<Temporary> temporary = open(); temporary.ok()) return temporary;
   // The folder is new, or has been tidied away.
   RETURN_IF_ERROR(MakeFolder(folder));
-  ASSIGN_OR_RETURN(File file, root_.Open(name, kFlags));
-  return Temporary{std::move(name), std::move(file)};
+  return open();
 }
 
 Result<struct stat> Staging::Touch() const {
@@ -88,7 +98,8 @@ void Staging::Sweep(const std::string& folder, const Sightings& earlier) {
     const State state{folder + entry.name, status.st_mtime};
     const auto seen = earlier.find(state);
     const Instant since = sightings_[state] = seen == earlier.end() ? swept_at_ : seen->second;
-    if (swept_at_ < since + kAbandonedAfter) continue;
+    if (swept_at_ < since + kAbandonedAfter && !HasNoWriter(*directory, entry.name, status))
+      continue;
     unlinkat(directory->fd(), entry.name.c_str(), is_folder ? AT_REMOVEDIR : 0);
   }
 }

@@ -31,8 +31,9 @@ class Staging {
   // Has the file system stamp the top folder with its date.
   Result<struct stat> Touch() const;
 
-  // Removes what these calls have seen unchanged for a minute, whichever process made it. A file's
-  // time is compared only with its earlier time, so wall clocks may be wrong. One thread calls.
+  // Removes what a dead process wrote, and whatever these calls have seen unchanged for a minute. A
+  // file's time is compared only with its earlier time, so wall clocks may be wrong. One thread
+  // calls.
   void Tidy(Instant now);
 
  private:
