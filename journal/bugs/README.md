@@ -7,28 +7,29 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
-| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
-| [A leader whose clock stood still writes no twin, and a late fence can replace its record](frozen-leader-writes-no-twin.md) | open | none yet |
+| [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
-| [A follower that is behind idles between failed reads of the log](lagging-between-tries-to-read-the-log.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
+| [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
-| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | open | none |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
+| [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
+| [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | open | none |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | open | none |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
-| [The simulator notes two kinds of trouble as shorter than they are](troubles-noted-too-short.md) | open, in the simulator alone | none |
+| [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
@@ -46,6 +47,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
 | [A backup store and a cluster could both be made in one empty store](backup-races-init.md) | fixed | Making a store takes one more create, listing and delete. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
+| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | where a blob of the least size takes over 0.6 s, a large value that waits for its upload is refused up to 0.4 s sooner |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
@@ -59,6 +61,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
+| [A node that had read a slot's loser said `CORRUPT` of a sound log](corrupt-after-a-slots-loser.md) | fixed | A node that finds a confirmed slot empty first reads its unconfirmed records again, at two gets each. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
 | [A cut that began inside a handshake was not noticed](cut-in-handshake.md) | fixed | a system call for each accepted connection; after a handshake that had to be resent, the first writes wait 0.25 s |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
@@ -85,6 +88,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [A write with a very far deadline overflowed the leader's clock arithmetic](far-deadline-overflows.md) | fixed | none |
 | [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | fixed | A node's check of its last record reads up to 1 KiB of it, where it read one byte. |
+| [On a slow MinIO, a new leader's first lease was half as long as it should be](first-lease-too-short-on-minio.md) | fixed | on a slow MinIO, a leader that dies just after its first record is waited for twice as long, which is as long as after any other record |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
 | [A node that had just become ready refused the next write](first-write-after-readiness-refused.md) | fixed | one more reading of the clock each time that replies are sent |
 | [A cut-off follower that kept up with a busy log refused RECENT](follower-never-sees-the-tail.md) | fixed | a replay asks its peers for records one poll later. |
@@ -93,6 +97,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
 | [A follower acknowledged a write whose record a late fence then replaced](forwarded-write-acknowledged-without-twin.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
+| [A leader whose clock stood still wrote no twin, and a late fence could replace its record](frozen-leader-writes-no-twin.md) | fixed | only on an S3 server that is or may be MinIO. Each record takes three requests for two, in the same two round trips. Each try to take over takes three more requests, beside its others, which can add one round trip. If another try has bid already, it takes six, and can add four. An ended epoch keeps its last bids for good, usually one of a single byte |
 | [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
 | [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
@@ -118,8 +123,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
+| [A killed backup's half-written files stayed for good in a directory](killed-backups-temporary-files.md) | fixed | one `flock` for each object that is written to a directory |
 | [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
 | [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | about one row in 250 of a redirected file has a space or two after its brace, so its bytes differ from those of `export FILE` |
+| [A follower that was behind idled between failed reads of the log](lagging-between-tries-to-read-the-log.md) | fixed | While its reads of the log fail, a follower tries up to 20 times a second, as often as it polls a sound store. It was 2 to 4 times. |
 | [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
@@ -143,7 +150,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
 | [A failing drive under MinIO was reported as a full store](minio-io-error-taken-for-full.md) | fixed | An upload during which MinIO's disk fills is sent again before it gets `FULL`. |
-| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed, except for [a leader whose clock stood still](frozen-leader-writes-no-twin.md) | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
+| [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed. [A leader whose clock stood still](frozen-leader-writes-no-twin.md) needed a fix of its own | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
 | [Records that MinIO had shown, but not yet synced, were acknowledged or read](minio-unsynced-own-bytes.md) | fixed | On MinIO, a create that finds its name taken costs one more create and a delete. On every store, followers learn of a new leader one record later, and a candidate reads its unconfirmed records twice. |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
@@ -171,10 +178,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
+| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed, for a client that closes | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. After a pause of 5 s, a connection that had input waiting also gets `LAGGING` for the writes that come in that wait. |
 | [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
+| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The tail of a pipeline behind AUTH committed after a long pause](pipeline-behind-auth-outlives-pause.md) | fixed | a write that follows the login's reply within the hold, which lasts 1 s at most, gets `LAGGING` |
@@ -207,6 +216,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
+| [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. |
 | [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
 | [The rerun of an interrupted restore gave no cause and no remedy](rerun-of-interrupted-restore.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
@@ -245,6 +255,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Short stalls halved the writes on a wide link to the store](stalls-shrink-a-wide-link.md) | fixed | on a link that suddenly becomes narrow, the leader takes one more round trip to notice. At 8 Mbit/s some reads are now refused too, in [a case that was already open](bulk-load-collapses-a-narrow-store.md). |
 | [The status page said Healthy with nodes dead or the store stalled](status-page-says-healthy.md) | fixed | a node that is removed on purpose shows as a problem for 10 minutes |
 | [A lone node with a self-signed certificate reported itself down](status-page-self-signed.md) | fixed | none |
+| [A lone node whose certificate a private authority signed showed itself as down](status-page-with-a-private-authority.md) | fixed | none |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
@@ -264,6 +275,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The tools never learned of nodes that joined](tools-miss-new-nodes.md) | fixed | each tool makes one short connection every 2 s |
 | [One transaction stopped a serving thread for 11 s](transaction-stalls-thread.md) | fixed | none |
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
+| [The simulator noted a held task's time by the wrong clock](troubles-noted-too-short.md) | fixed | none |
 | [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |

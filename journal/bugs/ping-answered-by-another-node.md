@@ -1,0 +1,16 @@
+# Behind a balancer, a client waited for minutes on a hung node
+
+State: fixed
+
+Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node
+
+**Found by** a tester of the clients, with a balancer that routes by `/readyz` and leaves open connections alone.
+
+**How it showed.** With its follower stopped, a Python `get` took 182 s, not 6, beside two healthy nodes. A snapshot's `REPIN` hung too, so its pin expired.
+
+**Cause.** A client waits longer for a node that answers `PING` on a second connection. That went to the same address, and so to any node. The C++ client did the same.
+
+**Fix.** Each connection notes its node's name from the `INFO` that it already reads. If the second one has reached another, that node is asked whether the first is among the live ones.
+Counting only the same node's answer was the first idea. It would end every long read after 6 s behind a balancer that prefers idle nodes.
+
+**Tests.** `tests/e2e/test_balancer.py`, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.
