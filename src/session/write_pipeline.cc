@@ -52,8 +52,11 @@ Result<Receipt> Explained(Result<Receipt> verdict, bool abandoned) {
 // A blob's ticket is dated by the View, and a leader keeps it open only for a node that it hears
 // from. Otherwise, as just after a pause or a cut, the ticket may be closed from the start (B2).
 Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
-  while (gateway.TakeView()->Unvouched(Now()) > kLeaderSilence && Now() < deadline)
-    co_await Sleep(5ms);
+  // A leader hears itself, though on a slow store its own word is always as old as a create.
+  const auto is_heard = [](const View& view, Instant now) {
+    return now < view.freshness.lease_until || view.Unvouched(now) <= kLeaderSilence;
+  };
+  while (!is_heard(*gateway.TakeView(), Now()) && Now() < deadline) co_await Sleep(5ms);
 }
 
 }  // namespace
