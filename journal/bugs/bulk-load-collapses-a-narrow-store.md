@@ -29,7 +29,22 @@ A pipeline that this half cannot carry in 2.9 s is refused in part, as any overl
 **Still open.** The reserve goes up in pieces of an eighth of its size, up to 8 MiB, and commits wait for a whole piece. At 20 Mbit/s, after about 25 MB,
 that outlasts some writes. The lead then bounces too, even at a depth of 100, and did so before this fix. The likely reason is that those uploads crowd out the log: up to four go
 at once, unpaced. Pacing them as checkpoints are would not help, since uploads are always allowed 4 MiB/s (`least_upload_bytes_per_second`), which is more than such a link has.
-Neither was changed. Pieces that are sized by time, and a floor that follows the link, are the fixes to try. Both touch what keeps a full or distant store working.
+At 8 Mbit/s, reads are refused and the lead moves within seconds.
+
+**What lost.** [A second `FlightWindow`, for the reserve](../reserve-flight-window.patch), sized its uploads by time. In the simulator, at 8 Mbit/s, 597 of 600 writes then committed where 350 had,
+with no read refused and no change of leader. On MinIO behind `tbf`, with a queue of 100 ms and on a very busy machine, it was no cure. So the reserve is not the only cause.
+
+| One loader, 1,000 deep | Rows | Reads refused | Leads lost |
+| --- | --- | --- | --- |
+| 20 Mbit/s for 70 s, as it is | 15,541 | 122 | 4 |
+| With a first form of the patch | 15,240 | 1 | 6 |
+| 8 Mbit/s for 22 s, three runs, as it is | 1,754 to 2,262 | 0 to 3 | 1 to 2 |
+| With a first form of the patch | 1,336 to 2,059 | 3 to 35 | 0 to 2 |
+| With one late round trip enough to shrink a window of 512 KiB or less | 1,392 to 2,292 | 0 to 3 | 0 to 2 |
+
+The patch also slows a load on a wide store that moves away, so that `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` fails. One window for the log and the reserve together,
+and a floor for uploads that follows the link, are the fixes left to try. Both touch what keeps a full or distant store working.
 
 **Tests.** `NarrowStore.CarriesWhatItCanAndKeepsTheLease`, and `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` for the window's own risk.
-`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. No test shows the later bounce, since the simulated link loses no packets.
+`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. So are `OpenBugRefusesReadsAndMovesTheLeadAt8Megabits` and `OpenBugMovesTheLeadAt20Megabits`.
+The last needs checkpoints to crowd the link, which the real case does not, since the simulated link has no queue and loses no packets.

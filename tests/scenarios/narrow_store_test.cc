@@ -103,5 +103,23 @@ TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
 }
 
+// The link is narrow from the start, and the load goes on.
+TEST_F(NarrowStore, OpenBugRefusesReadsAndMovesTheLeadAt8Megabits) {
+  const int64_t epoch = EpochOf(leader_);
+  NarrowAll(1'000'000);
+  for (int round = 0; round < 60; ++round) Load(10, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(leader_), epoch), "epoch");
+}
+
+// The simulated link has no queue and loses no packets, so it takes checkpoints to crowd it.
+TEST_F(NarrowStore, OpenBugMovesTheLeadAt20Megabits) {
+  const int64_t epoch = EpochOf(leader_);
+  cluster_.Set("checkpoint-interval", 10s);
+  NarrowAll(2'500'000);
+  for (int round = 0; round < 80 && EpochOf(leader_) == epoch; ++round) Load(60, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(leader_), epoch), "epoch");
+}
+
 }  // namespace
 }  // namespace varve::sim
