@@ -88,7 +88,7 @@ inline send_record(lease_setting) {
 inline confirm() {
   me.applied++;
   confirmed = MAX(confirmed, me.applied);
-  me.lease = MAX(me.lease, log[me.applied].grants);
+  me.lease = log[me.applied].grants; /* It gives up what is left of a longer one. */
   log[me.applied].grants = 0
 }
 

@@ -1,8 +1,8 @@
 # A lease that two stalls have stretched holds up a later failover
 
-State: open
+State: partly fixed
 
-Cost: none
+Cost: once the store is quick, the rest of a stretched lease no longer carries the leader through a further stall
 
 **Found by** a sweep of the simulator, in seed 40059603 at d4922b8.
 
@@ -11,12 +11,12 @@ No data is lost, and no answer is wrong. The first guess was a request that hung
 
 **Cause.** About 6 s earlier, a pause and a held request had delayed two creates in a row, the shorter by 1.9 s. The leader took that for the store's pace (F12).
 Around a lapse, a record's lease covers three listings and three creates, each at up to 1.5 times the shorter of the two. So one record stated 17.5 s.
-A lease cannot be taken back, and every later record states what is left of it, though the store is quick again.
+The leader kept its longest lease, so every later record stated what was left of it, though the store was quick again.
 
 The shorter create counts only if it took less than the setting or 1 s, so the default lease stretches to at most 9 s. For
 [a slow MinIO](half-second-minio-serves-nothing.md), 11a308f raised that 1 s to 2 s where a create is two requests. There the default now stretches to 18 s.
 
-| Lease | Store | Stalls | Failover, if the leader dies 2 s later |
+| Lease | Store | Stalls | Failover before the fix, if the leader dies 2 s later |
 | --- | --- | --- | --- |
 | 2 s | | 3 s | 1.6 s |
 | 2 s | | 3 s, 1.9 s | 15.9 s |
@@ -24,7 +24,19 @@ The shorter create counts only if it took less than the setting or 1 s, so the d
 | 1 s | | 3 s, 1.9 s | 0.8 s |
 | 1 s | may misplace | 3 s, 1.9 s | 15.9 s |
 
-**Why it is open.** No fix was built. Two stalls look like the start of a slow store, on which a shorter lease
-[is never regained](lapsed-lease-never-regained.md). A leader could give up the rest of a long lease once the store is quick, but that changes F2 and the model.
+**Fix.** The stretching is unchanged, since two stalls look like the start of a slow store, on which a shorter lease
+[is never regained](lapsed-lease-never-regained.md). But the leader now holds the lease of its last confirmed record, and not the longest of all.
+While the store is slow, each record earns at least what is left of the one before, so nothing changes there. Once two creates in a row have taken
+at most a quarter of the setting, a record earns only the setting.
 
-**Test.** The two `StretchedLease.OpenBug...` tests are expected to fail. The other two of that suite are their controls.
+That record still states the long lease, because the leader holds it until the record is confirmed and the new View is published. Only records that are sent after that state less.
+So F2 stands as written, and no stated lease is cut short: a candidate waits out all that the record before its fence states. A handover gives up its lease in the same order.
+A lull is safe, since nothing is confirmed during one (F8). The log's format is unchanged. A lowered setting now takes effect in the same way.
+
+In `model/lease.pml`, a confirmation now replaces the lease. All four variants hold, and each that lacks a rule still fails. Both failovers of 15.9 s now take under 3 s.
+
+**What is left.** A leader that dies after stating the long lease, and before the three or four quick records that give it up, still holds up the failover for up to 18 s.
+That is about a second, where it was the whole lease. No safe fix is known, since the candidate cannot tell that leader from one on a slow store.
+
+**Tests.** `StretchedLease.IsGivenUpOnAStoreThatIsQuickAgain` and `SoIsTheDefaultLeaseOnAStoreThatMayMisplace`. `GivingUpALease.ServesNothingStale` loses the reply to each record in turn.
+`StretchedLease.OpenBugHoldsUpAFailoverJustAfterTheStalls` is expected to fail.

@@ -103,17 +103,33 @@ void LogWriter::Split(const Bytes& batch, Duration lease) {
   }
 }
 
+// On a store that is quick again, the rest of a stretched lease would only hold up a failover.
+Instant LogWriter::EarnedUntil(Instant now, Duration lease) const {
+  const bool quick = lease <= lease_setting_ && 4 * pace_.most() <= lease_setting_;
+  if (quick) return now + lease;
+  return std::max(now + lease,
+                  in_flight_.empty() ? held_until_ : *in_flight_.back().confirmation.lease_until);
+}
+
+Instant LogWriter::LongestHeld() const {
+  Instant longest = held_until_;
+  for (const Attempt& attempt : in_flight_) {
+    longest = std::max(longest, *attempt.confirmation.lease_until);
+  }
+  return longest;
+}
+
 void LogWriter::SendWaiting() {
   while (!waiting_.empty() && in_flight_.size() < most_in_flight() && !deposed_) {
     Record record = std::move(waiting_.front());
     waiting_.pop_front();
     const Instant now = Now();
-    const Instant lease_until = now + record.lease;
+    const Instant lease_until = EarnedUntil(now, record.lease);
     const Instant unfenced_until = longest_lease_;
-    // The setting may have been shortened while an earlier, longer lease still runs.
+    // An earlier, longer lease may be held until this record is confirmed.
     longest_lease_ = PLANTED_BUG("shortened_lease_understated")
-                         ? lease_until
-                         : std::max(longest_lease_, lease_until);
+                         ? now + record.lease
+                         : std::max(LongestHeld(), lease_until);
     record.lease =
         record.handover ? time_for_successor_ : std::chrono::ceil<Duration>(longest_lease_ - now);
     record.position = next_;
@@ -243,10 +259,12 @@ void LogWriter::ConfirmDurable() {
     Confirmation confirmation = std::move(in_flight_.front().confirmation);
     in_flight_.pop_front();
     leased_until_ = confirmation.lease_until.value_or(kLongAgo);
+    held_until_ = std::max(held_until_, leased_until_);
     if (handed_over_) confirmation.lease_until.reset();
     records_written.Add();
     bytes_written.Add(confirmation.object.size());
     options_.on_confirmed(confirmation);
+    held_until_ = leased_until_;
     confirmed_ = confirmation.record.position.slot;
   }
   SendWaiting();

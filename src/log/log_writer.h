@@ -18,7 +18,8 @@ struct Confirmation {
   Bytes object;  // As stored.
   // Just before the first attempt to create it. No other node led then.
   Instant began;
-  // No other node can commit before this (F1). Unset once the writer has handed over.
+  // No other node can commit before this (F1). It replaces the lease that was held, even a longer
+  // one, by the time that `on_confirmed` returns (F2). Unset once the writer has handed over.
   std::optional<Instant> lease_until;
 };
 
@@ -78,6 +79,10 @@ class LogWriter {
   void Split(const Bytes& batch, Duration lease);
   // An epoch's first record goes alone (L10).
   size_t most_in_flight() const { return options_.check_fences ? 1 : options_.records_in_flight; }
+  // The end of the lease that the next record earns.
+  Instant EarnedUntil(Instant now, Duration lease) const;
+  // The longest lease that the leader holds, or will as the records in flight are confirmed.
+  Instant LongestHeld() const;
   void SendWaiting();
   void ConfirmDurable();
   Task<Bytes> Seal(const Record& record) const;
@@ -99,8 +104,9 @@ class LogWriter {
   StorePace listing_pace_;
   Duration lease_setting_ = kLongestLease;
   Instant warned_at_ = kLongAgo;
-  Instant longest_lease_ = kLongAgo;
-  Instant leased_until_;  // By the records that are confirmed.
+  Instant longest_lease_ = kLongAgo;  // As the last record to be sent stated it.
+  Instant held_until_ = kLongAgo;     // The leader relies on no lease beyond this.
+  Instant leased_until_;              // By the records that are confirmed.
   // Until then, a successor that was elected while the lease had lapsed may not yet have written.
   Instant wary_until_ = kLongAgo;
   bool handed_over_ = false;

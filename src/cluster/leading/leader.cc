@@ -82,8 +82,8 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   freshness.clock_at = closed_at;
   freshness.clock_slack = freshness.clock_delay = {};
   freshness.clock_unsure = false;
-  freshness.lease_until =
-      std::max(freshness.lease_until, confirmation.lease_until.value_or(kLongAgo));
+  // Later records no longer state the lease that this one replaces (F2).
+  if (confirmation.lease_until) freshness.lease_until = *confirmation.lease_until;
 }
 
 void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
