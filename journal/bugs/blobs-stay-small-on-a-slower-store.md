@@ -1,8 +1,8 @@
 # Blobs stayed small once a wide store had become slower
 
-State: fixed
+State: partly fixed
 
-Cost: where a blob of the least size takes over 0.6 s, a large value that waits for its upload is refused up to 0.4 s sooner
+Cost: none
 
 **Found by** a tester of [the sizing of blobs](large-values-collapse.md), which caused it.
 
@@ -10,11 +10,21 @@ Cost: where a blob of the least size takes over 0.6 s, a large value that waits 
 
 **Cause.** The quickest upload of the process's life stood for the store's distance, so every later one seemed to be queueing.
 
-**Fix.** A blob of the least size measures the distance anew. That left a second cause: a blob could take 1 s in all, so where the distance alone
-was 0.9 s it hardly grew. Now it may take 0.4 s beyond a distance of up to 1 s. Whatever that adds to the 1 s, each value must start sooner,
-so the commit is left as much time as before.
+**Fix.** A blob of the least size measures the distance anew.
 
-On MinIO with 0.45 s added to each request, 120 clients of 200 KB made 1,076 commits in 25 s with 73 errors, where they had made 576 with 337.
-At 30 Mbit/s, 100 such clients made 182 to 193, against 190. Until a blob of the least size has taken over 0.6 s, the packer acts as before, so values of 1 MiB or more never meet the change by themselves.
+**What is left.** A blob may take 1 s in all, so where the distance alone is 0.9 s it hardly grows. A flood of large writes is then refused in part.
 
-**Tests.** `CrowdedBlobTest.BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide` and `SoTheyDoIfOneUploadTakesASecond`.
+**What lost.** A small blob that takes 0.9 s may have met a distant store or a narrow link. These designs let blobs grow there. The figures are commits of 200 KB on MinIO, on a busy machine.
+
+| Design | 0.45 s added to each request, 120 clients, 25 s | 15 Mbit/s, 100 clients, 35 s | 20 Mbit/s |
+| --- | --- | --- | --- |
+| As it is | 576 to 695 | 94 to 121 | 161 to 177 |
+| A blob may take 0.4 s beyond a distance of up to 1 s | 1,021 | 67 | 121 |
+| The same, and [each value must start that much sooner](../blobs-with-a-head-start.patch) | 1,076 to 1,089 | 100 | 175 |
+| Double a blob that is a quarter larger than the least, and took hardly longer | 1,104 | 95 | 138 |
+| The same, but only if it is twice as large | 745 | 80 to 85 | 173 to 178 |
+
+The first and the last two cost a narrow link, or gain little. The second was 660a348, and was taken out again. A stall passes for distance too, so it refused values
+up to 0.4 s before their time on a store that had just recovered. The simulator's check of errors found that in about one seed in 6,000.
+
+**Tests.** `CrowdedBlobTest.BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide`. `OpenBugKeepsBlobsSmallIfOneUploadTakesASecond` is expected to fail.

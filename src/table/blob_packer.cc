@@ -22,11 +22,9 @@ constexpr size_t kUploadsInFlight = 4;
 constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
 constexpr size_t kTurnBytes = 1 * kMiB;
 // Under a backlog a value starts with little time left. So a blob should take at most this much
-// longer than the quickest that there has been.
+// longer than the quickest that there has been, and at most this long in all.
 constexpr Duration kSendingTime = 400ms;
-// The time for an upload that starts as late as it may. No more than this is taken for the store's
-// distance, since a write could then hardly commit.
-constexpr Duration kLastMomentsUpload = 1s;
+constexpr Duration kLongestUpload = 1s;
 // How much goes in that time is first guessed, and then measured. The least is for a store that has
 // become slow and not narrow, where smaller blobs would be no quicker.
 constexpr uint64_t kFirstTimelyBytes = 4 * kMiB;
@@ -88,7 +86,7 @@ class Packer final : public BlobPacker {
       Waiter& waiter = waiting_.front();
       const uint64_t stored_size = StoredValueSize(waiter.value.size());
       waiting_bytes_ -= stored_size;
-      if (now + HeadStart() + ExtraTime(waiter.value.size()) > waiter.start_by) {
+      if (now + ExtraTime(waiter.value.size()) > waiter.start_by) {
         waiter.stored.Set(Error{
             ErrorCode::kUnavailable,
             "the store is behind with large values; nothing was applied. Send it again later"});
@@ -100,10 +98,7 @@ class Packer final : public BlobPacker {
     return batch;
   }
 
-  Duration upload_time() const { return std::min(quickest_, kLastMomentsUpload) + kSendingTime; }
-
-  // How much sooner every value must start, where blobs take long.
-  Duration HeadStart() const { return std::max<Duration>(upload_time() - kLastMomentsUpload, 0s); }
+  Duration upload_time() const { return std::min(quickest_ + kSendingTime, kLongestUpload); }
 
   // What a value needs beyond that. It is at most what its write is allowed for it, so that a
   // value that has not waited is always tried.
@@ -161,7 +156,7 @@ class Packer final : public BlobPacker {
   std::deque<Waiter> waiting_;
   size_t waiting_bytes_ = 0;
   size_t uploaders_ = 0;
-  Duration quickest_ = kLastMomentsUpload - kSendingTime;
+  Duration quickest_ = kLongestUpload;
   uint64_t timely_bytes_ = kFirstTimelyBytes;  // Of one upload, in upload_time().
   std::atomic<Instant> short_until_ = kLongAgo;
 };
