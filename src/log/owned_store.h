@@ -52,6 +52,7 @@ class OwnedStore : public Store {
   bool outage() const override { return store_.outage(); }
   bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
+  bool has_exact_date() const override { return store_.has_exact_date(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
   Task<Status> CheckServer() override { return store_.CheckServer(); }
   void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }

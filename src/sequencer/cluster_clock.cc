@@ -134,8 +134,8 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   const bool cold = !view.freshness.clock;
   const Timestamp later = LaterDate(store_);
   // The clock stays as far behind as it was, or ages past the step would be too young by that.
-  const Timestamp dated =
-      EarlierDate(store_) - (state.added->disputed_since ? 0s : state.added->clock_lag);
+  const Timestamp dated = (cold ? SurestDate(store_) : EarlierDate(store_)) -
+                          (state.added->disputed_since ? 0s : state.added->clock_lag);
   Timestamp reached = dated;
   if (!cold) {
     // Its last word may have waited through a pause, which both wall clocks then show.

@@ -28,7 +28,8 @@ class ReadPatience {
     if (now < began + tuning_.least_wait) return;
     // A wait that follows a failed one adds to it, however long it takes itself.
     if (IsForgottenBy(began)) Reset();
-    lost_[wait] += Elapsed(began, now);
+    // A pause of the node can stretch one wait, and says nothing about the next.
+    lost_[wait] += std::min<Duration>(Elapsed(began, now), kRequestTimeout);
     lost_at_ = now;
   }
 

@@ -59,6 +59,7 @@ class BackedStore : public Store {
   bool outage() const override { return backend_->outage(); }
   bool may_misplace() const override { return backend_->may_misplace(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
+  bool has_exact_date() const override { return backend_->has_exact_date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
   Task<Status> CheckServer() override { co_return co_await Send<Done>(&Backend::CheckServer); }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }

@@ -97,6 +97,8 @@ class Store {
   // The date by the store's own clock, up to a second early. Unset until a record or root has been
   // created.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
+  // Whether that date is early only by the delay of its reading, and not cut to whole seconds.
+  virtual bool has_exact_date() const { return false; }
 
   // The gravest refusal that a request has met since the last call.
   virtual Refusal TakeRefusal() { return Refusal::kNone; }

@@ -4,7 +4,7 @@ import datetime
 import time
 
 import pytest
-from harness import wait_until
+from harness import varve, wait_until
 from redis import ResponseError
 from rig.clocks import Clock
 from rig.resp import Failure, frame
@@ -35,6 +35,14 @@ def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster
     for node in nodes:
         node.call("NOW")
         assert node.call("GETAT", true_date(), "k")[1] == [[b"v", written]]
+
+
+def test_nor_does_one_that_is_a_little_fast_on_a_directory(start_cluster, tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    cluster = start_cluster(nodes=1, store=tmp_path / "store")
+    cluster.nodes[0].kill()
+    fast, _ = add_node_with_clock(cluster, 1.2)
+    assert fast.call("PUT", "k", "v") / 1e6 < time.time() + 0.1
 
 
 def test_dates_are_refused_while_the_clusters_clock_is_ahead(start_cluster):

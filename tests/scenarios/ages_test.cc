@@ -1,5 +1,7 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
 
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -72,6 +74,23 @@ TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
   const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
   EXPECT_EQ(cluster_.leader().Get("k", When::Ago(since + 100ms)), "old");
   EXPECT_EQ(cluster_.leader().Get("k", When::Ago(since - 100ms)), "new");
+}
+
+// The simulated store does not say that its dates are exact, as S3 cannot.
+TEST_F(Ages, OpenBugGainFromAColdStartByAClockThatIsALittleFast) {
+  cluster_.Put("k", "old");
+  cluster_.RunFor(2s);
+  cluster_.Put("k", "new");
+  const WorldTime written = cluster_.world().now();
+  cluster_.CutPower();
+  cluster_.RunFor(2s);
+  TestNode& fast = cluster_.nodes().front();
+  fast.StepWallClock(900ms);
+  fast.Restart();
+  cluster_.WaitUntil([&] { return fast.serving() && fast.view()->leading; }, "it leads");
+  const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
+  const std::string found = fast.Get("k", When::Ago(since + 400ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
 }
 
 TEST_F(Ages, AreRightOrRefusedAfterAColdStartWithASlowClock) {

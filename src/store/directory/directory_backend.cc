@@ -51,6 +51,7 @@ class DirectoryBackend : public Backend {
   void CheckServer(Reply<Done> reply) override { reply(journal_); }
 
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
+  bool has_exact_date() const override { return true; }
 
  private:
   static Lane Merged(Lane lane) { return lane == Lane::kCompaction ? Lane::kBulk : lane; }
