@@ -7,9 +7,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | --- | --- | --- |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
+| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
+| [One clock that is a little fast moves the cluster's at a cold start](fast-clock-at-a-cold-start.md) | partly fixed | on a directory whose clock is slow, or stamps whole seconds, the cluster's clock starts up to 1 s behind, and slews from there |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
@@ -25,7 +27,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
-| [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | open | none |
+| [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | partly fixed | once the store is quick, the rest of a stretched lease no longer carries the leader through a further stall |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | open | none |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
@@ -47,7 +49,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
 | [A backup store and a cluster could both be made in one empty store](backup-races-init.md) | fixed | Making a store takes one more create, listing and delete. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
-| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | where a blob of the least size takes over 0.6 s, a large value that waits for its upload is refused up to 0.4 s sooner |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
@@ -70,6 +71,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
+| [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | fixed | none |
 | [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
@@ -131,9 +133,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
 | [A large value just after a pause got UNAVAILABLE from a sound store](large-value-after-pause.md) | fixed | on a node that has lost its leader, an upload starts up to 2 s later |
+| [A leader on a MinIO that took half a second refused every large value](large-value-waits-for-its-own-leader.md) | fixed | none |
 | [Offered more large values than its link carried, a node committed none](large-values-collapse.md) | fixed | after an upload has stalled, blobs are as small as 512 KiB until a full one has been quick |
 | [A transaction had no time for its large values](large-values-outlast-a-transaction.md) | fixed | none |
 | [The wrong node kept the lead while a partition lasted](lasting-partitions.md) | fixed | a greeting takes a request and an answer. A leader in doubt waits up to 0.5 s for surveys, and four of the store's requests for late complaints. |
+| [A write in a late handover record was acknowledged and lost](late-handover-skips-its-look.md) | fixed | one listing after a handover record that was late |
 | [After a transaction got UNKNOWN, the next read took over 6 s](late-read-after-unknown.md) | fixed | none |
 | [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed, for a store that fails to honour create-if-absent once at a slot | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
@@ -179,6 +183,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed, for a client that closes | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. After a pause of 5 s, a connection that had input waiting also gets `LAGGING` for the writes that come in that wait. |
+| [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
 | [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
@@ -198,6 +203,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The Python client reported a setting as refused after it had changed](python-config-set-error-but-applied.md) | fixed | none |
 | [The Python client could not tell a busy node from a dead one](python-gives-up-on-busy-node.md) | fixed | a PING on a second connection, for a request that has waited 4 s |
 | [The Python client's RECENT missed its own write](python-recent-misses-own-write.md) | fixed | a second read, only when the first was too old |
+| [The Python client lost a relative `tls_ca` when the program changed directory](python-relative-authority.md) | fixed | none |
 | [A repeated call of the Python client resent past its token's life](python-repeat-outlives-token.md) | fixed | a call with the caller's token ends within 45 s |
 | [A Python scan's pages outgrew a node's buffers](python-scan-small-buffers.md) | fixed | pages are smaller for a while after `OVERLOADED` |
 | [A refused SELECT spoiled a pooled connection of the Python client](python-select-poisons-connection.md) | fixed | none |

@@ -31,3 +31,6 @@ So a fix must refuse some real history, and stores must open whole. None of thes
 | The time at which the store says that the first fence was made | Everything before the copy, in a store that has been copied or moved. |
 
 **Test.** `OldRestore.OpenBugRefusesLostTimeAfterThatReleaseHasCheckpointed`.
+
+The first advice was to upgrade once the retention had passed. A tester of upgrades followed it, and got wrong answers for one more retention:
+the horizon trails by up to two checkpoints, and stands still after every node was down. The step now names the horizon itself.

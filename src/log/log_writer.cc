@@ -167,14 +167,18 @@ Task<Status> LogWriter::Write(Record record, Bytes object, Instant unfenced_unti
     Status created = kOk;
     if (may_be_fenced()) created = co_await LookForSuccessor();
     if (created.ok()) created = co_await Timed(CreateRecord(record.position, object, has_bid));
-    if (created.ok() && may_be_fenced()) {
+    const bool twinned = created.ok() && may_be_fenced();
+    if (twinned) {
       REACHED("log.twin_written");
       created = co_await Timed(CreateTwin(store_, cluster_, record, object));
     }
-    if (may_be_fenced()) wary_until_ = Now() + record.lease;
+    // One reading serves both, since a handover's lease may be zero.
+    const Instant now = Now();
+    if (twinned || may_be_fenced()) wary_until_ = std::max(wary_until_, now + record.lease);
+    const bool wary = now <= wary_until_;
     if (created.ok() && options_.check_fences) {
-      created = co_await CheckFirstRecord(name);
-    } else if (created.ok() && Now() <= wary_until_) {
+      created = co_await CheckFirstRecord(name, wary);
+    } else if (created.ok() && wary) {
       created = co_await LookForSuccessor();
     }
     if (created.Is(ErrorCode::kFull) && options_.make_room) {
@@ -216,10 +220,10 @@ Task<Status> LogWriter::LookForSuccessor() {
 }
 
 // A rival looks for this record after its own create, so at least one of the two sees the other.
-Task<Status> LogWriter::CheckFirstRecord(std::string name) {
+Task<Status> LogWriter::CheckFirstRecord(std::string name, bool wary) {
   TaskScope scope;
   const Future<Status> check = Start(scope, options_.check_fences());
-  if (Now() <= wary_until_) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
+  if (wary) CO_RETURN_IF_ERROR(co_await LookForSuccessor());
   const Status checked = co_await check;
   if (checked.ok()) options_.check_fences = nullptr;
   // Twins settle a slot before this, unless one is missing. If the record then stayed,

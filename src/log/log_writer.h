@@ -92,7 +92,7 @@ class LogWriter {
   Task<Status> Timed(Task<Status> create);
   // Fails with kExists if a later epoch has begun.
   Task<Status> LookForSuccessor();
-  Task<Status> CheckFirstRecord(std::string name);
+  Task<Status> CheckFirstRecord(std::string name, bool wary);
   Task<> Create(Attempt& attempt);
 
   Store& store_;

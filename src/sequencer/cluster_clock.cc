@@ -239,6 +239,18 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterSt
   return NoteStoreLead(state) || moved || std::tuple(disputed_since, doubtful, lag) != before;
 }
 
+std::optional<ClockLead> ClusterClock::StoreVote(Timestamp now) const {
+  const std::optional<Timestamp> date = StoreDate(store_);
+  if (!date) return std::nullopt;
+  ClockLead vote{*date - now, *date - now};
+  // A date that this machine's clock does not bear out may only be coarse or delayed. So it takes
+  // the latest that the store's clock can say to find the cluster's ahead.
+  if (const std::optional<ClockLead> bounds = watch_.Lead(now); bounds && !AgreesWithOwn(*date)) {
+    vote.most = std::max(vote.most, std::min<Duration>(bounds->most, -kClockTolerance));
+  }
+  return vote;
+}
+
 void ClusterClock::OnConfirmed(Timestamp closed, Instant began) {
   watch_.OnReply(began);
   if (!has_loss()) store_heard_ts_ = closed;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -28,6 +29,9 @@ class ClusterClock {
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
   // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.
   bool Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state);
+
+  // The store's clock as one of those wall clocks. Unset if it gives no date.
+  std::optional<ClockLead> StoreVote(Timestamp now) const;
 
   // The store has confirmed a batch that was closed at `closed`, and first sent at `began`.
   void OnConfirmed(Timestamp closed, Instant began);

@@ -8,7 +8,6 @@
 #include "base/limits.h"
 #include "base/quantities.h"
 #include "sequencer/retention.h"
-#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -303,9 +302,7 @@ void Sequencer::FollowWallClocks() {
   std::vector<ClockLead> leads = census_.clock_leads(now);
   nodes_ = std::ssize(leads);
   // Fewer than three clocks cannot outvote a wrong one.
-  if (const auto date = StoreDate(store_); date && nodes_ < 3) {
-    leads.push_back({*date - now, *date - now});
-  }
+  if (const auto vote = clock_.StoreVote(now); vote && nodes_ < 3) leads.push_back(*vote);
   state_changed_ |= clock_.Follow(std::move(leads), census_.settled(), state_);
 }
 

@@ -9,15 +9,17 @@
 
 namespace varve {
 
-// The date by the store's clock. If that agrees with this machine's, as far as the whole seconds
-// that S3 gives can show, it is the machine's. But it is never one that the store's rules out, or a
-// clock that is a little wrong would have two votes.
+// As far as the whole seconds that S3 gives can show.
+inline bool AgreesWithOwn(Timestamp date) {
+  return std::chrono::abs(Executor::Current().WallTime() - date) <= 1500ms;
+}
+
+// The date by the store's clock. If that agrees with this machine's, it is the machine's. But it is
+// never one that the store's rules out, or a clock that is a little wrong would have two votes.
 inline std::optional<Timestamp> StoreDate(const Store& store) {
-  constexpr Duration kAgreement = 1500ms;
-  const Timestamp own = Executor::Current().WallTime();
   const std::optional<Timestamp> date = store.date();
-  if (!date || std::chrono::abs(own - *date) > kAgreement) return date;
-  return std::clamp(own, *date, *date + 1s);
+  if (!date || !AgreesWithOwn(*date)) return date;
+  return std::clamp(Executor::Current().WallTime(), *date, *date + 1s);
 }
 
 // A date that both clocks have reached. A cluster's clock can never be set back, so it is set by

@@ -181,7 +181,10 @@ def test_a_password_and_tls(start_cluster, tmp_path, monkeypatch):
         1, tls_cert=certificate, tls_key=private, password_file=password, client_options=options
     ).nodes
 
-    with varve.connect(node.address, password="sesame", tls_ca=certificate) as db:
+    monkeypatch.chdir(tmp_path)
+    with varve.connect(node.address, password="sesame", tls_ca=certificate.name) as db:
+        monkeypatch.chdir("/")
+        db.put("large", bytes(2 << 20))  # On a connection of its own.
         assert db.put("k", "v") == db.get("k").version
     with pytest.raises(varve.NoAuthError):
         varve.connect(node.address, tls_ca=certificate)

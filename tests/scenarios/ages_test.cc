@@ -173,6 +173,25 @@ TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
   EXPECT_EQ(follower.Get("k", When::Ago(100ms)), "new");
 }
 
+class LoneNode : public Ages {
+ protected:
+  LoneNode() : Ages(1) {}
+};
+
+// S3's date is cut to whole seconds, and is earlier still if its answer was delayed.
+TEST_F(LoneNode, WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne) {
+  cluster_.Put("k", "v");
+  cluster_.RunFor(5s);
+  const When date = TrueDate();
+  cluster_.RunFor(5s);
+  cluster_.leader().StepWallClock(-5s);
+  cluster_.store().StepWallClock(-1300ms);
+  cluster_.RunFor(1s);
+  cluster_.store().StepWallClock(1300ms);
+  cluster_.RunFor(1s);
+  EXPECT_EQ(cluster_.leader().Get("k", date), "v");
+}
+
 class TwoNodes : public Ages {
  protected:
   TwoNodes() : Ages(2) {}

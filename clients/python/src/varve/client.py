@@ -6,6 +6,7 @@ import itertools
 import os
 import secrets
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import Any
 
 from . import errors
@@ -59,9 +60,9 @@ def connect(
     addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
     if not addresses:
         raise ValueError("give the address of at least one node")
-    authority = None if tls_ca is None else os.fspath(tls_ca)
-    if authority == "":
+    if tls_ca == "":
         raise ValueError("tls_ca is empty: give a PEM file, or None")
+    authority = None if tls_ca is None else str(Path(tls_ca).absolute())
     router = Router(addresses, Access(password, tls or tls_ca is not None, authority, timeout))
     router.start()
     return Client(router, patience)

@@ -1,0 +1,18 @@
+# One clock that is a little fast moves the cluster's at a cold start
+
+State: partly fixed
+
+Cost: on a directory whose clock is slow, or stamps whole seconds, the cluster's clock starts up to 1 s behind, and slews from there
+
+**Found by** a tester of the core. The first node back had a clock 1.4 s fast. The cluster's went 0.98 s ahead, so ages across the restart were that much too young.
+With the store's clock 0.1 s ahead as well, the cluster's was found ahead, and all earlier dates were refused for good.
+
+**Cause.** A cold start steps as far as both the node's clock and the store's have come. The store's date was allowed a second, since S3 gives whole ones, and the fast clock filled it.
+
+**Fix.** A directory's date is exact, so a cold start allows it nothing.
+
+**What is left.** On S3, a date of 10 s and a clock that says 10.9 s fit both a right clock and one that is 0.9 s fast, and no other node is there to ask.
+Taking the 10 s would leave every ordinary cold start up to a second behind. Those lags add up to a forced step, past which ages are refused, so that was not built.
+Not tried: asking the store until its date ticks over, which would add up to a second to a cold start.
+
+**Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` in `tests/e2e/test_clocks.py`. `Ages.OpenBugGainFromAColdStartByAClockThatIsALittleFast` is expected to fail.
