@@ -20,6 +20,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
+| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
@@ -125,7 +126,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
-| [A killed backup's half-written files stayed for good in a directory](killed-backups-temporary-files.md) | fixed | one `flock` for each object that is written to a directory |
+| [A killed backup's half-written files stayed for good in a directory](killed-backups-temporary-files.md) | fixed | the backup that meets the full store still fails, and each create that does lists `.tmp/` |
 | [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
 | [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | about one row in 250 of a redirected file has a space or two after its brace, so its bytes differ from those of `export FILE` |
 | [A follower that was behind idled between failed reads of the log](lagging-between-tries-to-read-the-log.md) | fixed | While its reads of the log fail, a follower tries up to 20 times a second, as often as it polls a sound store. It was 2 to 4 times. |
@@ -188,11 +189,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
-| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The tail of a pipeline behind AUTH committed after a long pause](pipeline-behind-auth-outlives-pause.md) | fixed | a write that follows the login's reply within the hold, which lasts 1 s at most, gets `LAGGING` |
-| [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes about two runs of 20 s, and not one. |
+| [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes two to five runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
 | [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |

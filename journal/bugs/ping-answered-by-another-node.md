@@ -1,6 +1,6 @@
 # Behind a balancer, a client waited for minutes on a hung node
 
-State: fixed
+State: partly fixed
 
 Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node
 
@@ -13,4 +13,7 @@ Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the s
 **Fix.** Each connection notes its node's name from the `INFO` that it already reads. If the second one has reached another, that node is asked whether the first is among the live ones.
 Counting only the same node's answer was the first idea. It would end every long read after 6 s behind a balancer that prefers idle nodes.
 
-**Tests.** `tests/e2e/test_balancer.py`, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.
+**What is left.** A tester of that fix found the same wait where the name stays listed: when only the balancer is cut off from the node, or the node is replaced under its name.
+From the client that looks just like a busy node. Python's `REPIN` never waits for memory, so it now moves on after the plain timeout, and a snapshot keeps its pin.
+
+**Tests.** `tests/e2e/test_balancer.py`, where one is expected to fail, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.

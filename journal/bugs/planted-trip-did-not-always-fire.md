@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: that test takes about two runs of 20 s, and not one.
+Cost: that test takes two to five runs of 20 s, and not one.
 
 **Found by** a developer, in a run of the tests after an unrelated change. A build from before the change did it too.
 
@@ -16,4 +16,5 @@ meet a deleted table depends on what compaction replaces during the pause, and o
 six or so. That was taken out again.
 
 **Fix.** The test looks in the recorded history for the planted error, and starts another run only if no client got it. The
-first run in which one did must fail the checker, and ten runs without one fail the test.
+first run in which one did must fail the checker, and 40 runs without one fail the test. Ten were too few: on a crowded machine
+the bug fired in 2 runs of 10, and one CI run saw ten misses in a row.

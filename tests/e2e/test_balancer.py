@@ -5,8 +5,9 @@ import socket
 import socketserver
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
 import varve
 from harness import PATIENCE, wait_until
 from stand_in import serving, stand_in
@@ -16,22 +17,24 @@ class Passage(socketserver.BaseRequestHandler):
     """Joins its client to whichever node `server.target` names at the time."""
 
     def handle(self):
-        host, port = self.server.target.split(":")
+        self.target = self.server.target
+        host, port = self.target.split(":")
         with socket.create_connection((host, int(port))) as node:
-            threading.Thread(target=carry, args=(node, self.request), daemon=True).start()
-            carry(self.request, node)
+            threading.Thread(target=self.carry, args=(node, self.request), daemon=True).start()
+            self.carry(self.request, node)
 
-
-def carry(source, sink):
-    with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            sink.sendall(data)
+    def carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                if self.target == self.server.cut_off:
+                    self.server.healed.wait()
+                sink.sendall(data)
 
 
 @contextlib.contextmanager
 def balancer(target):
     with serving(Passage) as server:
-        server.target = target
+        server.target, server.cut_off, server.healed = target, None, threading.Event()
         yield server
 
 
@@ -60,3 +63,31 @@ def test_a_busy_node_is_waited_for_while_the_others_list_it():
         with varve.connect(front.address, patience=0) as db:
             front.target = other.address
             assert db.get("k").value == b"v"
+
+
+def ends_though_only_the_balancer_loses_the_node(cluster, request):
+    leader, follower = cluster.leader(), cluster.follower()
+    pin, _ = leader.call("PIN", "LATEST", 600)
+    with (
+        balancer(follower.address) as front,
+        ThreadPoolExecutor(1) as thread,
+        varve.connect(front.address, patience=PATIENCE) as db,
+    ):
+        db.get("k")
+        front.cut_off, front.target = follower.address, leader.address
+        sent = thread.submit(request, db, pin)
+        ended = bool(wait([sent], 20).done)
+        front.healed.set()
+        sent.result()
+    return ended
+
+
+def test_a_pin_is_renewed_though_the_balancer_loses_a_live_node(start_cluster):
+    assert ends_though_only_the_balancer_loses_the_node(
+        start_cluster(2), lambda db, pin: db.repin(pin, 600)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others list it as live")
+def test_a_read_moves_on_though_the_balancer_loses_a_live_node(start_cluster):
+    assert ends_though_only_the_balancer_loses_the_node(start_cluster(2), lambda db, _: db.get("k"))

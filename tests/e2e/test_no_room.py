@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import time
 
 import pytest
 import redis
@@ -60,3 +61,17 @@ def test_backup_store_that_is_full_says_what_to_do(disk, start_cluster):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge needs room for a copy")
 def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster):
     assert back_up_changes_until_full(start_cluster(1).leader(), disk / "backups").returncode == 0
+
+
+def test_a_killed_backups_temporary_file_fails_one_backup_at_most(disk, start_cluster):
+    node, store = start_cluster(1).leader(), disk / "backups"
+    back_up(node, store)
+    old, live = (store / ".tmp" / "00000000000000aa" / f"{number:016}" for number in (1, 2))
+    old.parent.mkdir()
+    old.write_bytes(bytes(56 << 20))
+    os.utime(old, (0, time.time() - 61))
+    node.call("PUT", "large", os.urandom(10 << 20))
+    live.write_text("half of a table")
+    back_up(node, store, check=False)
+    back_up(node, store)
+    assert live.exists()

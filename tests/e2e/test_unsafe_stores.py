@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import os
 import re
 import shutil
@@ -284,10 +283,8 @@ def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp
     cluster = start_cluster(1, store=store)
     live = store / ".tmp" / "00000000000000aa" / "00000000000000bb"
     live.parent.mkdir()
-    with live.open("w") as writer:
-        fcntl.flock(writer, fcntl.LOCK_EX)
-        print("half of a table", file=writer, flush=True)
-        cluster.add_node(prefix=clock.prefix)
-        time.sleep(1)
-        assert live.exists()
-    wait_until(lambda: not live.exists(), "the dead writer's file to go", PATIENCE / 2)
+    live.write_text("half of a table")
+
+    cluster.add_node(prefix=clock.prefix)
+    time.sleep(1)
+    assert live.exists()

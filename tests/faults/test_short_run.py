@@ -33,8 +33,9 @@ def test_a_read_that_trips_over_collection_is_caught(command):
     if not CHECK_BUILD.exists():
         lacks("`make build-check`")
     out = command[-1]
-    # Whether a read meets a deleted table is up to compaction. The first run with one is judged.
-    for _ in range(10):
+    # Whether a read meets a deleted table is up to compaction: on a busy machine, in one run of
+    # five. The first run with one is judged.
+    for _ in range(40):
         shutil.rmtree(out, ignore_errors=True)
         result = subprocess.run(
             [*command, "--varve", CHECK_BUILD, "--only", "pause-and-wipe"],

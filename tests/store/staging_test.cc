@@ -36,20 +36,6 @@ TEST_F(TemporaryFiles, AreRemovedAfterAMinuteWhateverTheirTimes) {
   EXPECT_FALSE(fs::exists(past) || fs::exists(future));
 }
 
-// A backup may be over long before a minute has passed.
-TEST_F(TemporaryFiles, AreRemovedAtOnceIfTheirWriterHasGone) {
-  const auto half_written = [&] {
-    Staging::Temporary temporary = *staging_.Create();
-    EXPECT_TRUE(temporary.file.Write(0, "half").ok());
-    return temporary;
-  };
-  const Staging::Temporary open = half_written();
-  const std::string closed = half_written().name;
-  TidyFor(1s);
-  EXPECT_TRUE(fs::exists(directory_ / open.name));
-  EXPECT_FALSE(fs::exists(directory_ / closed));
-}
-
 TEST_F(TemporaryFiles, StayWhileTheyChange) {
   const fs::path file = NewFile(1h);
   for (int write = 0; write < 10; ++write) {

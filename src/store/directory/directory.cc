@@ -105,6 +105,7 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
     // Another process takes the file for abandoned if this one stands still for long.
     const bool swept = temporary.file.Deleted();
     unlinkat(root_.fd(), temporary.name.c_str(), 0);
+    if (placed.Is(ErrorCode::kFull)) staging_.RemoveOld();
     if (!swept || attempt == kMaxWrites) return placed;
   }
 }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -32,13 +31,6 @@ void SpreadFolders(const File& directory) {
   ioctl(directory.fd(), FS_IOC_SETFLAGS, &flags);
 }
 
-// A writer locks its file before the first byte, and the lock ends with its process.
-bool HasNoWriter(const File& folder, const std::string& name, const struct stat& status) {
-  if (!S_ISREG(status.st_mode) || status.st_size == 0) return false;
-  const Result<File> file = folder.Open(name, O_RDONLY | O_NOFOLLOW);
-  return file.ok() && flock(file->fd(), LOCK_SH | LOCK_NB) == 0;
-}
-
 }  // namespace
 
 Staging::Staging(const File& root) : root_(root), next_(RandomStart()) {}
@@ -48,15 +40,13 @@ Result<Staging::Temporary> Staging::Create() {
   const uint64_t number = next_++;
   const std::string folder = fmt::format("{}{:016x}/", kTop, number / kFilesPerFolder);
   std::string name = fmt::format("{}{:016x}", folder, number);
-  const auto open = [&]() -> Result<Temporary> {
-    ASSIGN_OR_RETURN(File file, root_.Open(name, kFlags));
-    flock(file.fd(), LOCK_EX | LOCK_NB);
-    return Temporary{std::move(name), std::move(file)};
-  };
-  if (Result<Temporary> temporary = open(); temporary.ok()) return temporary;
+  if (Result<File> file = root_.Open(name, kFlags); file.ok()) {
+    return Temporary{std::move(name), *std::move(file)};
+  }
   // The folder is new, or has been tidied away.
   RETURN_IF_ERROR(MakeFolder(folder));
-  return open();
+  ASSIGN_OR_RETURN(File file, root_.Open(name, kFlags));
+  return Temporary{std::move(name), std::move(file)};
 }
 
 Result<struct stat> Staging::Touch() const {
@@ -76,11 +66,25 @@ Status Staging::MakeFolder(const std::string& folder) const {
 void Staging::Tidy(Instant now) {
   if (now < swept_at_ + kSweepInterval) return;
   swept_at_ = now;
-  Sweep(kTop, std::exchange(sightings_, {}));
+  const Sightings earlier = std::exchange(sightings_, {});
+  Sweep(kTop, [&](const State& state) {
+    const auto seen = earlier.find(state);
+    const Instant since = sightings_[state] = seen == earlier.end() ? now : seen->second;
+    return now >= since + kAbandonedAfter;
+  });
+}
+
+void Staging::RemoveOld() const {
+  const Result<struct stat> now = Touch();
+  if (!now.ok()) return;
+  Sweep(kTop, [&](const State& state) {
+    return std::chrono::seconds(now->st_mtime - state.second) >= kAbandonedAfter;
+  });
 }
 
 // The store may be someone's own directory, given by mistake, so this takes only names like ours.
-void Staging::Sweep(const std::string& folder, const Sightings& earlier) {
+void Staging::Sweep(const std::string& folder,
+                    absl::FunctionRef<bool(const State&)> abandoned) const {
   // With its final slash, the name would be followed even if it were a link.
   const Result<File> directory =
       root_.Open(folder.substr(0, folder.size() - 1), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
@@ -94,12 +98,8 @@ void Staging::Sweep(const std::string& folder, const Sightings& earlier) {
       continue;
     }
     const bool is_folder = folder == kTop && entry.is_directory;
-    if (is_folder) Sweep(folder + entry.name + '/', earlier);
-    const State state{folder + entry.name, status.st_mtime};
-    const auto seen = earlier.find(state);
-    const Instant since = sightings_[state] = seen == earlier.end() ? swept_at_ : seen->second;
-    if (swept_at_ < since + kAbandonedAfter && !HasNoWriter(*directory, entry.name, status))
-      continue;
+    if (is_folder) Sweep(folder + entry.name + '/', abandoned);
+    if (!abandoned({folder + entry.name, status.st_mtime})) continue;
     unlinkat(directory->fd(), entry.name.c_str(), is_folder ? AT_REMOVEDIR : 0);
   }
 }

@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/types.h"
 #include "store/file.h"
 
@@ -31,17 +33,19 @@ class Staging {
   // Has the file system stamp the top folder with its date.
   Result<struct stat> Touch() const;
 
-  // Removes what a dead process wrote, and whatever these calls have seen unchanged for a minute. A
-  // file's time is compared only with its earlier time, so wall clocks may be wrong. One thread
-  // calls.
+  // Removes what these calls have seen unchanged for a minute, whichever process made it. A file's
+  // time is compared only with its earlier time, so wall clocks may be wrong. One thread calls.
   void Tidy(Instant now);
+  // For a full store that no process watches for so long, as one of backups. Removes what is
+  // a minute old by the file system's own clock.
+  void RemoveOld() const;
 
  private:
   using State = std::pair<std::string, time_t>;  // A name, and when it was modified.
   using Sightings = std::map<State, Instant>;    // When each was first seen.
 
   Status MakeFolder(const std::string& folder) const;
-  void Sweep(const std::string& folder, const Sightings& earlier);
+  void Sweep(const std::string& folder, absl::FunctionRef<bool(const State&)> abandoned) const;
 
   const File& root_;
   std::atomic<uint64_t> next_;

@@ -199,7 +199,8 @@ class Client:
         return Pin(pin_id, self._seen.reach(ts), seconds)
 
     def repin(self, pin_id: int, seconds: int) -> None:
-        self._call("REPIN", pin_id, seconds)
+        # It never waits for memory, and a pin cannot wait for a node that only seems busy.
+        self._router.call(["REPIN", pin_id, seconds], Attempts(self._patience))
 
     def unpin(self, pin_id: int) -> None:
         self._change(["UNPIN", pin_id], repeatable=True)
