@@ -30,3 +30,4 @@ by a node that has yet to pass `/readyz`, for a write that is applied twice.
 Drift can raise the same alarm on any node. In seed 908008418 two clocks were 2% apart, and a node had no word from a leader for 350 s, so the
 next stamp was 7 s ahead and one write was refused. Allowing for drift would hide a real freeze of that length. The simulator does not excuse this.
 The seed now takes another course, and `Drift.OpenBugIsTakenForAFreezeAfterALongCut` is expected to fail in its place.
+Seed 90020946 shows it at 64de7b3 and c5417d4: clocks 2% apart, and 297 s with no word from a leader.

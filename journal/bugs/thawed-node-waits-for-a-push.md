@@ -13,6 +13,9 @@ Then it jumps to a checkpoint, and answers `UNKNOWN`.
 That answer is right, since the node has skipped the records that would hold the verdict. The seed fails because it comes late: the checker wants trouble
 just before a jump, and does not count the wait as a part of the freeze.
 
+Seed 100015400 shows the same wait at 64de7b3 and c5417d4. `n4` thaws at 10.61 s, with its leader frozen, and first tries the store 314 ms later. It is cut off from the store, so its
+requests time out, and the wait leaves a gap between the two troubles that would excuse that.
+
 **Cause.** By the node's clock its last push has only just come, so `Follower::PollTime` waits for the next, as it does when any leader falls silent.
 
 **Why it is open.** Until it hears from the store or a peer, such a node has no sign that time has passed. Only a shorter wait would help, and then the followers of
