@@ -9,11 +9,15 @@ Cost: none
 **How it shows.** The store holds a create that the leader sent at 3.58 s. The leader is killed at 5.43 s, and the record lands at 6.36 s. With a lease of 2.68 s,
 the next leader begins at 9.40 s, which is 4 s after the death. It is cut off from the store at 9.52 s and then killed, so a node that started at 5.43 s refuses `LATEST` with `LAGGING`.
 
-That answer is right. The seed fails because the checker allows for one failover from when a record was sent, and the nodes count from when they read it.
+In seed 100052253 the leader is cut off from the store at 8.72 s. The record that it first tried at 8.76 s lands at 10.98 s, and it is killed 20 ms later. The next leader
+begins at 13.49 s, and a read that came at 9.83 s gets `LAGGING`.
+
+Those answers are right. The seeds fail because the checker allows for one failover from when a record was first sent, and the nodes count from when they read it.
+The old leader's machine is back at once in both, so the checker does not count it as unfit for the rest of the wait.
 
 **Cause.** A candidate waits a lease after it reads a record (F2), and each new record starts that wait again. So a failover takes a lease from the landing of the last record, however long its writer has been dead.
 
-**A wrong guess.** The seed passes at 64de7b3, but takes another course there. The test below has the same outcome at both commits.
+**A wrong guess.** Both seeds pass at 64de7b3, but take another course there before the wait begins. The test below has the same outcome at both commits.
 
 **Why it is open.** A reader cannot tell a record that was held from one that a live leader has just sent, unless it compares the clocks of two machines, and no lease rests on that.
 No fix was tried, and the checker is unchanged, so a long sweep may fail such a seed again.
