@@ -19,10 +19,18 @@ constexpr int kPauseInListings = 4;
 // one before was as long.
 constexpr Duration kLongestLoneListing = 3s;
 
+// An epoch that began and has ended keeps a record for good (L3).
+std::vector<Epoch> BegunEpochs(Epoch own, const std::vector<EpochRecords>& epochs) {
+  std::vector<Epoch> begun{own};
+  for (const EpochRecords& records : epochs) begun.push_back(records.front().epoch);
+  return begun;
+}
+
 // Takes out of an ended epoch's records, which are in order, all that may be the fence that ended
 // it. That is the highest fence, and above it lie only a deposed leader's late creates. So walking
-// down from the top reads few records.
-Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) {
+// down from the top reads few records. `begun` holds the epochs that are known to have begun.
+Task<Status> SpareFence(Store& store, ClusterId cluster, const std::vector<Epoch>& begun,
+                        EpochRecords& records) {
   for (auto next = records.end(); records.size() > 1 && next != records.begin();) {
     const Result<Bytes> object = co_await store.Get(RecordName(*--next), {.lane = Lane::kBulk});
     if (!object.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(object);
@@ -34,7 +42,10 @@ Task<Status> SpareFence(Store& store, ClusterId cluster, EpochRecords& records) 
     }
     next = records.erase(next);
     // An unreadable record may be the fence, or the fence may still lie below.
-    if (record.ok()) co_return kOk;
+    if (!record.ok()) continue;
+    if (next == records.end() || std::ranges::count(begun, record->next().epoch) > 0) co_return kOk;
+    // It began no epoch, so it is a lost election's, which landed in a collected slot.
+    break;
   }
   // Nothing else is left to be the fence, or a late record has replaced it. The highest record then
   // shows as well that the epoch went on past each one that was confirmed.
@@ -46,10 +57,12 @@ Task<Status> DeleteListed(Store& store, ClusterId cluster, Epoch own, Slot floor
                           std::vector<ObjectInfo> listed, LogMark& mark) {
   std::vector<std::string> doomed;
   std::string last_own = mark.last_deleted;
-  for (EpochRecords& records : RecordsAmong(listed)) {
+  std::vector<EpochRecords> epochs = RecordsAmong(listed);
+  const std::vector<Epoch> begun = BegunEpochs(own, epochs);
+  for (EpochRecords& records : epochs) {
     if (records.front().epoch.number > own.number) break;
     if (records.front().epoch != own && !PLANTED_BUG("fence_collected")) {
-      CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, records));
+      CO_RETURN_IF_ERROR(co_await SpareFence(store, cluster, begun, records));
     }
     for (const LogPosition& position : records) {
       if (position.slot > floor) continue;

@@ -206,6 +206,19 @@ TEST_F(LogTest, RecordOfAnotherClusterIsNoLaterEpoch) {
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
 }
 
+// The records were in flight together, so none shows that the fence's slot was confirmed.
+TEST_F(LogTest, CollectionKeepsTheHighestRecordAboveAFenceThatBeganNoEpoch) {
+  Write({.position = {kOld, {1}}, .body = Fence{{Epoch{2, 21}}}});
+  Write(kOld, 2, 0);
+  Write(kOld, 3, 0);
+  LogMark mark;
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
+    EXPECT_THAT(box_.objects().Names("log/"),
+                ElementsAre(RecordName({kOld, {1}}), RecordName({kOld, {3}})));
+  }
+}
+
 TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
   Write(kOld, 1, 0);
   WriteFence(2);

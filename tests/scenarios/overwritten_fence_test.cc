@@ -194,5 +194,21 @@ TEST_F(FenceUnderALateRecord, IsNotTakenForARollbackOnceTheEpochIsCollected) {
   EXPECT_EQ(sleeper.Get("lock"), "new");
 }
 
+TEST_F(FenceUnderALateRecord, IsNotTakenForARollbackIfALostElectionsFenceLiesBelow) {
+  const Epoch epoch = sleeper.view()->leadership->epoch;
+  const Slot slot = ParseRecordName(FenceOfEpoch(cluster, epoch.number))->slot - 2;
+  CollectWithoutStragglers(cluster);
+  const Record late{.position = {epoch, slot},
+                    .confirmed = slot - 1,
+                    .body = Fence{{Epoch{epoch.number + 1, 1}, "loser"}}};
+  ASSERT_FALSE(cluster.store().Read(RecordName(late.position)));
+  cluster.store().Write(RecordName(late.position), SealRecord(cluster.cluster_id(), late));
+  CollectWithoutStragglers(cluster);
+  EXPECT_EQ(cluster.store().Names(LogOfEpoch(epoch.number)).size(), 2);
+  sleeper.Thaw();
+  cluster.RunFor(5s);
+  EXPECT_EQ(sleeper.Get("lock"), "new");
+}
+
 }  // namespace
 }  // namespace varve::sim
