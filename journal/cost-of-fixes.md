@@ -52,3 +52,16 @@ No answer was wrong. Waits are in ms.
 
 CPU and the usual waits are within the old build's range. The new build's worst seconds were worse. In each run that was not held, the generator
 itself was 1 to 5 ms late in that second, so three runs do not tell whether the fixes are to blame.
+
+## With bids, and a lease that can be given up
+
+Commits 64de7b3 and 79d2c62 ran in turn, three times each, on the same kind of machine:
+`varve bench harrowgate --nodes 4 --rows 1000000 --documents 2000 --rate 0.25 --length 15s --warm-up 3s --scan-length 15s --checkpoint-interval 5s --retention 10s`.
+No answer was wrong.
+
+| Build | Reads: p50 | p99 | p99.9 | Worst second | µs of a follower for each request | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64de7b3 | 0.53, 0.54, 0.54 | 1.76, 1.82, 1.84 | 2.4, 2.6, 3.1 | 1.8, 2.0, 2.8 | 42.7, 44.4, 44.4 | 3 of 3 |
+| 79d2c62 | 0.54, 0.55, 0.54 | 1.87, 2.69, 1.81 | 3.0, 41, 2.6 | 2.1, 45, 2.1 | 44.7, 44.8, 43.6 | 2 of 3 |
+
+CPU time rose by 0.5% at the median. In the second that was not held, the generator itself was 7 ms late. A directory has no bids.

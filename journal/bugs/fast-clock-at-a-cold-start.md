@@ -9,10 +9,15 @@ With the store's clock 0.1 s ahead as well, the cluster's was found ahead, and a
 
 **Cause.** A cold start steps as far as both the node's clock and the store's have come. The store's date was allowed a second, since S3 gives whole ones, and the fast clock filled it.
 
-**Fix.** A directory's date is exact, so a cold start allows it nothing.
+**Fix.** A directory's date is exact, so a cold start allows it nothing. The first form of this took the noted lag off that date too. A tester found that a directory's slow
+clock then added up with each restart, until it forced a step.
 
 **What is left.** On S3, a date of 10 s and a clock that says 10.9 s fit both a right clock and one that is 0.9 s fast, and no other node is there to ask.
 Taking the 10 s would leave every ordinary cold start up to a second behind. Those lags add up to a forced step, past which ages are refused, so that was not built.
 Not tried: asking the store until its date ticks over, which would add up to a second to a cold start.
 
-**Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` in `tests/e2e/test_clocks.py`. `Ages.OpenBugGainFromAColdStartByAClockThatIsALittleFast` is expected to fail.
+That tester found a sibling, on any store. A node that is 0.9 s slow runs alone, and then another starts cold and gains the 0.9 s. While it ran, its clock and the store's were
+one against one, so no lag was noted. Noting the store's lead as a lag would add up as above whenever it is the store that is wrong. No fix was built for that.
+
+**Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` and `test_cold_starts_do_not_add_up_a_directorys_slow_clock` in `tests/e2e/test_clocks.py`.
+The two `Ages.OpenBugGainFromAColdStart...` are expected to fail.

@@ -40,3 +40,6 @@ That is about a second, where it was the whole lease. No safe fix is known, sinc
 
 **Tests.** `StretchedLease.IsGivenUpOnAStoreThatIsQuickAgain` and `SoIsTheDefaultLeaseOnAStoreThatMayMisplace`. `GivingUpALease.ServesNothingStale` loses the reply to each record in turn.
 `StretchedLease.OpenBugHoldsUpAFailoverJustAfterTheStalls` is expected to fail.
+
+A tester of the fix found no stale `LATEST` read among 670,000, in 151 trials on MinIO. The model has two records in flight and the code four. Given four, and the code's
+loop over them, it held in that tester's run too.

@@ -134,8 +134,10 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   const bool cold = !view.freshness.clock;
   const Timestamp later = LaterDate(store_);
   // The clock stays as far behind as it was, or ages past the step would be too young by that.
-  const Timestamp dated = (cold ? SurestDate(store_) : EarlierDate(store_)) -
-                          (state.added->disputed_since ? 0s : state.added->clock_lag);
+  Timestamp dated =
+      EarlierDate(store_) - (state.added->disputed_since ? 0s : state.added->clock_lag);
+  // No other node can show that this one is a little fast, but a date that is exact does.
+  if (cold && store_.has_exact_date()) dated = std::min(dated, store_.date().value_or(dated));
   Timestamp reached = dated;
   if (!cold) {
     // Its last word may have waited through a pause, which both wall clocks then show.

@@ -28,13 +28,6 @@ inline Timestamp EarlierDate(const Store& store) {
   return std::min(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp::Max()));
 }
 
-// The same, with no allowance for whole seconds if the store's date needs none. For a cold start,
-// where no other node's clock can show that this one is a little fast.
-inline Timestamp SurestDate(const Store& store) {
-  const std::optional<Timestamp> exact = store.has_exact_date() ? store.date() : std::nullopt;
-  return std::min(EarlierDate(store), exact.value_or(Timestamp::Max()));
-}
-
 // A date that neither clock has passed.
 inline Timestamp LaterDate(const Store& store) {
   return std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));

@@ -45,6 +45,17 @@ def test_nor_does_one_that_is_a_little_fast_on_a_directory(start_cluster, tmp_pa
     assert fast.call("PUT", "k", "v") / 1e6 < time.time() + 0.1
 
 
+def test_cold_starts_do_not_add_up_a_directorys_slow_clock(start_cluster, tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    node, _ = add_node_with_clock(start_cluster(nodes=0, store=tmp_path / "store"), 0.24)
+    for _ in range(3):
+        time.sleep(1)  # For the leader to note how far behind it is.
+        node.kill()
+        node.start()
+        sent = time.time()
+        assert node.call("PUT", "k", "v") / 1e6 > sent - 0.6
+
+
 def test_dates_are_refused_while_the_clusters_clock_is_ahead(start_cluster):
     cluster = start_cluster(nodes=0)
     nodes, clocks = zip(*(add_node_with_clock(cluster, FIVE_MINUTES) for _ in "abc"), strict=True)

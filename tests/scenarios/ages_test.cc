@@ -93,6 +93,27 @@ TEST_F(Ages, OpenBugGainFromAColdStartByAClockThatIsALittleFast) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
 }
 
+TEST_F(Ages, OpenBugGainFromAColdStartAfterASlowNodeHasRunAlone) {
+  TestNode& slow = cluster_.nodes().front();
+  cluster_.CutPower();
+  cluster_.RunFor(5s);
+  slow.StepWallClock(-900ms);
+  slow.Restart();
+  cluster_.WaitUntil([&] { return slow.serving() && slow.view()->leading; }, "it leads");
+  slow.Put("k", "old");
+  cluster_.RunFor(2s);
+  slow.Put("k", "new");
+  const WorldTime written = cluster_.world().now();
+  cluster_.CutPower();
+  cluster_.RunFor(2s);
+  TestNode& right = cluster_.nodes().back();
+  right.Restart();
+  cluster_.WaitUntil([&] { return right.serving() && right.view()->leading; }, "another leads");
+  const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
+  const std::string found = right.Get("k", When::Ago(since + 400ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
+}
+
 TEST_F(Ages, AreRightOrRefusedAfterAColdStartWithASlowClock) {
   TestNode& first = cluster_.nodes().front();
   cluster_.Put("k", "older");
