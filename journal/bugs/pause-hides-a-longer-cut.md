@@ -1,8 +1,8 @@
 # A pause of the node hides a cut of up to 9 s, and a write that was given up commits
 
-State: fixed, for a client that closes
+State: fixed, for a client that closes and had no earlier input waiting
 
-Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. After a pause of 5 s, a connection that had input waiting also gets `LAGGING` for the writes that come in that wait.
+Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input is still coming when that wait ends, any close in the 12 s from its start counts as giving up.
 
 **Found by** a tester of [the fix for resets in a cut](reset-in-a-cut.md), which raised the bound from 6 s.
 
@@ -13,9 +13,18 @@ lost writes after a cut alone.
 
 **Fix.** After a pause of 2.5 s, every connection is treated as if it had missed a probe. Nothing is reset or closed. `varve_client_cuts` still counts only the cuts that the node saw.
 
+**A regression of that fix**, found by a tester. After a pause of over 5 s, a connection with any input waiting got `LAGGING` for the writes that it sent after the
+pause, as `redis-cli -a` does behind its `AUTH`, and its reads waited up to 1 s. The wait for a late close also kept the range of stale input open. Now only a full
+window or a cut that the node saw does that. A cut that is only suspected holds writes back, and refuses them only if a close comes.
+
 **What is left.** A client that gives up without closing, after a cut of under 9 s, looks like one that was idle through the pause. Refusing it would refuse every
 connection's first write after a pause. The kernel's counts of segments show missed probes, but only on a connection that had carried no data since the node last read
 them, so they were not used. A pause of under 2.5 s can still hide a cut of under 5 s.
 
-**Tests**, in `tests/e2e/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`. In
+A request that reached the paused node before the cut is taken for the resend, and the suspicion ends 0.25 s after it is read. A write that is resent later, with its
+close, then commits. Keeping the suspicion for 12 s would refuse every pipeline that such a connection half-closes in that time. It has not been tried.
+
+**Tests**, in `tests/e2e/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
+`test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh` for the regression. In
 `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.
+So is `test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting`.

@@ -81,7 +81,10 @@ void Connection::DistrustInput() {
 void Connection::OnPause(Duration length, bool is_long) {
   const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
   const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
-  if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) tasks_.Spawn(AwaitLateClose());
+  if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) {
+    input_stuck_ = true;
+    tasks_.Spawn(AwaitLateClose());
+  }
   if (is_long) DistrustInput();
   doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
   if (is_long || length >= kNoticedCut) SuspectCut();
@@ -132,6 +135,7 @@ void Connection::WatchBacklog() {
 
 void Connection::NoteCut() {
   if (!std::exchange(silent_, true)) client_cuts.Add();
+  input_stuck_ = true;
   SuspectCut();
 }
 
@@ -353,7 +357,7 @@ uint64_t Connection::end_of_held_input() const {
 }
 
 bool Connection::awaits_stale_input() const {
-  return stale_before_ == kOpenEnded && interpreter_.client().may_be_gone;
+  return stale_before_ == kOpenEnded && input_stuck_ && interpreter_.client().may_be_gone;
 }
 
 // A drain lets a request or a transaction that has begun come to its end.
@@ -421,6 +425,7 @@ Task<> Connection::AwaitLateClose() {
   }
   const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
   if (!coming && !mid_request && !was_cut_) doubted_until_ = kLongAgo;
+  input_stuck_ &= was_cut_;
   client.may_be_gone = false;
   NoteIfSocketDrained();
   Pump();

@@ -116,6 +116,7 @@ class Connection final : private Stream::Handler {
   Instant doubted_until_ = kLongAgo;
   Instant hold_ends_ = kLongAgo;  // Of AwaitLateClose.
   bool was_cut_ = false;          // Or may have been, and no input has come since.
+  bool input_stuck_ = false;      // Behind a full window, or a cut that was seen. Not just feared.
   bool silent_ = false;           // At the last look. Each cut is counted once.
   bool outlives_cuts_ = false;
   // A connection that was cut off has until then to come to its last request.

@@ -207,10 +207,28 @@ def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone, co
     assert lone.call("GET", "k") == b"kept"
 
 
-def test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause(start_cluster, tmp_path):
+@pytest.fixture
+def guarded(start_cluster, tmp_path):
     (tmp_path / "password").write_text("secret")
     options = {"password_file": tmp_path / "password", "client_options": {"password": "secret"}}
-    node = start_cluster(nodes=1, **options).nodes[0]
+    return start_cluster(nodes=1, **options).nodes[0]
+
+
+def test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh(guarded, connect):
+    def is_served():  # A busy machine can pause the node again, with the write waiting.
+        guarded.pause()
+        wire = connect(guarded)
+        wire.send(frame("AUTH", "secret"))
+        time.sleep(5.5)  # The wait itself is what is tested.
+        guarded.resume()
+        assert wire.read() == "OK"
+        return "waited" not in str(wire("SET", "k", "fresh"))
+
+    wait_until(is_served)
+
+
+def test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause(guarded):
+    node = guarded
     wait_until(lambda: node.call("SET", "k", "kept"))
     writes = [("SET", "k", bytes(1000))] * 400
     with socket.socket() as client:
@@ -342,9 +360,11 @@ def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
     assert lone.call("GET", "k") == (b"kept" if closes else b"held")
 
 
-def hide_a_cut_in_a_pause(node, wire, seconds):
+def hide_a_cut_in_a_pause(node, wire, seconds, sent_first=b""):
     assert wire("PING") == "PONG"
     node.pause()
+    wire.send(sent_first)
+    wait_until(lambda: wire.unacknowledged_bytes() == 0)
     deafen(wire)
     time.sleep(seconds)
     heal(wire)
@@ -630,6 +650,20 @@ def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_ne
         hide_a_cut_in_a_pause(lone, wire, 6.2)  # Longer than the silence that ends a connection.
         wait_until(lambda: lone.call("SET", key, "newer"))
         wire("SET", key, "abandoned")
+
+    expect_newer_values_to_stay(lone, connect, deliver_late)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="input from before the cut ends the suspicion"
+)
+def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(lone, connect):
+    def deliver_late(wire, key):
+        hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))
+        wait_until(lambda: lone.call("SET", key, "newer"))
+        time.sleep(2)  # Until the resend.
+        send_with_the_close(wire, frame("SET", key, "abandoned"))
+        wire.rest()
 
     expect_newer_values_to_stay(lone, connect, deliver_late)
 
