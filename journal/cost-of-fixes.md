@@ -65,3 +65,13 @@ No answer was wrong.
 | 79d2c62 | 0.54, 0.55, 0.54 | 1.87, 2.69, 1.81 | 3.0, 41, 2.6 | 2.1, 45, 2.1 | 44.7, 44.8, 43.6 | 2 of 3 |
 
 CPU time rose by 0.5% at the median. In the second that was not held, the generator itself was 7 ms late. A directory has no bids.
+
+On a syncing MinIO on the same machine, 64de7b3 and 4a2cada ran with `--nodes 3 --rows 100000 --documents 200 --rate 0.02 --connections 100`, and otherwise the same.
+Nothing failed, and no answer was wrong. Neither build held the limit on waits.
+
+| Build | Reads: p99 | Worst second | Writes: p50 | Writes: p99 | Gets, in thousands |
+| --- | --- | --- | --- | --- | --- |
+| 64de7b3 | 7.2, 8.0, 9.6 | 13, 40, 41 | 10.4, 10.8, 11.0 | 25, 26, 45 | 37, 36, 36 |
+| 4a2cada | 6.1, 7.0, 7.4 | 25, 14, 29 | 9.6, 11.1, 11.8 | 22, 26, 27 | 43, 41, 41 |
+
+The look for a bid adds about 15% to the gets, and nothing that three runs can show to the waits.

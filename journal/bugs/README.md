@@ -9,17 +9,22 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
+| [Each cold start by a slow clock puts the cluster's clock further behind](cold-starts-add-up-a-slow-clock.md) | open | none |
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
+| [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
+| [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | partly fixed | none |
 | [One clock that is a little fast moves the cluster's at a cold start](fast-clock-at-a-cold-start.md) | partly fixed | on a directory whose clock is slow, or stamps whole seconds, the cluster's clock starts up to 1 s behind, and slews from there |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [A dead leader's record that lands late holds up the failover](late-last-record-holds-up-a-failover.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
+| [A pause between two readings of the clock stepped the cluster's](pause-between-two-readings.md) | partly fixed | none |
 | [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
@@ -72,7 +77,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
-| [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | fixed | none |
 | [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
@@ -183,7 +187,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
-| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed, for a client that closes | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. After a pause of 5 s, a connection that had input waiting also gets `LAGGING` for the writes that come in that wait. |
+| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed, for a client that closes | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up. |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
 | [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
@@ -222,7 +226,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
-| [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. |
+| [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. An epoch whose fence was replaced may keep a lost election's fence as well as its highest record. |
 | [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
 | [The rerun of an interrupted restore gave no cause and no remedy](rerun-of-interrupted-restore.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |

@@ -1,6 +1,6 @@
 # With one slow clock, a late answer from the store ended all reads by date
 
-State: fixed
+State: partly fixed
 
 Cost: none
 
@@ -10,6 +10,6 @@ Cost: none
 
 **Fix.** Where the node's own clock does not bear that date out, only the latest that the store's clock can say may find the cluster's ahead.
 Using that bound always was the first idea. It would overlook a clock that really is 1 to 2 s ahead of both, and so trade a refusal for a wrong date.
-A slow clock that is within 1.5 s of the late date still counts as bearing it out, so by the code the refusal can come of an error of 1 to 3 s.
+A slow clock that is within 1.5 s of the late date still counts as bearing it out, and a tester of the fix got the refusal with one that was 2 s slow.
 
-**Test.** `LoneNode.WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne`
+**Test.** `LoneNode.WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne`. `LoneNode.OpenBugLosesItsDatesIfItsClockIsAboutAsSlow` is expected to fail.

@@ -1,8 +1,8 @@
 # A pause of the node hides a cut of up to 9 s, and a write that was given up commits
 
-State: fixed, for a client that closes and had no earlier input waiting
+State: fixed, for a client that closes
 
-Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input is still coming when that wait ends, any close in the 12 s from its start counts as giving up.
+Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up.
 
 **Found by** a tester of [the fix for resets in a cut](reset-in-a-cut.md), which raised the bound from 6 s.
 
@@ -21,10 +21,10 @@ window or a cut that the node saw does that. A cut that is only suspected holds 
 connection's first write after a pause. The kernel's counts of segments show missed probes, but only on a connection that had carried no data since the node last read
 them, so they were not used. A pause of under 2.5 s can still hide a cut of under 5 s.
 
-A request that reached the paused node before the cut is taken for the resend, and the suspicion ends 0.25 s after it is read. A write that is resent later, with its
-close, then commits. Keeping the suspicion for 12 s would refuse every pipeline that such a connection half-closes in that time. It has not been tried.
+A request that had reached the paused node before the cut was taken for the resend, and ended the suspicion. A write that was resent later, with its close, then committed.
+So a connection with input waiting now stays suspect for the whole 12 s.
 
 **Tests**, in `tests/e2e/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
 `test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh` for the regression. In
 `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.
-So is `test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting`.
+`test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting` covers the earlier input.

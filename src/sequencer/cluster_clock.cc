@@ -188,7 +188,10 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   }
 }
 
-bool ClusterClock::Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state) {
+bool ClusterClock::Follow(std::vector<ClockLead> leads, Timestamp as_of, bool may_step,
+                          ClusterState& state) {
+  // A pause between the readings would count as every clock's lead.
+  if (Read().ts > as_of + kMostInnocentMove) return false;
   const Votes votes = Count(leads);
   const Duration most_slew = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
   auto& disputed_since = state.added->disputed_since;

@@ -28,7 +28,8 @@ class ClusterClock {
 
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
   // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.
-  bool Follow(std::vector<ClockLead> leads, bool may_step, ClusterState& state);
+  // The leads are over `as_of`, which was read before them.
+  bool Follow(std::vector<ClockLead> leads, Timestamp as_of, bool may_step, ClusterState& state);
 
   // The store's clock as one of those wall clocks. Unset if it gives no date.
   std::optional<ClockLead> StoreVote(Timestamp now) const;

@@ -303,7 +303,7 @@ void Sequencer::FollowWallClocks() {
   nodes_ = std::ssize(leads);
   // Fewer than three clocks cannot outvote a wrong one.
   if (const auto vote = clock_.StoreVote(now); vote && nodes_ < 3) leads.push_back(*vote);
-  state_changed_ |= clock_.Follow(std::move(leads), census_.settled(), state_);
+  state_changed_ |= clock_.Follow(std::move(leads), now, census_.settled(), state_);
 }
 
 void Sequencer::MarkCut(const View& view) {

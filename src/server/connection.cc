@@ -81,13 +81,17 @@ void Connection::DistrustInput() {
 void Connection::OnPause(Duration length, bool is_long) {
   const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
   const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
-  if (backlog + stream_.UnreadBytes() >= kLeastWindowBytes) {
+  const uint64_t waiting = backlog + stream_.UnreadBytes();
+  if (waiting >= kLeastWindowBytes) {
     input_stuck_ = true;
     tasks_.Spawn(AwaitLateClose());
   }
   if (is_long) DistrustInput();
   doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
-  if (is_long || length >= kNoticedCut) SuspectCut();
+  if (!is_long && length < kNoticedCut) return;
+  SuspectCut();
+  // That input may be from before the cut, and then says nothing of what is still to be resent.
+  if (waiting > 0) resent_by_ = doubted_until_;
 }
 
 void Connection::Drain() {
@@ -424,7 +428,7 @@ Task<> Connection::AwaitLateClose() {
     coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
   }
   const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
-  if (!coming && !mid_request && !was_cut_) doubted_until_ = kLongAgo;
+  if (!coming && !mid_request && !was_cut_) doubted_until_ = resent_by_;
   input_stuck_ &= was_cut_;
   client.may_be_gone = false;
   NoteIfSocketDrained();

@@ -114,6 +114,7 @@ class Connection final : private Stream::Handler {
 
   // Until then, input and a close may be what a cut or a pause held up.
   Instant doubted_until_ = kLongAgo;
+  Instant resent_by_ = kLongAgo;  // No input ends that doubt sooner.
   Instant hold_ends_ = kLongAgo;  // Of AwaitLateClose.
   bool was_cut_ = false;          // Or may have been, and no input has come since.
   bool input_stuck_ = false;      // Behind a full window, or a cut that was seen. Not just feared.

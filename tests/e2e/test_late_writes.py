@@ -654,9 +654,6 @@ def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_ne
     expect_newer_values_to_stay(lone, connect, deliver_late)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OverwrittenError, reason="input from before the cut ends the suspicion"
-)
 def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(lone, connect):
     def deliver_late(wire, key):
         hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))

@@ -197,20 +197,29 @@ TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
 class LoneNode : public Ages {
  protected:
   LoneNode() : Ages(1) {}
+
+  // S3's date is cut to whole seconds, and is earlier still if its answer was delayed.
+  std::string ReadByDateAfterAnEarlyOne(Duration slow_by) {
+    cluster_.Put("k", "v");
+    cluster_.RunFor(5s);
+    const When date = TrueDate();
+    cluster_.RunFor(5s);
+    cluster_.leader().StepWallClock(-slow_by);
+    cluster_.store().StepWallClock(-1300ms);
+    cluster_.RunFor(1s);
+    cluster_.store().StepWallClock(1300ms);
+    cluster_.RunFor(1s);
+    return cluster_.leader().Get("k", date);
+  }
 };
 
-// S3's date is cut to whole seconds, and is earlier still if its answer was delayed.
 TEST_F(LoneNode, WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne) {
-  cluster_.Put("k", "v");
-  cluster_.RunFor(5s);
-  const When date = TrueDate();
-  cluster_.RunFor(5s);
-  cluster_.leader().StepWallClock(-5s);
-  cluster_.store().StepWallClock(-1300ms);
-  cluster_.RunFor(1s);
-  cluster_.store().StepWallClock(1300ms);
-  cluster_.RunFor(1s);
-  EXPECT_EQ(cluster_.leader().Get("k", date), "v");
+  EXPECT_EQ(ReadByDateAfterAnEarlyOne(5s), "v");
+}
+
+TEST_F(LoneNode, OpenBugLosesItsDatesIfItsClockIsAboutAsSlow) {
+  const std::string found = ReadByDateAfterAnEarlyOne(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "v"), "ERR");
 }
 
 class TwoNodes : public Ages {
