@@ -31,6 +31,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | open | none yet |
+| [With two nodes on S3, one slow clock drags the cluster's back](slow-clock-drags-two-nodes.md) | open | none |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | partly fixed | once the store is quick, the rest of a stretched lease no longer carries the leader through a further stall |

@@ -12,7 +12,7 @@ Cost: none
 
 **Fix.** A round of votes that took over 0.1 s is dropped.
 
-**What is left.** A pause of 8 s between the two readings that close a batch is taken for a freeze, so ages that reach back past it are refused. No answer is wrong.
-That has no test, since only a debugger can stop a node there.
+**What is left.** A pause of 8 s between the two readings that close a batch is taken for a freeze, so ages that reach back past it are refused. One in the look at the store's clock opens a brief dispute. No answer is wrong.
+Those have no test, since only a debugger can stop a node there.
 
 **Test.** `ClusterClock.TakesNoPauseBetweenItsReadingsForALead`

@@ -76,20 +76,29 @@ TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
   EXPECT_EQ(cluster_.leader().Get("k", When::Ago(since - 100ms)), "new");
 }
 
+// Restarts one node only, after writes by another, and asks for an age that is 0.4 s past the last.
+std::string ReadByAgeAcrossAColdStart(TestCluster& cluster, TestNode& writer, Duration fast_by) {
+  writer.Put("k", "old");
+  cluster.RunFor(2s);
+  writer.Put("k", "new");
+  const WorldTime written = cluster.world().now();
+  cluster.CutPower();
+  cluster.RunFor(2s);
+  TestNode& first = cluster.nodes().back();
+  first.StepWallClock(fast_by);
+  first.Restart();
+  cluster.WaitUntil([&] { return first.serving() && first.view()->leading; }, "it leads");
+  const auto since = std::chrono::ceil<Duration>(cluster.world().now() - written);
+  return first.Get("k", When::Ago(since + 400ms));
+}
+
+TEST_F(Ages, GainNothingFromAColdStartWithRightClocks) {
+  EXPECT_EQ(ReadByAgeAcrossAColdStart(cluster_, cluster_.leader(), 0s), "old");
+}
+
 // The simulated store does not say that its dates are exact, as S3 cannot.
 TEST_F(Ages, OpenBugGainFromAColdStartByAClockThatIsALittleFast) {
-  cluster_.Put("k", "old");
-  cluster_.RunFor(2s);
-  cluster_.Put("k", "new");
-  const WorldTime written = cluster_.world().now();
-  cluster_.CutPower();
-  cluster_.RunFor(2s);
-  TestNode& fast = cluster_.nodes().front();
-  fast.StepWallClock(900ms);
-  fast.Restart();
-  cluster_.WaitUntil([&] { return fast.serving() && fast.view()->leading; }, "it leads");
-  const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
-  const std::string found = fast.Get("k", When::Ago(since + 400ms));
+  const std::string found = ReadByAgeAcrossAColdStart(cluster_, cluster_.leader(), 900ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
 }
 
@@ -100,17 +109,7 @@ TEST_F(Ages, OpenBugGainFromAColdStartAfterASlowNodeHasRunAlone) {
   slow.StepWallClock(-900ms);
   slow.Restart();
   cluster_.WaitUntil([&] { return slow.serving() && slow.view()->leading; }, "it leads");
-  slow.Put("k", "old");
-  cluster_.RunFor(2s);
-  slow.Put("k", "new");
-  const WorldTime written = cluster_.world().now();
-  cluster_.CutPower();
-  cluster_.RunFor(2s);
-  TestNode& right = cluster_.nodes().back();
-  right.Restart();
-  cluster_.WaitUntil([&] { return right.serving() && right.view()->leading; }, "another leads");
-  const auto since = std::chrono::ceil<Duration>(cluster_.world().now() - written);
-  const std::string found = right.Get("k", When::Ago(since + 400ms));
+  const std::string found = ReadByAgeAcrossAColdStart(cluster_, slow, 0s);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
 }
 
@@ -226,6 +225,20 @@ class TwoNodes : public Ages {
  protected:
   TwoNodes() : Ages(2) {}
 };
+
+TEST_F(TwoNodes, OpenBugAreDraggedBackByOneSlowClockAndACoarseDate) {
+  const auto lag = [&] {
+    const Timestamp written = cluster_.Put("k", "v");
+    return TrueDate().ts - written;
+  };
+  cluster_.store().StepWallClock(-500ms);  // As S3's whole seconds are, on average.
+  cluster_.RunFor(2min);
+  ASSERT_LT(lag(), 100ms);
+  cluster_.leader().StepWallClock(-5s);
+  cluster_.RunFor(2min);
+  const Duration error = lag();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 100ms), "error");
+}
 
 TEST_F(TwoNodes, APausedFollowerLeadsWithTheRightTime) {
   TestNode& leader = cluster_.leader();
