@@ -25,6 +25,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
 | [A pause between two readings of the clock stepped the cluster's](pause-between-two-readings.md) | partly fixed | none |
+| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | partly fixed | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up. |
 | [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
@@ -188,7 +189,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
 | [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
-| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed, for a client that closes | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up. |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
 | [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |

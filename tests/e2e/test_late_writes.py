@@ -654,12 +654,28 @@ def test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_ne
     expect_newer_values_to_stay(lone, connect, deliver_late)
 
 
-def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(lone, connect):
+def close_in_the_next_segment(wire, request):
+    wire.send(request)
+    time.sleep(0.2)  # Less than a suspect write is held.
+    wire.socket.shutdown(socket.SHUT_WR)
+
+
+NOT_HELD = pytest.mark.xfail(
+    strict=True, raises=OverwrittenError, reason="the earlier input has used up the wait"
+)
+
+
+@pytest.mark.parametrize(
+    "resend", [send_with_the_close, pytest.param(close_in_the_next_segment, marks=NOT_HELD)]
+)
+def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(
+    lone, connect, resend
+):
     def deliver_late(wire, key):
         hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))
         wait_until(lambda: lone.call("SET", key, "newer"))
         time.sleep(2)  # Until the resend.
-        send_with_the_close(wire, frame("SET", key, "abandoned"))
+        resend(wire, frame("SET", key, "abandoned"))
         wire.rest()
 
     expect_newer_values_to_stay(lone, connect, deliver_late)
