@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/dataset.h"
-#include "bench/popularity.h"
+#include "bench/workload/dataset.h"
+#include "bench/workload/popularity.h"
 #include "layers/snapshot.h"
 #include "net/event_loop.h"
 #include "store/open_store.h"

@@ -20,7 +20,7 @@ The nodes' own lag peaked at 1.08 s, so a leader was back in time. But by then e
 reads `LATEST` had a second's requests waiting. Each ran 64 of them before the loop polled again, and a
 thread has about 100 such connections.
 
-Now a backlogged connection joins a queue (`src/server/backlog_queue.h`), and the loop polls between
+Now a backlogged connection joins a queue (`src/server/connection/backlog_queue.h`), and the loop polls between
 one connection's turn and the next.
 
 | 6 nodes, 0.3 of the peak, 12 cores of a busy machine | Longest read of the past, in each run |

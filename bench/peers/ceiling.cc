@@ -1,6 +1,6 @@
 // The benchmark's server that only replies, for the peers' generator. It answers GET with the row
 // as loaded, which it makes on the spot. Usage: ceiling PORT THREADS ROWS SEED VALUE_BYTES
-#include "bench/reply_server.h"
+#include "bench/floor/reply_server.h"
 #include "client/resp.h"
 #include "generator/ledger.h"
 #include "generator/socket.h"

@@ -10,7 +10,7 @@
 #include "base/codec.h"
 #include "base/counter.h"
 #include "base/split_mix.h"
-#include "bench/dataset.h"
+#include "bench/workload/dataset.h"
 #include "derived_blob_store.h"
 #include "flow/tuning.h"
 #include "job_driver.h"

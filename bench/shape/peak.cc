@@ -7,8 +7,8 @@
 
 #include "base/codec.h"
 #include "base/counter.h"
-#include "bench/dataset.h"
-#include "bench/popularity.h"
+#include "bench/workload/dataset.h"
+#include "bench/workload/popularity.h"
 #include "compaction/jobs.h"
 #include "derived_blob_store.h"
 #include "sim/world/sandbox.h"

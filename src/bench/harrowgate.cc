@@ -5,11 +5,11 @@
 #include <numeric>
 
 #include "base/quantities.h"
-#include "bench/fault.h"
-#include "bench/floor.h"
-#include "bench/late_writes.h"
-#include "bench/sweeps.h"
-#include "bench/traffic.h"
+#include "bench/checks/late_writes.h"
+#include "bench/floor/floor.h"
+#include "bench/workload/fault.h"
+#include "bench/workload/sweeps.h"
+#include "bench/workload/traffic.h"
 #include "client/progress_bar.h"
 #include "net/resources.h"
 
@@ -69,12 +69,12 @@ Task<Status> Survey(Target& target, const Scenario& scenario) {
 
 // Says through the cluster that this driver's share is ready, and waits for the others.
 Task<Status> MeetOtherDrivers(client::Client& client, const Scenario& scenario,
-                              Evidence& evidence) {
+                              Observations& observations) {
   const auto key_of = [](uint64_t driver) { return fmt::format("bench/driver/{}", driver); };
   const std::string run = scenario.RunName();
   CO_ASSIGN_OR_RETURN(const Timestamp ts,
                       co_await client.Commit({"PUT", key_of(scenario.share.index), run}));
-  evidence.NoteCommit(ts);
+  observations.NoteCommit(ts);
   for (uint64_t driver = 0; driver < scenario.share.count;) {
     CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"GET", key_of(driver)}));
     if (client::ReplyReader(reply.view()).TextOrNil() == run) {
@@ -94,10 +94,11 @@ class Run {
       : results_{.scenario = scenario},
         target_(std::move(target)),
         narrator_(narrator),
-        evidence_(scenario.floor),
-        rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share, evidence_),
+        observations_(scenario.floor),
+        rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share,
+              observations_),
         documents_({Dataset::Kind::kDocuments, scenario.documents, scenario.seed}, scenario.share,
-                   evidence_),
+                   observations_),
         row_threads_(RowThreads(scenario, target_.own != nullptr)),
         document_threads_(
             ThreadsFor(scenario, scenario.document_share, kDocumentRequestsPerThread)),
@@ -116,8 +117,8 @@ class Run {
                   std::vector<Crew::Job>& jobs);
   Task<Status> Drive(std::vector<size_t> nodes, std::vector<Traffic::Load> loads);
   Task<Status> Dispatch(size_t turn, std::vector<ScanRecord>& records);
-  Task<> StrikeLater(const Monitor& monitor);
-  Task<> ShowEachSecond(const Monitor& monitor);
+  Task<> StrikeLater(const InfoPoller& poller);
+  Task<> ShowEachSecond(const InfoPoller& poller);
   // Adds what the threads have measured to the results, and gives all of it together.
   Tally Collect();
   Task<> CheckFinalState();
@@ -126,7 +127,7 @@ class Run {
   Results results_;
   Target target_;
   Narrator narrator_;
-  Evidence evidence_;
+  Observations observations_;
   Ledger rows_;
   Ledger documents_;
   Timestamp loaded_;
@@ -163,10 +164,10 @@ Task<Status> Run::Prepare() {
   results_.load_took = Elapsed(start, Now());
   if (!loads) CO_RETURN_IF_ERROR(co_await MarkWriting(client, scenario()));
   if (scenario().share.count > 1) narrator_.Say("Waiting for the other drivers.");
-  CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario(), evidence_));
+  CO_RETURN_IF_ERROR(co_await MeetOtherDrivers(client, scenario(), observations_));
   CO_ASSIGN_OR_RETURN(loaded_.value, co_await client.CallForInteger({"NOW"}));
-  CheckLatest(rows_, 0, loaded_, evidence_.acknowledged());
-  evidence_.NoteRead(loaded_);
+  CheckLatest(rows_, 0, loaded_, observations_.acknowledged());
+  observations_.NoteRead(loaded_);
   co_return kOk;
 }
 
@@ -200,17 +201,17 @@ Task<> Run::Offer(std::function<Task<>()> alongside) {
     });
   }
 
-  const Monitor monitor(target_, schedule_);
+  const InfoPoller poller(target_, schedule_);
   TaskScope scope;
-  scope.Spawn(ShowEachSecond(monitor));
+  scope.Spawn(ShowEachSecond(poller));
   if (alongside) scope.Spawn(alongside());
   const Future<HostUsage> host = Start(scope, WatchHost(schedule_));
   const Future<Status> offered = Start(scope, crew_.Run(std::move(jobs)));
-  if (scenario().fault != Fault::kNone) co_await StrikeLater(monitor);
+  if (scenario().fault != Fault::kNone) co_await StrikeLater(poller);
   std::ignore = co_await offered;
   co_await SleepUntil(schedule_.end + 100ms);  // For the last line.
   results_.host = co_await host;
-  results_.nodes = monitor.nodes();
+  results_.nodes = poller.nodes();
   Collect();
 }
 
@@ -260,9 +261,9 @@ Task<Status> Run::Dispatch(size_t turn, std::vector<ScanRecord>& records) {
   co_return kOk;
 }
 
-Task<> Run::StrikeLater(const Monitor& monitor) {
+Task<> Run::StrikeLater(const InfoPoller& poller) {
   co_await SleepUntil(schedule_.measured_from + scenario().fault_at);
-  const Result<size_t> node = co_await Strike(scenario(), target_, monitor, narrator_);
+  const Result<size_t> node = co_await Strike(scenario(), target_, poller, narrator_);
   if (node.ok()) {
     results_.struck_node = *node;
   } else {
@@ -280,7 +281,7 @@ Tally Run::Collect() {
 }
 
 // A line shows what was answered in that second, whenever it was due.
-Task<> Run::ShowEachSecond(const Monitor& monitor) {
+Task<> Run::ShowEachSecond(const InfoPoller& poller) {
   constexpr int64_t kLinesPerHeading = 30;
   const int64_t first = schedule_.SecondOf(schedule_.start);
   for (int64_t second = first; second <= schedule_.SecondOf(schedule_.end - 1us); ++second) {
@@ -292,7 +293,7 @@ Task<> Run::ShowEachSecond(const Monitor& monitor) {
     const Tally tally = Collect();
     double pickups = 0;
     int64_t lag_ms = 0;
-    for (const NodeRecord& node : monitor.nodes()) {
+    for (const NodeRecord& node : poller.nodes()) {
       pickups = std::max(pickups, node.Rise("varve_checkpoints_adopted"));
       if (node.answering) lag_ms = std::max(lag_ms, node.info.Integer("varve_lag_ms"));
     }
@@ -301,7 +302,7 @@ Task<> Run::ShowEachSecond(const Monitor& monitor) {
                               client::FormatCount(tally.Waits(kReads).count()), p99(kReads),
                               client::FormatCount(tally.commits), p99({Kind::kWrite}),
                               p99(kDocuments), client::FormatCount(tally.scan_rows), pickups,
-                              lag_ms, tally.failed(), evidence_.wrong_answers()));
+                              lag_ms, tally.failed(), observations_.wrong_answers()));
   }
 }
 
@@ -312,7 +313,7 @@ void Run::NoteBreakdown(std::string_view step, const Error& error) {
 Task<> Run::CheckFinalState() {
   client::Client client = ClientOf(target_, scenario().share.index);
   // If this fails, the next run only waits longer.
-  std::ignore = co_await MarkStopped(client, scenario(), evidence_.doubt());
+  std::ignore = co_await MarkStopped(client, scenario(), observations_.doubt());
   for (Ledger* ledger : {&rows_, &documents_}) {
     const Status audited = co_await Audit(crew_, target_, *ledger);
     if (!audited.ok()) NoteBreakdown("the final check", audited.error());
@@ -327,8 +328,8 @@ Task<Results> Run::Finish() {
     if (!alive.ok()) results_.breakdowns.push_back(alive.error().message);
   }
   for (const auto& records : scans_) std::ranges::copy(records, std::back_inserter(results_.scans));
-  results_.wrong_answers = evidence_.wrong_answers();
-  results_.wrong_examples = evidence_.examples();
+  results_.wrong_answers = observations_.wrong_answers();
+  results_.wrong_examples = observations_.examples();
   co_return results_;
 }
 

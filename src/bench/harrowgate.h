@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "bench/narrator.h"
-#include "bench/report.h"
+#include "bench/report/narrator.h"
+#include "bench/report/report.h"
 #include "bench/scenario.h"
 
 namespace varve::bench {

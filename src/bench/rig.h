@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 #include "bench/scenario.h"
 
 namespace varve::bench {

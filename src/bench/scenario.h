@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/ledger.h"
+#include "bench/checks/ledger.h"
 #include "client/connection.h"
 #include "client/local_cluster.h"
 

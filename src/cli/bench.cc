@@ -5,7 +5,7 @@
 
 #include "base/logging.h"
 #include "bench/harrowgate.h"
-#include "bench/merge.h"
+#include "bench/report/merge.h"
 #include "bench/rig.h"
 #include "cli/client_options.h"
 #include "cli/options.h"

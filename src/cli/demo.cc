@@ -5,7 +5,7 @@
 #include "base/quantities.h"
 #include "bench/harrowgate.h"
 #include "bench/rig.h"
-#include "bench/sweeps.h"
+#include "bench/workload/sweeps.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"

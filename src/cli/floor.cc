@@ -1,4 +1,4 @@
-#include "bench/floor.h"
+#include "bench/floor/floor.h"
 
 #include <unistd.h>
 
@@ -6,7 +6,7 @@
 #include <climits>
 #include <memory>
 
-#include "bench/narrator.h"
+#include "bench/report/narrator.h"
 #include "cli/options.h"
 #include "cli/subcommands.h"
 #include "net/ports.h"

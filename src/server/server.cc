@@ -1,8 +1,8 @@
 #include "server/server.h"
 
 #include "base/async.h"
-#include "server/acceptor.h"
-#include "server/worker.h"
+#include "server/connection/acceptor.h"
+#include "server/connection/worker.h"
 
 namespace varve {
 namespace {

@@ -2,7 +2,7 @@
 // and then a wrong one, which it must catch.
 #include <gmock/gmock.h>
 
-#include "bench/requests.h"
+#include "bench/workload/requests.h"
 
 namespace varve::bench {
 namespace {
@@ -13,7 +13,7 @@ constexpr int64_t kLoaded = 100;
 
 class Checker : public testing::Test {
  protected:
-  explicit Checker(Share share = {}) : ledger_(dataset_, share, evidence_) {
+  explicit Checker(Share share = {}) : ledger_(dataset_, share, observations_) {
     ledger_.NoteLoaded(0, {kLoaded});
   }
 
@@ -58,13 +58,13 @@ class Checker : public testing::Test {
 
   // What the checker has objected to since the last call.
   std::string Objected() {
-    const std::vector<std::string> all = evidence_.examples();
+    const std::vector<std::string> all = observations_.examples();
     return fmt::format(
         "{}", fmt::join(all.begin() + std::exchange(seen_, std::ssize(all)), all.end(), "\n"));
   }
 
   Dataset dataset_{Dataset::Kind::kShipments, 10, 7};
-  Evidence evidence_;
+  Observations observations_;
   Ledger ledger_;
   ptrdiff_t seen_ = 0;
 };
@@ -122,11 +122,12 @@ TEST_F(Checker, CatchesAReplyOfTheWrongShapeOrTimestamp) {
 }
 
 TEST_F(Checker, CatchesLatestThatMissesAWriteOfAnyKey) {
-  const Read sent_before{.key = 1, .acknowledged = evidence_.acknowledged()};
+  const Read sent_before{.key = 1, .acknowledged = observations_.acknowledged()};
   Ack(Send(Verb::kPut, 2), 110);
   Answer(sent_before, 105, dataset_.Value(1, 0), kLoaded);
   EXPECT_ACCEPTED();
-  Answer({.key = 1, .acknowledged = evidence_.acknowledged()}, 105, dataset_.Value(1, 0), kLoaded);
+  Answer({.key = 1, .acknowledged = observations_.acknowledged()}, 105, dataset_.Value(1, 0),
+         kLoaded);
   EXPECT_CAUGHT("LATEST was 105, but a commit at 110");
 }
 

@@ -1,9 +1,9 @@
-#include "bench/floor.h"
+#include "bench/floor/floor.h"
 
 #include <gmock/gmock.h>
 
 #include "base/async.h"
-#include "bench/dataset.h"
+#include "bench/workload/dataset.h"
 #include "client/scan.h"
 
 namespace varve::bench {

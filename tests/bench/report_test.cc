@@ -1,11 +1,11 @@
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 #include <cmath>
 #include <sstream>
 
 #include <gmock/gmock.h>
 
-#include "bench/merge.h"
+#include "bench/report/merge.h"
 
 namespace varve::bench {
 namespace {

@@ -5,8 +5,8 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
-#include "bench/mix.h"
-#include "bench/traffic.h"
+#include "bench/workload/mix.h"
+#include "bench/workload/traffic.h"
 
 namespace varve::bench {
 namespace {
@@ -88,14 +88,14 @@ class MixTest : public testing::Test {
     for (uint64_t batch = 0; batch < 10; ++batch) ledger_.NoteLoaded(batch, kLoaded);
   }
 
-  Evidence evidence_;
-  Ledger ledger_{{Dataset::Kind::kShipments, 30'000, 1}, {.index = 1, .count = 3}, evidence_};
+  Observations observations_;
+  Ledger ledger_{{Dataset::Kind::kShipments, 30'000, 1}, {.index = 1, .count = 3}, observations_};
   Mix mix_{ledger_, {.loaded = kLoaded, .oldest_read = 50s}, 1};
 };
 
 TEST_F(MixTest, PastReadsAreUpTo50SecondsOldButNeverBeforeTheLoad) {
   for (const Duration age : {0s, 10s, 100s}) {
-    evidence_.NoteRead(kLoaded + age);
+    observations_.NoteRead(kLoaded + age);
     std::set<Timestamp> times;
     for (int read = 0; read < 10'000; ++read) {
       times.insert(mix_.NextPastRead().at.value_or(Timestamp{}));
@@ -115,7 +115,7 @@ TEST_F(MixTest, WritesThatDoNotRaceAllCommitInTheStatedProportions) {
     CheckWrite(ledger_, write, std::string_view(fmt::format(":{}\r\n", kLoaded.value + number)));
     mix_.NoteCommitted(write);
   }
-  EXPECT_EQ(evidence_.wrong_answers(), 0);
+  EXPECT_EQ(observations_.wrong_answers(), 0);
   const std::map<std::string, int> percents = {
       {"UPDATE", 60}, {"PUT", 15}, {"INSERT", 10}, {"DELETE", 10}, {"COMMIT", 5}};
   for (const auto& [command, percent] : percents) {

@@ -1,7 +1,7 @@
 // What a stranger can send: RESP, and the start of a peer link.
 #include "net/peer_handshake.h"
 #include "server/commands/arguments.h"
-#include "server/commands/glob.h"
+#include "server/commands/redis/glob.h"
 #include "server/resp/request_parser.h"
 #include "tests/fuzz/target.h"
 

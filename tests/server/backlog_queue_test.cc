@@ -1,4 +1,4 @@
-#include "server/backlog_queue.h"
+#include "server/connection/backlog_queue.h"
 
 #include <string>
 

@@ -1,4 +1,4 @@
-#include "server/commands/glob.h"
+#include "server/commands/redis/glob.h"
 
 #include <fnmatch.h>
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/histogram.h"
-#include "bench/popularity.h"
+#include "bench/report/histogram.h"
+#include "bench/workload/popularity.h"
 #include "generator/driver.h"
 #include "generator/ledger.h"
 #include "generator/socket.h"

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "bench/dataset.h"
+#include "bench/workload/dataset.h"
 
 namespace varve::peers {
 

@@ -7,7 +7,7 @@
 #include <absl/strings/ascii.h>
 
 #include "server/commands/arguments.h"
-#include "server/commands/unsupported.h"
+#include "server/commands/redis/unsupported.h"
 
 namespace varve::resp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/counter.h"
 #include "server/commands/arguments.h"
-#include "server/commands/transact.h"
+#include "server/commands/transactions/transact.h"
 #include "server/resp/request_parser.h"
 
 namespace varve::resp {

@@ -1,0 +1,218 @@
+// Pins, settings and the running of the cluster.
+#include <algorithm>
+#include <array>
+
+#include <absl/strings/ascii.h>
+
+#include "base/envelope.h"
+#include "base/quantities.h"
+#include "server/commands/arguments.h"
+#include "server/commands/command.h"
+#include "server/commands/deadline.h"
+#include "server/commands/redis/glob.h"
+
+namespace varve::resp {
+namespace {
+
+Result<Duration> ParseLifetime(std::string_view text) {
+  ASSIGN_OR_RETURN(const int64_t seconds, ParseNumber(text));
+  if (seconds < 1 || seconds > kMaxPinLifetime / 1s) {
+    return Invalid("a pin lasts from 1 to {} seconds at a time, not {}", kMaxPinLifetime / 1s,
+                   seconds);
+  }
+  return seconds * 1s;
+}
+
+Task<Status> SubmitForOk(Call call, Command command) {
+  CO_RETURN_IF_ERROR(co_await call.client.session.Submit(std::move(command)));
+  call.reply.Ok();
+  co_return kOk;
+}
+
+// The id that a PIN's token stands for, or zero if it has none. It lies above the timestamps that
+// other pins have for ids, and still fits the numbers of JavaScript.
+Result<int64_t> ParsePinId(const Request& request) {
+  constexpr uint64_t kLeastId = uint64_t{1} << 52;
+  Arguments arguments(request, 3);
+  int64_t id = 0;
+  if (arguments.Take("token")) {
+    ASSIGN_OR_RETURN(const std::string_view token, arguments.Token());
+    id = static_cast<int64_t>(kLeastId + Checksum(token) % kLeastId);
+  }
+  if (!arguments.done()) return arguments.Unexpected();
+  return id;
+}
+
+Task<Status> RunPin(Call call) {
+  Session& session = call.client.session;
+  CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request));
+  const Instant deadline = Now() + kAnswerTimeout;
+  Timestamp ts = AddPin::kNow;
+  if (when != When::Latest() && when != When::Recent()) {
+    CO_ASSIGN_OR_RETURN(ts, co_await session.Resolve(when));
+  }
+  CO_ASSIGN_OR_RETURN(const Receipt receipt,
+                      co_await SubmitBy(deadline, session, AddPin{ts, lifetime, id}));
+  call.reply.Array(2);
+  call.reply.Integer(receipt.number);
+  call.reply.Integer(ts == AddPin::kNow ? receipt.ts : ts);
+  co_return kOk;
+}
+
+Task<Status> RunRepin(Call call) {
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
+  co_return co_await SubmitForOk(call, RenewPin{id, lifetime});
+}
+
+Task<Status> RunUnpin(Call call) {
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
+  co_return co_await SubmitForOk(call, RemovePin{id});
+}
+
+Task<Status> RunPins(Call call) {
+  CO_ASSIGN_OR_RETURN(const auto pins, co_await call.client.session.Pins());
+  call.reply.Array(pins.size());
+  for (const PinStatus& pin : pins) {
+    call.reply.Array(3);
+    call.reply.Integer(pin.id);
+    call.reply.Integer(pin.ts);
+    call.reply.Integer(std::chrono::ceil<std::chrono::seconds>(pin.left).count());
+  }
+  co_return kOk;
+}
+
+Task<Status> RunCheckpoint(Call call) {
+  CO_ASSIGN_OR_RETURN(const CheckpointId id, co_await call.client.session.Checkpoint());
+  call.reply.Integer(id.value);
+  co_return kOk;
+}
+
+Task<Status> RunStepDown(Call call) {
+  if (call.request.size() > 2) co_return WrongArity("stepdown");
+  std::string successor;
+  if (call.request.size() == 2) {
+    CO_RETURN_IF_ERROR(ValidateNodeName(call.request[1]));
+    successor = call.request[1];
+  }
+  CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor)));
+  call.reply.Ok();
+  co_return kOk;
+}
+
+Status RunNodes(Call call) {
+  const Service& service = call.client.service;
+  const std::vector<Member> members = service.node.members();
+  const std::string leader = service.node.view()->leadership->name;
+  call.reply.Array(members.size());
+  for (const Member& member : members) {
+    call.reply.Array(3);
+    call.reply.Bulk(member.name);
+    call.reply.Bulk(member.client_address);
+    call.reply.Bulk(member.name == leader ? "leader" : "follower");
+  }
+  return kOk;
+}
+
+bool WantsSection(const Request& request, std::string_view section) {
+  for (size_t i = 1; i < request.size(); ++i) {
+    for (const std::string_view word : {section, {"all"}, {"default"}, {"everything"}}) {
+      if (IsWord(request[i], word)) return true;
+    }
+  }
+  return request.size() == 1;
+}
+
+Status RunInfo(Call call) {
+  std::string text;
+  std::string_view section;
+  bool wanted = false;
+  for (const InfoField& field : call.client.service.Info()) {
+    if (std::exchange(section, field.section) != field.section) {
+      wanted = WantsSection(call.request, section);
+      if (wanted) text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", section);
+    }
+    if (!wanted) continue;
+    std::visit([&](const auto& value) { text += fmt::format("{}:{}\r\n", field.name, value); },
+               field.value);
+  }
+  call.reply.Text(text);
+  return kOk;
+}
+
+std::string Lowered(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
+Task<Status> RunConfigGet(Call call) {
+  constexpr size_t kMaxPatterns = 64;
+  if (call.request.size() < 3 || call.request.size() > 2 + kMaxPatterns) {
+    co_return WrongArity("config|get");
+  }
+  std::vector<std::string> patterns;
+  for (size_t i = 2; i < call.request.size(); ++i) {
+    CO_RETURN_IF_ERROR(CheckPattern(call.request[i]));
+    patterns.push_back(Lowered(call.request[i]));
+  }
+  std::vector<SettingSpec> wanted;
+  std::ranges::copy_if(kSettingSpecs, std::back_inserter(wanted), [&](const SettingSpec& spec) {
+    return std::ranges::any_of(patterns, [&](auto& text) { return MatchesGlob(text, spec.name); });
+  });
+  CO_ASSIGN_OR_RETURN(const Settings settings, co_await call.client.session.GetSettings());
+  call.reply.Map(wanted.size());
+  for (const SettingSpec& spec : wanted) {
+    call.reply.Bulk(spec.name);
+    call.reply.Bulk(FormatDuration(settings.*spec.field));
+  }
+  co_return kOk;
+}
+
+Result<std::vector<SetSetting>> ParseChanges(const Request& request) {
+  constexpr size_t kLongestWord = 64;
+  if (request.size() < 4 || request.size() % 2 != 0 ||
+      request.size() > 2 + 2 * kSettingSpecs.size()) {
+    return WrongArity("config|set");
+  }
+  std::vector<SetSetting> changes;
+  for (size_t i = 2; i < request.size(); i += 2) {
+    SetSetting& change = changes.emplace_back(Lowered(request[i].substr(0, kLongestWord)));
+    if (std::ranges::count(kSettingSpecs, change.name, &SettingSpec::name) > 0) {
+      ASSIGN_OR_RETURN(change.value, ParseDuration(request[i + 1]));
+    }
+  }
+  return changes;
+}
+
+Task<Status> RunConfigSet(Call call) {
+  CO_ASSIGN_OR_RETURN(std::vector<SetSetting> changes, ParseChanges(call.request));
+  co_return co_await SubmitForOk(call, Configure{std::move(changes)});
+}
+
+Task<Status> RunConfig(Call call) {
+  if (IsWord(call.request[1], "get")) co_return co_await RunConfigGet(call);
+  co_return Invalid("unknown subcommand {}: CONFIG has GET and SET", Quoted(call.request[1]));
+}
+
+constexpr CommandSpec kConfigSet{"config", -2, RunConfigSet, kChanges};
+
+const CommandSpec* RefineConfig(const Request& request) {
+  return IsWord(request[1], "set") ? &kConfigSet : nullptr;
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"pin", -3, RunPin, kChanges},
+    {"repin", 3, RunRepin, kChanges},
+    {"unpin", 2, RunUnpin, kChanges},
+    {"pins", 1, RunPins},
+    {"checkpoint", 1, RunCheckpoint},
+    {"stepdown", -1, RunStepDown, kChanges},
+    {"nodes", 1, RunNodes},
+    {"info", -1, RunInfo, kQueues},
+    {"config", -2, RunConfig, 0, {}, RefineConfig},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> AdminCommands() { return kCommands; }
+
+}  // namespace varve::resp

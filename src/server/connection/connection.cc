@@ -1,0 +1,453 @@
+#include "server/connection/connection.h"
+
+#include <array>
+
+#include "base/async.h"
+#include "base/counter.h"
+#include "base/limits.h"
+#include "net/tcp_state.h"
+#include "server/connection/worker.h"
+
+namespace varve::resp {
+namespace {
+
+using Outcome = RequestParser::Outcome;
+
+// One connection gives way to the others after this much. A request counts as its size and more.
+constexpr size_t kWorkPerTurn = 512 * kKiB;
+constexpr size_t kWorkPerRequest = 8 * kKiB;
+// Or after one request, if it has this much input while many others wait for their turns.
+constexpr size_t kBacklogBytes = 2 * kKiB;
+
+// No request starts while this much is unsent. Many clients send a whole pipeline before they read,
+// so input is then read ahead, into this part of the connections' memory.
+constexpr size_t kMaxUnsentBytes = 256 * kKiB;
+constexpr size_t kMaxUnsentBeforeLogin = 4 * kKiB;
+constexpr size_t kReadAheadDivisor = 4;
+
+// TLS's goodbye can be seen only by reading all that comes before it.
+constexpr size_t kTlsReadAheadBytes = MemoryBudget::kSmallBytes;
+
+// A socket that holds this much may have shut its window.
+constexpr size_t kLeastWindowBytes = 16 * kKiB;
+// A close that was held up lies behind at most what the client's socket holds,
+constexpr size_t kLateReadAheadBytes = 8 * kMiB;
+// and follows the last of that within a round trip and a delayed acknowledgement.
+constexpr Duration kLateCloseTime = 250ms;
+// A client that goes on sending must be served all the same.
+constexpr Duration kLongestHold = 1s;
+// A kernel doubles its wait between resends, so the last can come as long after a cut as that
+// lasted.
+constexpr Duration kResendTime = 2 * kLongSilence;
+// A running node notices any cut of this length, so a pause as long may have hidden one.
+constexpr Duration kNoticedCut = kMissedProbe + kInspectionInterval;
+// A client that closes after waiting this long for a reply has timed out.
+constexpr Duration kLongWait = 500ms;
+constexpr Duration kSparedTime = 60s;
+
+constexpr int kLoginSeconds = 10;
+constexpr int kStallSeconds = 10;
+constexpr Duration kLingerQuiet = 100ms;
+constexpr Duration kLingerLimit = 5s;
+
+Counter client_cuts("client_cuts", "Times that a client's machine stopped answering packets");
+Counter protocol_errors("protocol_errors", "Connections closed for a malformed frame or for HTTP");
+
+std::string_view Front(const WriteQueue& queue) {
+  std::array<iovec, 1> part{};
+  queue.Peek(part);
+  return {static_cast<const char*>(part[0].iov_base), part[0].iov_len};
+}
+
+}  // namespace
+
+Connection::Connection(Worker& worker, Descriptor socket)
+    : worker_(worker),
+      share_(worker.service().memory),
+      stream_(*this, std::move(socket), worker.service().options.tls),
+      interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {
+  // The kernel steps in only if the node is paused, and so cannot see the cut for itself.
+  stream_.WatchOtherEnd(kLongSilence + 3 * kInspectionInterval);
+  if (WasSlowToOpen(stream_.socket_number())) NoteCut();
+}
+
+void Connection::DistrustInput() {
+  stale_before_ = kOpenEnded;
+  stale_limit_ = end_of_held_input();
+  NoteIfSocketDrained();
+}
+
+// If much input has piled up, more of it, and the client's close, may be stuck in its machine.
+void Connection::OnPause(Duration length, bool is_long) {
+  const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
+  const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
+  const uint64_t waiting = backlog + stream_.UnreadBytes();
+  if (waiting >= kLeastWindowBytes) {
+    input_stuck_ = true;
+    tasks_.Spawn(AwaitLateClose());
+  }
+  if (is_long) DistrustInput();
+  doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
+  if (!is_long && length < kNoticedCut) return;
+  SuspectCut();
+  // That input may be from before the cut, and then says nothing of what is still to be resent.
+  if (waiting > 0) resent_by_ = doubted_until_;
+}
+
+void Connection::Drain() {
+  draining_ = true;
+  NoteIfSocketDrained();
+  Pump();
+}
+
+void Connection::EndDrain() {
+  interpreter_.client().out_of_time = true;
+  Pump();
+}
+
+void Connection::NoteIfSocketDrained() {
+  const bool awaited = stale_before_ == kOpenEnded || overdue_before_ > received_ ||
+                       (draining_ && serve_before_ == kOpenEnded);
+  if (!awaited || stream_.HasUnreadInput()) return;
+  if (!awaits_stale_input()) stale_before_ = std::min(stale_before_, received_);
+  overdue_before_ = std::min(overdue_before_, received_);
+  if (draining_) serve_before_ = std::min(serve_before_, received_);
+}
+
+bool Connection::IsStale(const CommandSpec& spec) {
+  worker_.pauses().Check();
+  return command_start_ < std::min(stale_before_, stale_limit_) ||
+         (spec.Has(kTakesToken) && request_start_ < overdue_before_);
+}
+
+// A write that has waited for its turn this long could outlast its token. If the connection has
+// stood still for as long, its client may have given up on any write, as after a pause.
+void Connection::WatchBacklog() {
+  const uint64_t next_to_run = parsed_ == Outcome::kRequest ? request_start_ : consumed_;
+  const Instant now = Now();
+  if (std::exchange(last_to_run_, next_to_run) != next_to_run) moved_at_ = now;
+  std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.bytes <= next_to_run; });
+  // Unread bytes are counted as encrypted, so an arrival may lie past the end of the input.
+  if (!arrivals_.empty() && next_to_run == received_ && !stream_.HasUnreadInput()) arrivals_ = {};
+  if (!arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime) {
+    overdue_before_ = end_of_held_input();
+    now >= moved_at_ + kBacklogTime ? DistrustInput() : NoteIfSocketDrained();
+  } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
+    arrivals_.push_back({now, received_ + stream_.UnreadBytes()});
+  }
+}
+
+void Connection::NoteCut() {
+  if (!std::exchange(silent_, true)) client_cuts.Add();
+  input_stuck_ = true;
+  SuspectCut();
+}
+
+void Connection::SuspectCut() {
+  doubted_until_ = Now() + kResendTime;
+  was_cut_ = true;
+}
+
+// A connection that has been cut off may change nothing more, but it is drained and not reset. A
+// reset would be lost in the cut and leave the client waiting. And some clients answer one by
+// sending their unanswered writes again, or a transaction without its WATCH.
+bool Connection::WatchSilence() {
+  // The kernel resends the last replies and the close, and gives up by itself.
+  if (spared_until_) return finished_ || Now() < *spared_until_;
+  const Duration silence = SilenceOf(stream_.socket_number());
+  if (silence < kMissedProbe) {
+    silent_ = false;
+    return true;
+  }
+  NoteCut();
+  if (silence < kLongSilence) return true;
+  OutliveCuts();
+  spared_until_ = Now() + kSparedTime;
+  interpreter_.client().session.Abandon();
+  Drain();
+  return true;
+}
+
+// From now on WatchSilence decides on a reset, and not the kernel.
+void Connection::OutliveCuts() {
+  if (std::exchange(outlives_cuts_, true)) return;
+  ResetWhenSilent(stream_.socket_number(), kLongSilence + kSparedTime);
+}
+
+std::string_view Connection::Inspect() {
+  seconds_logged_out_ = interpreter_.client().needs_login() ? seconds_logged_out_ + 1 : 0;
+  if (seconds_logged_out_ > kLoginSeconds) return "it did not log in";
+
+  WatchBacklog();
+  if (interpreter_.client().session.reservation().held() > 0) Account();
+
+  const size_t undelivered = delivering_ ? stream_.UndeliveredBytes() : 0;
+  delivering_ = undelivered > 0;
+  if (!WatchSilence()) {
+    stream_.ResetOnClose();
+    return "its machine has stopped answering";
+  }
+
+  const uint64_t activity = received_ + consumed_ - undelivered;
+  const bool still = std::exchange(last_activity_, activity) == activity && interpreter_.idle();
+  seconds_still_ = still ? seconds_still_ + 1 : 0;
+  if (seconds_still_ <= kStallSeconds) return {};
+  // Closing it would make many clients send the whole pipeline again, with the part that has run.
+  if (awaiting_reader_ && !input_.empty() && !deadlocked_ && stream_.UnreadBytes() > 0) {
+    deadlocked_ = true;
+    Pump();
+    return {};
+  }
+  if (crowds_others()) return "it holds memory that others need, and has stalled";
+  return {};
+}
+
+void Connection::OnData(std::string_view bytes) {
+  received_ += bytes.size();
+  if (finished_) return;
+  worker_.pauses().Check();  // While these bytes still count as a backlog.
+  if (std::exchange(was_cut_, false) && Now() < doubted_until_) tasks_.Spawn(AwaitLateClose());
+  NoteIfSocketDrained();
+  interpreter_.client().session.MarkArrival();
+  Pump(bytes);
+  worker_.gateway().VisitIfMany();
+}
+
+// A client may have given up during a cut, whose end delivers its requests and its close at once.
+// The end of a pause does the same, and with TLS the kernel's times do not tell them apart.
+// A connection that many callers share is never quiet, so a long wait for a reply counts too.
+void Connection::OnHangUp(Duration quiet) {
+  const bool just_resumed = worker_.pauses().JustResumed();
+  const bool held_up = Now() < doubted_until_ || (just_resumed && worker_.service().options.tls);
+  if (quiet >= kLeastPatience || held_up) {
+    interpreter_.client().session.Abandon();
+  } else if (unanswered_since_ && Now() >= *unanswered_since_ + kLongWait) {
+    tasks_.Spawn(AbandonSoon());
+  }
+}
+
+// The wait may only be a slow store's. So writes that nothing holds up are let go first.
+Task<> Connection::AbandonSoon() {
+  co_await Sleep(kLeastPatience);
+  interpreter_.client().session.Abandon();
+}
+
+void Connection::OnDrained() {
+  if (std::exchange(awaiting_reader_, false)) {
+    tasks_.Spawn(PumpNextTurn());
+  } else if (held_bytes() > 0) {
+    Settle();
+  }
+}
+
+bool Connection::OnEndOfInput() {
+  input_ended_ = true;
+  if (finished_) stream_.Close();
+  Pump();
+  return true;
+}
+
+void Connection::OnClose(const Error& /*reason*/) { worker_.Destroy(*this); }
+
+void Connection::Pump(std::string_view fresh) {
+  if (pumping_ || finished_) return;
+  pumping_ = true;
+  interpreter_.AddReplies();
+  deadlocked_ &= replies_backed_up();
+  if (!yielding_) RunRequests(fresh);
+  if (!fresh.empty()) input_.Append(fresh);
+  awaiting_reader_ = replies_backed_up();
+
+  Client& client = interpreter_.client();
+  const bool broken = parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp;
+  const bool over = client.quitting || broken || past_last_request();
+  finished_ = over && interpreter_.done() && !interpreter_.owes_refusals();
+  if (finished_ && broken) protocol_errors.Add();
+  if (finished_ && parsed_ == Outcome::kMalformed) client.reply.Fail("ERR " + parser_.error());
+  SendReplies();
+  if (finished_) tasks_.Spawn(Finish());
+  if (ReadPatience& patience = client.session.patience(); patience.worn() && caught_up()) {
+    patience.Reset();
+  }
+  if (in_transaction()) OutliveCuts();
+  Settle();
+  pumping_ = false;
+}
+
+void Connection::SendReplies() {
+  if (Reply& reply = interpreter_.client().reply; reply.size() > 0) {
+    worker_.pauses().Check();  // Or the request that follows this reply could be taken for stale.
+    stream_.Write(reply.bytes());
+    delivering_ = true;
+    unanswered_since_.reset();
+  }
+  if (!interpreter_.done() && !unanswered_since_) unanswered_since_ = worker_.pauses().checked_at();
+}
+
+void Connection::RunRequests(std::string_view& fresh) {
+  const bool must_queue = !std::exchange(has_turn_, false) && worker_.backlog().crowded() &&
+                          input_.size() + fresh.size() >= kBacklogBytes;
+  const size_t allowance = must_queue ? kWorkPerRequest : kWorkPerTurn;
+  while (!replies_backed_up() && interpreter_.AnswerTurnedAway()) {
+  }
+  for (size_t work = 0; MayTakeInput();) {
+    const bool has_input = parsed_ != Outcome::kIncomplete || !input_.empty() || !fresh.empty();
+    if (has_input && work < allowance && TakeInput(fresh, work)) continue;
+    if (has_input && work >= allowance) tasks_.Spawn(PumpNextTurn());
+    return;
+  }
+}
+
+bool Connection::MayTakeInput() const {
+  // A request that followed a reply would be taken for stale too. But a login must run, since
+  // nothing is read ahead before it, and the hold would pass with the stale input still unsent.
+  if (awaits_stale_input() && !interpreter_.client().needs_login()) return false;
+  if (deadlocked_) return interpreter_.idle() && !interpreter_.client().quitting;
+  return interpreter_.ready() && !replies_backed_up() && !interpreter_.owes_refusals();
+}
+
+bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
+  if (parsed_ == Outcome::kIncomplete) {
+    if (past_last_request()) return false;
+    work += ParseSome(fresh);
+    return true;
+  }
+  if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return false;
+  if (deadlocked_) {
+    interpreter_.TurnAway(parser_.request());
+  } else if (!interpreter_.TryRun(parser_.request(), std::bind_front(&Connection::IsStale, this))) {
+    return false;
+  }
+  parsed_ = Outcome::kIncomplete;
+  work += kWorkPerRequest;
+  return true;
+}
+
+size_t Connection::ParseSome(std::string_view& fresh) {
+  FrameLimits limits = interpreter_.client().needs_login() ? kLimitsBeforeLogin : FrameLimits{};
+  limits.room_bytes = worker_.service().memory.room() + std::min(parser_.bytes(), held_bytes());
+  if (parser_.between_requests()) request_start_ = consumed_;
+  if (!interpreter_.client().multi) command_start_ = request_start_;
+
+  const bool buffered = !input_.empty();
+  std::string_view rest = buffered ? Front(input_) : fresh;
+  const size_t offered = rest.size();
+  parsed_ = parser_.Parse(rest, limits);
+  const size_t used = offered - rest.size();
+  buffered ? input_.Consume(used) : fresh.remove_prefix(used);
+  consumed_ += used;
+  return used;
+}
+
+bool Connection::replies_backed_up() const {
+  const Client& client = interpreter_.client();
+  return stream_.queued_bytes() + client.reply.size() >=
+         (client.needs_login() ? kMaxUnsentBeforeLogin : kMaxUnsentBytes);
+}
+
+bool Connection::caught_up() const {
+  return parsed_ == Outcome::kIncomplete && input_.empty() && interpreter_.done() &&
+         !stream_.HasUnreadInput();
+}
+
+// One begins with its WATCH, which some clients do not send again when they reconnect.
+bool Connection::in_transaction() const {
+  const Client& client = interpreter_.client();
+  return client.multi || !client.watches.since.empty();
+}
+
+uint64_t Connection::end_of_held_input() const {
+  return received_ + stream_.UnreadBytes() + kLateReadAheadBytes;
+}
+
+bool Connection::awaits_stale_input() const {
+  return stale_before_ == kOpenEnded && input_stuck_ && interpreter_.client().may_be_gone;
+}
+
+// A drain lets a request or a transaction that has begun come to its end.
+bool Connection::past_last_request() const {
+  if (parsed_ != Outcome::kIncomplete) return false;
+  if (input_ended_ && consumed_ == received_) return true;
+  if (in_transaction() && !interpreter_.client().out_of_time) return false;
+  return consumed_ >= serve_before_ && parser_.between_requests();
+}
+
+bool Connection::crowds_others() const {
+  return held_bytes() > MemoryBudget::kSmallBytes && worker_.service().memory.tight();
+}
+
+// Decides whether to read on, and accounts for what is held.
+void Connection::Settle() {
+  const MemoryBudget& memory = worker_.service().memory;
+  size_t least_ahead = worker_.service().options.tls ? kTlsReadAheadBytes : 0;
+  // Every connection may do this at once. If they made memory tight, their requests would run one
+  // at a time, and take long to free it.
+  if (interpreter_.client().may_be_gone && memory.used() < memory.limit() / kReadAheadDivisor) {
+    least_ahead = kLateReadAheadBytes;
+  }
+  const size_t most_ahead = awaiting_reader_ ? memory.limit() / kReadAheadDivisor : least_ahead;
+  const bool reads_ahead =
+      input_.size() < most_ahead && !interpreter_.client().needs_login() && !memory.tight();
+  input_.empty() || reads_ahead ? stream_.ResumeReading() : stream_.PauseReading();
+  const size_t reads = memory.tight() ? 1 : ReadPipeline::kMostOpen;
+  interpreter_.client().session.reads().Allow(awaiting_reader_ ? 0 : reads);
+  Account();
+}
+
+// While memory is tight, a reply keeps its read's room until it is sent. So reads go no faster than
+// their replies are taken.
+void Connection::Account() {
+  const size_t before = held_bytes();
+  share_.Set(input_.size() + parser_.bytes() + interpreter_.bytes() + stream_.held_bytes());
+  if (held_bytes() > before && worker_.service().memory.exceeded())
+    worker_.service().overflow.Ring();
+  if (interpreter_.holds_room()) return;
+  interpreter_.client().session.reservation().Release(crowds_others() ? stream_.held_bytes() : 0);
+}
+
+Task<> Connection::PumpNextTurn() {
+  if (std::exchange(yielding_, true)) co_return;
+  co_await worker_.backlog().Wait();
+  yielding_ = false;
+  has_turn_ = true;
+  Pump();
+}
+
+// Reads on, and holds back writes, until the input stops. If it is still coming after kLongestHold,
+// a close goes on counting as giving up.
+Task<> Connection::AwaitLateClose() {
+  doubted_until_ = Now() + kResendTime;
+  hold_ends_ = Now() + kLongestHold;
+  Client& client = interpreter_.client();
+  if (std::exchange(client.may_be_gone, true)) co_return;
+  stream_.ResumeReading();
+  bool coming = true;
+  while (coming && Now() < hold_ends_) {
+    const uint64_t before = received_;
+    co_await Sleep(kLateCloseTime);
+    coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
+  }
+  const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
+  if (!coming && !mid_request && !was_cut_) doubted_until_ = resent_by_;
+  input_stuck_ &= was_cut_;
+  client.may_be_gone = false;
+  NoteIfSocketDrained();
+  Pump();
+}
+
+// Input that meets a closed socket resets it, and the client may lose the last replies. So input is
+// thrown away until those have arrived and it stops. The client is told at once, or it might go on.
+Task<> Connection::Finish() {
+  input_ = {};
+  stream_.EndOutput();
+  const Instant deadline = Now() + kLingerLimit;
+  bool talking = consumed_ < received_ || !parser_.between_requests() || stream_.HasUnreadInput();
+  while (!input_ended_ && ((talking && Now() < deadline) || stream_.UndeliveredBytes() > 0)) {
+    const uint64_t before = received_;
+    co_await Sleep(kLingerQuiet);
+    talking = received_ > before;
+  }
+  stream_.Close();
+}
+
+}  // namespace varve::resp
