@@ -66,7 +66,8 @@ std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Trut
   if (when.kind == When::Kind::kAt) return when.ts;
   // A digest is a scan, so it can outlast the retention. So can a read that a write has overtaken.
   if (operation.As<HashCall>() == nullptr && operation.Is(ErrorCode::kTooOld)) return std::nullopt;
-  return truth.Floor(operation.sent - (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
+  return truth.LowerBound(operation.sent -
+                          (when.kind == When::Kind::kRecent ? kMostStaleness : 0s));
 }
 
 // The shortest retention that may have been in force at any moment of the span.

@@ -39,9 +39,10 @@ class ReadChecker {
     if (when.kind == When::Kind::kAt || when.kind == When::Kind::kAgo) return;
     Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
     if (when.kind == When::Kind::kLatest) {
-      Expect(ts >= truth_.Floor(operation_->sent), "LATEST is linearizable");
+      Expect(ts >= truth_.LowerBound(operation_->sent), "LATEST is linearizable");
     } else {
-      Expect(ts >= truth_.Floor(operation_->sent - kMostStaleness), "RECENT is at most 5 s stale");
+      Expect(ts >= truth_.LowerBound(operation_->sent - kMostStaleness),
+             "RECENT is at most 5 s stale");
     }
   }
 
@@ -57,7 +58,7 @@ class ReadChecker {
       in_time = clock >= truth_.NewestAnswer(fresh - WithDrift(since + kLongestLook)) + since;
     }
     Expect(in_time, "a read by age is at most 5 s older than that");
-    Expect(clock - age >= truth_.Floor(fresh - WithDrift(age)),
+    Expect(clock - age >= truth_.LowerBound(fresh - WithDrift(age)),
            "a read by age is at most 5 s older than that, in true time");
   }
 
@@ -124,8 +125,8 @@ class ReadChecker {
     };
     // What is left out shows how far the horizon has come, under the kindest reading.
     std::optional<Timestamp> horizon;
-    for (const Timestamp at :
-         truth_.States(truth_.Floor(operation_->sent), truth_.Ceiling(operation_->answered))) {
+    for (const Timestamp at : truth_.States(truth_.LowerBound(operation_->sent),
+                                            truth_.UpperBound(operation_->answered))) {
       const std::vector<HistoryEntry> all = oracle_.History(at, call.key);
       const auto [ours, omitted] = std::ranges::mismatch(call.answer, all, same);
       if (ours != call.answer.end()) continue;
@@ -142,7 +143,7 @@ class ReadChecker {
 
   void CheckAnswer(const CheckpointCall& call) {
     const auto cut = history_.cuts.lower_bound(call.answer);
-    Expect(cut == history_.cuts.end() || cut->second >= truth_.Floor(operation_->sent),
+    Expect(cut == history_.cuts.end() || cut->second >= truth_.LowerBound(operation_->sent),
            "a checkpoint covers what was acknowledged before it was asked for");
   }
 

@@ -45,9 +45,9 @@ void CheckRefusal(History& history, const Truth& truth, const Operation& refusal
     return history.Expect(refusal.Is(ErrorCode::kInvalid), refusal,
                           "tokens come before conditions");
   }
-  first = std::max(first, truth.Floor(refusal.sent));
+  first = std::max(first, truth.LowerBound(refusal.sent));
   last = std::min(
-      {last, truth.Ceiling(refusal.answered), write.committed.value_or(Timestamp::Max()) - 1us});
+      {last, truth.UpperBound(refusal.answered), write.committed.value_or(Timestamp::Max()) - 1us});
   const auto refuses = [&](Timestamp at) { return !truth.oracle().Judge(at, write.commit).ok(); };
   history.Expect(std::ranges::any_of(truth.States(first, last), refuses), refusal,
                  "a refusal is justified by a state that was the newest");

@@ -48,7 +48,7 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   history.first_settings = plan.settings;
   store().conditions() = plan.store;
   network().conditions() = plan.network;
-  store().SetTap(std::bind_front(&StoreWitness::Watch, &witness));
+  store().SetTap(std::bind_front(&StoreRecorder::Watch, &recorder));
   hooks().WatchStalls([this](Process& process, std::string_view point, Duration stall) {
     // The task sleeps by its node's clock, which drifts.
     const WorldTime length = process.TrueTimeOf(process.Now() + stall) - world().now();
@@ -122,7 +122,7 @@ Task<> Stage::Watch() {
     for (Machine& machine : machines) {
       if (!machine.serving()) {
         // A start takes longer with many roots to search. Recovery checks that it ends.
-        if (witness.IsAsking(machine.name())) Note(Harm::kDown, machine.name(), 0s);
+        if (recorder.IsAsking(machine.name())) Note(Harm::kDown, machine.name(), 0s);
         continue;
       }
       Inspect(machine);

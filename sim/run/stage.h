@@ -5,7 +5,7 @@
 #include "sim/cluster/machine.h"
 #include "sim/run/history.h"
 #include "sim/run/plan.h"
-#include "sim/run/store_witness.h"
+#include "sim/run/store_recorder.h"
 
 namespace varve::sim {
 
@@ -29,7 +29,7 @@ class Stage : public Deployment {
 
   const Plan plan;
   History history;
-  StoreWitness witness{*this, plan, history};
+  StoreRecorder recorder{*this, plan, history};
   std::deque<Machine> machines;
 
  private:

@@ -26,12 +26,12 @@ Timestamp Truth::NewestAnswer(WorldTime when) const {
   return later == answered_.begin() ? Timestamp{} : std::prev(later)->second;
 }
 
-Timestamp Truth::Floor(WorldTime when) const {
+Timestamp Truth::LowerBound(WorldTime when) const {
   const auto later = commits_.upper_bound(NewestAnswer(when));
   return later == commits_.begin() ? Timestamp{} : std::prev(later)->first;
 }
 
-Timestamp Truth::Ceiling(WorldTime when) const {
+Timestamp Truth::UpperBound(WorldTime when) const {
   const auto later = unsent_.upper_bound(when);
   return later == unsent_.end() ? Timestamp::Max() : later->second - 1us;
 }

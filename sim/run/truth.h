@@ -18,9 +18,9 @@ class Truth {
   // The newest timestamp that any client had been given before `when`.
   Timestamp NewestAnswer(WorldTime when) const;
   // The newest commit that those answers covered. Whatever begins at `when` must see it.
-  Timestamp Floor(WorldTime when) const;
+  Timestamp LowerBound(WorldTime when) const;
   // Whatever ends at `when` cannot have seen a commit above this.
-  Timestamp Ceiling(WorldTime when) const;
+  Timestamp UpperBound(WorldTime when) const;
   // One timestamp for each state from `first` to `last`.
   std::vector<Timestamp> States(Timestamp first, Timestamp last) const;
   // The last moment at which the cluster's clock is known not to have passed `ts`.

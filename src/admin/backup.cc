@@ -120,7 +120,7 @@ Task<Result<CopyCounts>> Upload(client::Client& client, const Checkpoint& last, 
   ChangeCopier copier(client, next.cut.time.ts, last, writer);
   CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
   CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish());
-  CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await WitnessOf(client, next.cut.time.ts));
+  CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
   next.tree = written->manifest().tree;
   CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
   co_return counts;

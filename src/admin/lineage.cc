@@ -112,7 +112,7 @@ Timestamp Inherited(Lineage lineage, const Checkpoint& backups, Timestamp newest
   return inherited;
 }
 
-enum class Proof : uint8_t {
+enum class RowMatch : uint8_t {
   kNone,
   // It has some of the backup's own rows, as a copy of the store from before the backup may too.
   kSameOrCopy,
@@ -120,8 +120,8 @@ enum class Proof : uint8_t {
 };
 
 // Whether the cluster's rows show that its past includes the backup.
-Task<Result<Proof>> RowsProve(client::Client& client, Lineage lineage, const Checkpoint& backups,
-                              Pin backup) {
+Task<Result<RowMatch>> MatchRows(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                                 Pin backup) {
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp at, co_await PinOldest(client, pin, backup.ts));
   Comparison comparison(backups, backup.ts);
@@ -132,15 +132,15 @@ Task<Result<Proof>> RowsProve(client::Client& client, Lineage lineage, const Che
   const Manifest& manifest = backups.manifest();
   const Timestamp newest = comparison.newest();
   // It has nothing to lose.
-  if (newest == Timestamp{} && !SourceOf(backup, manifest)) co_return Proof::kSame;
+  if (newest == Timestamp{} && !SourceOf(backup, manifest)) co_return RowMatch::kSame;
   if (comparison.contradicted() || (at == backup.ts && comparison.keys_were_deleted()) ||
       comparison.newest_shared() <= Inherited(lineage, backups, newest)) {
-    co_return Proof::kNone;
+    co_return RowMatch::kNone;
   }
   // Below the horizon, a row that a copy never had looks like one that has since been changed. But
   // whoever has the backup's newest row has had all the others.
-  co_return at == backup.ts || comparison.newest_shared() == newest ? Proof::kSame
-                                                                    : Proof::kSameOrCopy;
+  co_return at == backup.ts || comparison.newest_shared() == newest ? RowMatch::kSame
+                                                                    : RowMatch::kSameOrCopy;
 }
 
 // Whether a backup keeps one of the rows of the one before it, or else all of its keys.
@@ -167,8 +167,8 @@ Task<Status> CheckEarlierBackups(client::Client& client, Lineage lineage,
     CO_ASSIGN_OR_RETURN(const bool carries_on,
                         co_await CarriesOn(backups, backup.ts, kept[next].ts));
     if (carries_on) continue;
-    CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, backup));
-    if (proof == Proof::kNone) {
+    CO_ASSIGN_OR_RETURN(const RowMatch match, co_await MatchRows(client, lineage, backups, backup));
+    if (match == RowMatch::kNone) {
       co_return Refuse(
           "the one at {} has no row in common with the next, at {}, or with cluster {:016x}",
           backup.ts, kept[next].ts, lineage.id.value);
@@ -200,17 +200,17 @@ Error NotTheHeir(Lineage lineage, const Checkpoint& backups, ClusterId source) {
       lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
 }
 
-Epoch WitnessIn(const client::Info& info, Timestamp ts) {
-  Epoch witness;
+Epoch ReignMarkIn(const client::Info& info, Timestamp ts) {
+  Epoch mark;
   const std::vector<std::string> words =
       absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
   for (size_t i = 0; i + 1 < words.size(); i += 2) {
     if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
                      absl::SimpleAtoi(words[i + 1], &reign.after_ts.value) && reign.after_ts < ts) {
-      witness = {ts.value, reign.nonce};
+      mark = {ts.value, reign.nonce};
     }
   }
-  return witness;
+  return mark;
 }
 
 Error MayBeACopy(Timestamp backup_ts) {
@@ -225,8 +225,8 @@ Error MayBeACopy(Timestamp backup_ts) {
 // For a backup that recorded no leader, as none of release 0.1.0 did.
 Task<Status> CheckSameRows(client::Client& client, Lineage lineage, const Checkpoint& backups) {
   const Pin& newest = backups.manifest().cut.state.pins.back();
-  CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, newest));
-  if (proof != Proof::kSame) co_return MayBeACopy(newest.ts);
+  CO_ASSIGN_OR_RETURN(const RowMatch match, co_await MatchRows(client, lineage, backups, newest));
+  if (match != RowMatch::kSame) co_return MayBeACopy(newest.ts);
   co_return kOk;
 }
 
@@ -238,7 +238,7 @@ Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkp
   if (recorded.number != ts.value) {
     co_return not_a_copy ? kOk : co_await CheckSameRows(client, lineage, backups);
   }
-  CO_ASSIGN_OR_RETURN(const Epoch own, co_await WitnessOf(client, ts));
+  CO_ASSIGN_OR_RETURN(const Epoch own, co_await ReignMarkOf(client, ts));
   if (own == recorded || (own == Epoch{} && not_a_copy)) co_return kOk;
   if (own == Epoch{}) {
     co_return MakeError(
@@ -256,11 +256,11 @@ Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkp
 
 }  // namespace
 
-Task<Result<Epoch>> WitnessOf(client::Client& client, Timestamp ts) {
+Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts) {
   // The node in use may have changed since `ts` was read, to one that is behind.
   for (const Instant deadline = Now() + kMaxLag; Now() < deadline; co_await Sleep(20ms)) {
     CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-    if (info.Integer("varve_applied_ts") >= ts.value) co_return WitnessIn(info, ts);
+    if (info.Integer("varve_applied_ts") >= ts.value) co_return ReignMarkIn(info, ts);
   }
   co_return Epoch{};
 }
@@ -283,17 +283,17 @@ Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpo
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
   if (source == lineage.id) co_return co_await CheckSamePast(client, lineage, backups, not_a_copy);
   if (lineage.origin == Origin{backups.storage().cluster, newest.ts}) co_return kOk;
-  // Rows are no proof here, since a cluster shares them with the one that has replaced it.
+  // Rows settle nothing here, since a cluster shares them with the one that has replaced it.
   if (source) co_return NotTheHeir(lineage, backups, *source);
 
-  CO_ASSIGN_OR_RETURN(const Proof proof, co_await RowsProve(client, lineage, backups, newest));
-  if (proof == Proof::kNone) {
+  CO_ASSIGN_OR_RETURN(const RowMatch match, co_await MatchRows(client, lineage, backups, newest));
+  if (match == RowMatch::kNone) {
     co_return Refuse(
         "the last, at {}, names no cluster, and the rows of cluster {:016x} do not show that it "
         "comes from that backup",
         newest.ts, lineage.id.value);
   }
-  if (proof == Proof::kSameOrCopy && !not_a_copy) co_return MayBeACopy(newest.ts);
+  if (match == RowMatch::kSameOrCopy && !not_a_copy) co_return MayBeACopy(newest.ts);
   co_return co_await CheckEarlierBackups(client, lineage, backups);
 }
 

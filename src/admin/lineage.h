@@ -20,7 +20,7 @@ Result<Lineage> ParseLineage(const client::Info& info);
 
 // What a backup at `ts` records of who led the cluster then: `ts` as the number, and that epoch's
 // nonce. It is empty if the cluster does not remember.
-Task<Result<Epoch>> WitnessOf(client::Client& client, Timestamp ts);
+Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts);
 
 // Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.
 // Where release 0.1.0 made that backup, and so named no cluster, the cluster's rows must prove it.

@@ -6,8 +6,8 @@
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "cli/store_trials.h"
 #include "cli/store_wait.h"
-#include "cli/store_watch.h"
 #include "net/host_clock.h"
 
 namespace varve {

@@ -10,7 +10,7 @@
 #include "cli/subcommands.h"
 #include "client/progress_bar.h"
 #include "net/event_loop.h"
-#include "net/proof.h"
+#include "net/signature.h"
 #include "store/open_store.h"
 
 namespace varve {

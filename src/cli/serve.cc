@@ -3,9 +3,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cli/monitor.h"
 #include "cli/node_process.h"
 #include "cli/options.h"
+#include "cli/status_port.h"
 #include "cli/subcommands.h"
 #include "net/stop_signals.h"
 
@@ -102,7 +102,7 @@ Task<Status> Serve(ServeOptions options) {
 
   StopSignals signals;
   NodeProcess process(options);
-  const Monitor monitor(process, std::move(ports.http), {options.server.password, page_tls});
+  const StatusPort status_port(process, std::move(ports.http), {options.server.password, page_tls});
   const Promise<Status> end;
   TaskScope running;
   running.Spawn(StartOrEnd(process, std::move(ports), end));

@@ -131,8 +131,8 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
     const RowView& row = rows[i];
     KeyNode* node = keys.index.Find(row.key, hashes[i]);
     const RowNode* older = node == nullptr ? nullptr : node->newest();
-    const Timestamp floor = older == nullptr ? after_ts_ : older->ts();
-    INVARIANT_LT(floor, row.ts, "a row is newer than the cut and than its key's other rows");
+    const Timestamp previous_ts = older == nullptr ? after_ts_ : older->ts();
+    INVARIANT_LT(previous_ts, row.ts, "a row is newer than the cut and than its key's other rows");
 
     const RowNode* added = RowNode::Create(row_arena_, row, older);
     if (node != nullptr) {

@@ -1,14 +1,14 @@
 #include "net/peer_handshake.h"
 
-#include "net/proof.h"
+#include "net/signature.h"
 
 namespace varve {
 namespace {
 
 constexpr std::string_view kMagic = "VARVE/5\n";
-constexpr size_t kChallengeBytes = 1 + kProofBytes;
+constexpr size_t kChallengeBytes = 1 + kSignatureBytes;
 constexpr size_t kGreetingBytes = kMagic.size() + kChallengeBytes;
-constexpr size_t kHandshakeBytes = kGreetingBytes + kProofBytes;
+constexpr size_t kHandshakeBytes = kGreetingBytes + kSignatureBytes;
 
 }  // namespace
 
@@ -33,13 +33,13 @@ Result<std::string> PeerHandshake::Receive(std::string_view& input) {
   std::string reply;
   const bool dialler = role_ == Role::kDialler;
   if (dialler && before < kGreetingBytes && received_.size() >= kGreetingBytes) {
-    reply = Prove(secret_, Statement(role_));
+    reply = Sign(secret_, Statement(role_));
   }
   if (received_.size() < kHandshakeBytes) return reply;
-  proven_ = IsProof(received_.substr(kGreetingBytes), secret_,
-                    Statement(dialler ? Role::kAcceptor : Role::kDialler));
+  proven_ = IsSignature(received_.substr(kGreetingBytes), secret_,
+                        Statement(dialler ? Role::kAcceptor : Role::kDialler));
   if (!proven_) return Error{ErrorCode::kInvalid, "it does not know this cluster's secret"};
-  return dialler ? reply : Prove(secret_, Statement(role_));
+  return dialler ? reply : Sign(secret_, Statement(role_));
 }
 
 PeerService PeerHandshake::service() const {

@@ -12,7 +12,7 @@ namespace varve {
 //
 //   both:      "VARVE/5\n", and a challenge: the service that it asks for, and 32 fresh bytes
 //   dialler:   HMAC-SHA256(secret, "dial" + its challenge + the other's + the TLS channel binding)
-//   acceptor:  the same with "accept", but only if the dialler's proof was right
+//   acceptor:  the same with "accept", but only if the dialler's signature was right
 //
 // Every part has a fixed size, so a stranger can make a node hold at most 73 bytes.
 class PeerHandshake {

@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kComplaintSpacing = 5s;
 
-Counter failed_links("peer_links_failed", "Links to or from peers that ended before their proof");
+Counter failed_links("peer_links_failed",
+                     "Links to or from peers that ended before their signature");
 
 }  // namespace
 
@@ -33,7 +34,8 @@ std::unique_ptr<Link> TcpTransport::Dial(const std::string& address, PeerService
 
 void TcpTransport::Admit(Descriptor socket) {
   if (unproven_.size() >= FitStrangers(kMaxUnproven)) {
-    Judge(*unproven_.front(), Error{ErrorCode::kOverloaded, "too many links await their proof"});
+    Judge(*unproven_.front(),
+          Error{ErrorCode::kOverloaded, "too many links await their signature"});
   }
   unproven_.push_back(std::make_unique<TcpLink>(
       std::move(socket), security_,
@@ -49,7 +51,7 @@ void TcpTransport::Judge(const TcpLink& link, const Status& proven) {
   moves ? MoveToCacheLoop(std::move(judged)) : Offer(std::move(judged));
 }
 
-// The dialler sends nothing until it has our proof, which leaves from the other loop.
+// The dialler sends nothing until it has our signature, which leaves from the other loop.
 void TcpTransport::MoveToCacheLoop(std::unique_ptr<TcpLink> link) {
   link->Leave();
   Executor::Current().Post([this, link = std::move(link)]() mutable {

@@ -6,7 +6,7 @@
 
 #include "layers/view.h"
 #include "sequencer/census.h"
-#include "sequencer/store_watch.h"
+#include "sequencer/store_clock_watch.h"
 #include "store/store.h"
 
 namespace varve {
@@ -54,7 +54,7 @@ class ClusterClock {
   void Dispute(std::string_view witness, ClusterState& state) const;
 
   const Store& store_;
-  StoreWatch watch_;
+  StoreClockWatch watch_;
   ClusterTime origin_;
   Instant origin_at_;
   Instant followed_at_;

@@ -27,7 +27,7 @@ std::string NewName(std::vector<std::string>& names) {
   return names.emplace_back(fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random()));
 }
 
-// Waits for them all, so that none is still under way when the names are deleted. Proof that
+// Waits for them all, so that none is still under way when the names are deleted. A finding that
 // the store is unsafe outranks any other failure.
 Task<Status> Worst(std::vector<Future<Status>> outcomes) {
   Status worst = kOk;

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "net/proof.h"
+#include "net/signature.h"
 #include "tests/net/test_network.h"
 
 namespace varve {
@@ -176,10 +176,10 @@ TEST(PeerHandshake, ProvesBothEndsWithoutSendingTheSecret) {
 TEST(PeerHandshake, AProofHoldsOnlyForItsOwnConnectionAndRole) {
   PeerHandshake dialler(Role::kDialler, "secret", "");
   const PeerHandshake acceptor(Role::kAcceptor, "secret", "");
-  const std::string proof = *Feed(dialler, acceptor.Greeting());
+  const std::string signature = *Feed(dialler, acceptor.Greeting());
   PeerHandshake later_acceptor(Role::kAcceptor, "secret", "");
-  EXPECT_FALSE(Feed(later_acceptor, dialler.Greeting() + proof).ok());
-  EXPECT_FALSE(Feed(dialler, proof).ok());
+  EXPECT_FALSE(Feed(later_acceptor, dialler.Greeting() + signature).ok());
+  EXPECT_FALSE(Feed(dialler, signature).ok());
 }
 
 TEST(PeerHandshake, BothEndsMustShareOneTlsSession) {

@@ -42,7 +42,7 @@ Task<Result<Bytes>> RecordCache::Fetch(std::string name) {
 Task<Result<Bytes>> RecordCache::FetchAlone(std::string name) {
   const PieceKey key(StandIn(name));
   if (std::optional<Bytes> kept = memory_.Find(key)) co_return *std::move(kept);
-  // The askers may have no other proof that it is durable (O1).
+  // The askers may have no other way to know that it is durable (O1).
   CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await store_.Get(name, {.durable = true}));
   memory_.Add(key, bytes, bytes.size());
   co_return bytes;

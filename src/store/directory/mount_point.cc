@@ -57,11 +57,11 @@ Status CheckVolumeIsMounted(const std::string& path) {
   std::string noted = "/";
   std::getline(std::ifstream(note), noted);
 
-  const auto refuse = [&](const std::string& point, const std::string& witness) {
+  const auto refuse = [&](const std::string& point, const std::string& sign) {
     return MakeError(ErrorCode::kUnavailable,
                      "{} holds no store, and nothing is mounted on {}, so none was made. Mount the "
                      "volume. If it is gone for good, remove {}",
-                     path, point, witness);
+                     path, point, sign);
   };
   if (const std::string listed = MountPointOf(place, "/etc/fstab");
       is_new && listed.size() > mounted.size()) {

@@ -31,8 +31,8 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
   if (ranged) request.headers["range"] = RangeHeader(options);
   const S3Answer answer = co_await channel.Call(request, std::move(abandoned));
-  // The log takes kNotFound as proof that the object does not exist. A 404 from a proxy, or for a
-  // missing bucket, is no such proof.
+  // The log takes kNotFound to mean that the object does not exist. A 404 from a proxy, or for a
+  // missing bucket, does not show that.
   if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
   if (answer.http.status == 416) co_return Bytes();
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);

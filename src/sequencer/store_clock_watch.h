@@ -9,10 +9,10 @@ namespace varve {
 
 // The store's clock, as a witness against the leader's (F9). It is often the only one that shares
 // neither a source of time nor a hypervisor with the nodes.
-class StoreWatch {
+class StoreClockWatch {
  public:
   // The store has given its date since `asked_at`.
-  StoreWatch(const Store& store, Instant asked_at);
+  StoreClockWatch(const Store& store, Instant asked_at);
 
   // Call when it has done so again.
   void OnReply(Instant asked_at);

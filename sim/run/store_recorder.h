@@ -13,9 +13,9 @@ namespace varve::sim {
 
 // Stands between the nodes and the store, and notes in the history each fault that a request really
 // met, whatever set it off. It also sees processes come and go, and who leads under what lease.
-class StoreWitness {
+class StoreRecorder {
  public:
-  StoreWitness(Deployment& deployment, const Plan& plan, History& history)
+  StoreRecorder(Deployment& deployment, const Plan& plan, History& history)
       : deployment_(deployment), plan_(plan), history_(history) {}
 
   // The process counts as running for as long as its node's connection lives.

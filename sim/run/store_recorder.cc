@@ -1,4 +1,4 @@
-#include "sim/run/store_witness.h"
+#include "sim/run/store_recorder.h"
 
 #include "log/identity.h"
 #include "log/record.h"
@@ -14,15 +14,15 @@ constexpr Duration kWatchPatience = 2970ms;
 
 }  // namespace
 
-class StoreWitness::Tap : public Store {
+class StoreRecorder::Tap : public Store {
  public:
-  Tap(StoreWitness& witness, std::string node, std::unique_ptr<Store> store)
-      : witness_(witness), node_(std::move(node)), store_(std::move(store)) {
-    witness_.Close(node_, "");
+  Tap(StoreRecorder& recorder, std::string node, std::unique_ptr<Store> store)
+      : recorder_(recorder), node_(std::move(node)), store_(std::move(store)) {
+    recorder_.Close(node_, "");
   }
   ~Tap() override {
-    witness_.history_.EndFreezes(node_, witness_.now());
-    witness_.Open({Harm::kDown, node_, "", witness_.now(), kForever});
+    recorder_.history_.EndFreezes(node_, recorder_.now());
+    recorder_.Open({Harm::kDown, node_, "", recorder_.now(), kForever});
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
@@ -31,15 +31,15 @@ class StoreWitness::Tap : public Store {
 
   Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
                                const Promise<Done>& stored) override {
-    Candidacy* candidacy = witness_.NoteRecord(node_, name, bytes);
-    if (name.starts_with("manifests/")) witness_.history_.manifests.emplace(name, witness_.now());
-    return witness_.Follow({node_, name, witness_.now(), {}, {}, candidacy},
-                           store_->CreateInSteps(name, bytes, lane, stored));
+    Candidacy* candidacy = recorder_.NoteRecord(node_, name, bytes);
+    if (name.starts_with("manifests/")) recorder_.history_.manifests.emplace(name, recorder_.now());
+    return recorder_.Follow({node_, name, recorder_.now(), {}, {}, candidacy},
+                            store_->CreateInSteps(name, bytes, lane, stored));
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
-    return witness_.Follow(
-        {node_, name, witness_.now(), witness_.deployment_.store().Read(name), options},
+    return recorder_.Follow(
+        {node_, name, recorder_.now(), recorder_.deployment_.store().Read(name), options},
         store_->Get(name, options));
   }
 
@@ -50,42 +50,42 @@ class StoreWitness::Tap : public Store {
 
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
-    return witness_.Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));
+    return recorder_.Follow({node_, prefix, recorder_.now()}, store_->List(prefix, after, lane));
   }
 
   // Requests wait only for the deletes that give the log room, so others' faults excuse nothing.
   Future<Status> Delete(std::vector<std::string> names) override {
     if (names.empty() || !names.front().starts_with("reserve/"))
       return store_->Delete(std::move(names));
-    return witness_.Follow({node_, names.front(), witness_.now()}, store_->Delete(names));
+    return recorder_.Follow({node_, names.front(), recorder_.now()}, store_->Delete(names));
   }
 
   bool may_misplace() const override { return store_->may_misplace(); }
   std::optional<Timestamp> date() const override { return store_->date(); }
 
  private:
-  StoreWitness& witness_;
+  StoreRecorder& recorder_;
   std::string node_;
   std::unique_ptr<Store> store_;
 };
 
 // No client waits for a watch's requests, so their faults are kept apart from the node's.
-class StoreWitness::WatchTap : public Store {
+class StoreRecorder::WatchTap : public Store {
  public:
-  WatchTap(StoreWitness& witness, std::string node, std::unique_ptr<Store> store)
-      : witness_(witness), node_(std::move(node)), store_(std::move(store)) {}
+  WatchTap(StoreRecorder& recorder, std::string node, std::unique_ptr<Store> store)
+      : recorder_(recorder), node_(std::move(node)), store_(std::move(store)) {}
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     if (name == kIdentityName) {
-      *reading_ = {.doubted_from = witness_.now() + (reading_->failed ? 0s : kWatchPatience)};
+      *reading_ = {.doubted_from = recorder_.now() + (reading_->failed ? 0s : kWatchPatience)};
     }
-    return Follow({node_, name, witness_.now(), witness_.deployment_.store().Read(name), options},
+    return Follow({node_, name, recorder_.now(), recorder_.deployment_.store().Read(name), options},
                   store_->Get(name, options));
   }
 
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
-    return Follow({node_, prefix, witness_.now()}, store_->List(prefix, after, lane));
+    return Follow({node_, prefix, recorder_.now()}, store_->List(prefix, after, lane));
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
@@ -99,33 +99,33 @@ class StoreWitness::WatchTap : public Store {
  private:
   template <typename T>
   Future<Result<T>> Follow(Request request, Future<Result<T>> answer) {
-    const Executor::Enter enter(witness_.deployment_.outside().executor());
-    return Start(witness_.requests_,
-                 witness_.NoteWatchAnswer(std::move(request), reading_, std::move(answer)));
+    const Executor::Enter enter(recorder_.deployment_.outside().executor());
+    return Start(recorder_.requests_,
+                 recorder_.NoteWatchAnswer(std::move(request), reading_, std::move(answer)));
   }
 
   std::shared_ptr<Reading> reading_ = std::make_shared<Reading>();
-  StoreWitness& witness_;
+  StoreRecorder& recorder_;
   std::string node_;
   std::unique_ptr<Store> store_;
 };
 
-std::unique_ptr<Store> StoreWitness::Watch(const Process& process, TappedStore::User user,
-                                           std::unique_ptr<Store> store) {
+std::unique_ptr<Store> StoreRecorder::Watch(const Process& process, TappedStore::User user,
+                                            std::unique_ptr<Store> store) {
   if (user == TappedStore::User::kWatch) {
     return std::make_unique<WatchTap>(*this, process.name(), std::move(store));
   }
   return std::make_unique<Tap>(*this, process.name(), std::move(store));
 }
 
-bool StoreWitness::IsAsking(const std::string& node) const {
+bool StoreRecorder::IsAsking(const std::string& node) const {
   const auto asked = asked_at_.find(node);
   return asked != asked_at_.end() &&
          now() - asked->second <= plan_.store.most_latency + kTransferSlack;
 }
 
 template <typename T>
-Future<Result<T>> StoreWitness::Follow(Request request, Future<Result<T>> answer) {
+Future<Result<T>> StoreRecorder::Follow(Request request, Future<Result<T>> answer) {
   asked_at_[request.node] = now();
   Close(request.node, request.name);
   // The node may be paused or dead when the answer comes.
@@ -134,7 +134,7 @@ Future<Result<T>> StoreWitness::Follow(Request request, Future<Result<T>> answer
 }
 
 template <typename T>
-Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answer) {
+Task<Result<T>> StoreRecorder::NoteAnswer(Request request, Future<Result<T>> answer) {
   const auto& [node, name, sent, object, options, candidacy] = request;
   // The run may end first.
   const auto slow = history_.troubles.insert(history_.troubles.end(),
@@ -159,8 +159,8 @@ Task<Result<T>> StoreWitness::NoteAnswer(Request request, Future<Result<T>> answ
 }
 
 template <typename T>
-Task<Result<T>> StoreWitness::NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
-                                              Future<Result<T>> answer) {
+Task<Result<T>> StoreRecorder::NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
+                                               Future<Result<T>> answer) {
   Result<T> result = co_await answer;
   bool failed = !result.ok() && !result.Is(ErrorCode::kNotFound);
   if constexpr (std::is_same_v<T, Bytes>) failed |= result.ok() && IsGarbled(request, *result);
@@ -173,17 +173,17 @@ Task<Result<T>> StoreWitness::NoteWatchAnswer(Request request, std::shared_ptr<R
   co_return result;
 }
 
-bool StoreWitness::WasSlow(const Request& request) const {
+bool StoreRecorder::WasSlow(const Request& request) const {
   return now() - request.sent > plan_.store.most_latency + kTransferSlack;
 }
 
-bool StoreWitness::IsGarbled(const Request& get, const Bytes& bytes) const {
+bool StoreRecorder::IsGarbled(const Request& get, const Bytes& bytes) const {
   const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
   return object &&
          bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size);
 }
 
-void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
+void StoreRecorder::NoteBytes(const Request& get, const Bytes& bytes) {
   if (get.options.lane == Lane::kLog || get.options.lane == Lane::kClient) {
     history_.troubles.push_back({Harm::kFetching, get.node, get.name, get.sent, now()});
   }
@@ -194,8 +194,8 @@ void StoreWitness::NoteBytes(const Request& get, const Bytes& bytes) {
   }
 }
 
-Candidacy* StoreWitness::NoteRecord(const std::string& node, const std::string& name,
-                                    const Bytes& object) {
+Candidacy* StoreRecorder::NoteRecord(const std::string& node, const std::string& name,
+                                     const Bytes& object) {
   const std::optional<LogPosition> position = ParseRecordName(name);
   if (!position) return nullptr;
   const Result<Record> record = UnsealRecord(deployment_.cluster_id(), *position, object);
@@ -224,13 +224,13 @@ Candidacy* StoreWitness::NoteRecord(const std::string& node, const std::string& 
   return &candidacy;
 }
 
-void StoreWitness::Open(Trouble trouble) {
+void StoreRecorder::Open(Trouble trouble) {
   Close(trouble.node, trouble.subject);
   Trouble& noted = history_.troubles.emplace_back(std::move(trouble));
   open_[{noted.node, noted.subject}] = &noted;
 }
 
-void StoreWitness::Close(const std::string& node, const std::string& subject) {
+void StoreRecorder::Close(const std::string& node, const std::string& subject) {
   if (const auto open = open_.extract({node, subject})) {
     open.mapped()->to = std::min(open.mapped()->to, now());
   }

@@ -1,4 +1,4 @@
-#include "cli/monitor.h"
+#include "cli/status_port.h"
 
 #include "server/http/metrics.h"
 #include "server/http/status_page.h"
@@ -16,13 +16,13 @@ HttpReply Verdict(const Status& status) {
 
 }  // namespace
 
-Monitor::Monitor(NodeProcess& process, std::unique_ptr<Listener> listener,
-                 client::Credentials credentials)
+StatusPort::StatusPort(NodeProcess& process, std::unique_ptr<Listener> listener,
+                       client::Credentials credentials)
     : process_(process),
       surveyor_(std::move(credentials)),
       server_(std::move(listener), Routes()) {}
 
-HttpRoutes Monitor::Routes() {
+HttpRoutes StatusPort::Routes() {
   return {
       {"/", [this] { return Page(); }},
       {"/status.json", [this] { return ClusterStatus(); }},
@@ -33,18 +33,18 @@ HttpRoutes Monitor::Routes() {
   };
 }
 
-Task<HttpReply> Monitor::Page() {
+Task<HttpReply> StatusPort::Page() {
   co_return HttpReply{200, std::string(StatusPage()), "text/html; charset=utf-8"};
 }
 
-Task<HttpReply> Monitor::ClusterStatus() {
+Task<HttpReply> StatusPort::ClusterStatus() {
   Future<Done> surveyed = surveyed_.Wait();
   if (surveying_.empty()) surveying_.Spawn(Survey());
   co_await surveyed;
   co_return HttpReply{200, report_, "application/json"};
 }
 
-Task<> Monitor::Survey() {
+Task<> StatusPort::Survey() {
   co_await SleepUntil(surveyed_at_ + kSurveySpacing);
   std::vector<client::NodeEntry> nodes;
   for (const Member& member : process_.Members()) {
@@ -61,14 +61,14 @@ Task<> Monitor::Survey() {
   surveyed_.Notify();
 }
 
-Task<HttpReply> Monitor::Metrics() {
+Task<HttpReply> StatusPort::Metrics() {
   co_return HttpReply{200, FormatMetrics(process_.Info()), "text/plain; version=0.0.4"};
 }
 
-Task<HttpReply> Monitor::Live() { co_return Verdict(co_await process_.CheckLive()); }
+Task<HttpReply> StatusPort::Live() { co_return Verdict(co_await process_.CheckLive()); }
 
-Task<HttpReply> Monitor::Ready() { co_return Verdict(process_.CheckReady()); }
+Task<HttpReply> StatusPort::Ready() { co_return Verdict(process_.CheckReady()); }
 
-Task<HttpReply> Monitor::ReadyFollower() { co_return Verdict(process_.CheckReadyFollower()); }
+Task<HttpReply> StatusPort::ReadyFollower() { co_return Verdict(process_.CheckReadyFollower()); }
 
 }  // namespace varve

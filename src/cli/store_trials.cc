@@ -1,4 +1,4 @@
-#include "cli/store_watch.h"
+#include "cli/store_trials.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-#include "sequencer/store_watch.h"
+#include "sequencer/store_clock_watch.h"
 
 #include <algorithm>
 
@@ -15,9 +15,11 @@ constexpr int kStoreDriftDivisor = 50;
 
 }  // namespace
 
-StoreWatch::StoreWatch(const Store& store, Instant asked_at) : store_(store) { OnReply(asked_at); }
+StoreClockWatch::StoreClockWatch(const Store& store, Instant asked_at) : store_(store) {
+  OnReply(asked_at);
+}
 
-void StoreWatch::OnReply(Instant asked_at) {
+void StoreClockWatch::OnReply(Instant asked_at) {
   const std::optional<Timestamp> date = store_.date();
   if (!date) return;
   const Instant now = Now();
@@ -25,33 +27,33 @@ void StoreWatch::OnReply(Instant asked_at) {
   latest_at_ = now;
 }
 
-void StoreWatch::Inherit(Timestamp latest) {
+void StoreClockWatch::Inherit(Timestamp latest) {
   if (!latest_) return;
   latest_ = std::min(Latest(), latest);
   latest_at_ = Now();
 }
 
-std::optional<Timestamp> StoreWatch::Bound() const {
+std::optional<Timestamp> StoreClockWatch::Bound() const {
   return latest_ ? std::optional(Latest()) : std::nullopt;
 }
 
-bool StoreWatch::ShowsLoss() const {
+bool StoreClockWatch::ShowsLoss() const {
   return latest_ && store_.date().value_or(Timestamp{}) > Latest() + kClockTolerance;
 }
 
-void StoreWatch::ForgetLoss() {
+void StoreClockWatch::ForgetLoss() {
   if (!ShowsLoss()) return;
   latest_ = *store_.date() + kDateResolution;
   latest_at_ = Now();
 }
 
-std::optional<ClockLead> StoreWatch::Lead(Timestamp now) const {
+std::optional<ClockLead> StoreClockWatch::Lead(Timestamp now) const {
   const std::optional<Timestamp> date = store_.date();
   if (!date || !latest_) return std::nullopt;
   return ClockLead{*date - now, std::max(*date, Latest()) - now};
 }
 
-Timestamp StoreWatch::Latest() const {
+Timestamp StoreClockWatch::Latest() const {
   if (!latest_) return Timestamp::Max();
   const Duration passed = Elapsed(latest_at_, Now());
   return *latest_ + passed + passed / kStoreDriftDivisor;

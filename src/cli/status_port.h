@@ -12,11 +12,11 @@ namespace varve {
 
 // A node's HTTP port: the status page, /status.json, /metrics, /livez and /readyz. It runs on the
 // main thread's loop, so it answers while the node starts, drains or is overloaded.
-class Monitor {
+class StatusPort {
  public:
   // `credentials` log in to the other nodes.
-  Monitor(NodeProcess& process, std::unique_ptr<Listener> listener,
-          client::Credentials credentials);
+  StatusPort(NodeProcess& process, std::unique_ptr<Listener> listener,
+             client::Credentials credentials);
 
  private:
   HttpRoutes Routes();
