@@ -11,7 +11,7 @@ the horizon, even if nothing is written. The decision to act must come from the 
 Both ran on the real flush, merge and sweep code over the simulated store, at about 1/500 of full size:
 64 KiB tables, 1 MiB steps, 200,000 rows of 200 random bytes in 100 flushes, and then 400,000 uniform
 overwrites with the horizon at the present. These are counts, so the machine's load does not matter.
-The levelled planner is `compaction-levelled.patch`, on commit c74b532. It merges a whole level into the
+The levelled planner is `journal/patches/compaction-levelled.patch`, on commit c74b532. It merges a whole level into the
 next once it is over a tenth of that one's size; a planner that moves one table at a time was not
 built.
 

@@ -46,7 +46,7 @@ ready in the same turn, full socket buffers, lost wake-ups, and stopping with wo
 
 Half of the nodes' CPU time on the main job is spent inside system calls, so a loop that batches them
 was built behind the same `EventLoop` and `Stream`. It is
-[event-loop-io-uring.patch](event-loop-io-uring.patch), which applies to commit `1c76d0f`.
+[event-loop-io-uring.patch](patches/event-loop-io-uring.patch), which applies to commit `1c76d0f`.
 
 - Each thread has one ring, with a single issuer and deferred task work. A turn enters it once.
 - Each stream has one multishot receive, into 256 provided buffers of 32 KiB.

@@ -72,7 +72,7 @@ over 2%. It took 13 page faults a second.
 
 ### What a generator must cost
 
-A [bare generator](floor-bare-generator.patch) sends one thread's reads over 200 connections, and parses
+A [bare generator](patches/floor-bare-generator.patch) sends one thread's reads over 200 connections, and parses
 nothing. Three ran at once against six floor servers, five times for 1 s each. The real one's threads for rows
 took about 17 µs on the floor, so all of its own code is worth a tenth or two.
 
@@ -95,7 +95,7 @@ three figures are three runs on the floor, and the others one run on Varve with 
 | Change | Measure | Before | After | Kept |
 | --- | --- | --- | --- | --- |
 | Prefetch the next connection, its stream and its oldest request | % outside the kernel | 22.6, 22.9, 22.3 | 21.3, 20.8, 21.3 | Yes |
-| [A lock in each key's history](floor-ledger.patch), and none for an unwritten key | % in the ledger and locks | 4.6 | 4.3 | No |
+| [A lock in each key's history](patches/floor-ledger.patch), and none for an unwritten key | % in the ledger and locks | 4.6 | 4.3 | No |
 | And prefetch the history when the read is sent | The same | 4.3 | 4.8 | No |
 | Find the ends of lines without `memchr` | % in parsing, one run on the floor | 2.4 | 2.1 | No |
 

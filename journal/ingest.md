@@ -24,7 +24,7 @@ The last two share their whole find path, so the gap between them shows the nois
 last gave 0.26 to 0.52 µs and 0.14 to 0.26 µs, and adds of 2.8 to 3.1 µs.
 
 The hash index makes a find ten to twenty times cheaper for about 95 bytes a row. Without it, the probe
-of ingest would cost more than the rest of a cached read. `ingest-ordered-only.patch`, on commit
+of ingest would cost more than the rest of a cached read. `journal/patches/ingest-ordered-only.patch`, on commit
 7107831, has the skip list alone.
 
 ## The wrong guess

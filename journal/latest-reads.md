@@ -18,7 +18,7 @@ because of the queue at the leader.
 | A write waits for | The store | The store, and then every leaseholder | The store, and then the end of the lull |
 | Messages for each follower | Up to 1,300 probes and replies a second | 67 of those, and two more for each record | 100 of those, and a lull in the records' packet |
 | One slow follower holds up | Its own reads | Every write, and many reads, for up to 60 ms | Its own reads |
-| Code | `latest-reads-probes.patch`, on e36e185 | `latest-reads-leases.patch`, on 7107831 | `src/cluster/leading/lulls.cc` and `prober.cc` |
+| Code | `journal/patches/latest-reads-probes.patch`, on e36e185 | `journal/patches/latest-reads-leases.patch`, on 7107831 | `src/cluster/leading/lulls.cc` and `prober.cc` |
 
 **Read leases:**
 

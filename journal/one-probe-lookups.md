@@ -59,7 +59,7 @@ one that had never been cold was opened and closed for every read. Open files no
 
 ## Each change by itself
 
-Seven nodes of one cluster each ran a variant (`one-probe-variants.patch`), so all met the same noise. The second run
+Seven nodes of one cluster each ran a variant (`journal/patches/one-probe-variants.patch`), so all met the same noise. The second run
 moved the variants to other nodes. A figure is a serving thread's time in searches and their loads, from `perf`, in µs
 for each request. A star marks the leader, whose serving thread does the same work.
 
@@ -115,7 +115,7 @@ which was not run, the loads share the few places for large gets with scans, and
 
 | Design | Why |
 | --- | --- |
-| Mapping the tables (`read-path-trials.patch`) | It would save most of `preadv2`'s 1.7 µs, and nothing else can. But a file that is cut short is a signal, and a page may leave memory between any test and its use. Locking 24 GB would cure only the second. |
+| Mapping the tables (`journal/patches/read-path-trials.patch`) | It would save most of `preadv2`'s 1.7 µs, and nothing else can. But a file that is cut short is a signal, and a page may leave memory between any test and its use. Locking 24 GB would cure only the second. |
 | A checksum and compression for each row | Reading 320 bytes saves only 0.5 µs of 1.6, and rows would probably compress little alone. Not built. |
 | Caching rows | See `row-cache.md`. Even keeping no block at all adds only 0.7 µs, so a better cache has little to win. |
 | A binary fuse filter that stores the block's number | About 3.4 bytes a key and not 5, but three cache lines for each run. Not built. |

@@ -28,7 +28,7 @@ The link is 60 MB/s, and drops nothing. The first table has one run of 90 s for 
 
 **By delay** is like LEDBAT: speed up until the log's creates take 2 ms more than twice their best, then back
 off. It needs to know nothing of the leader, and finishes sooner. But it finds the link's limit only by filling
-the queue, so every second of an upload is over the reads' budget. `pacing-by-delay.patch` has it.
+the queue, so every second of an upload is over the reads' budget. `journal/patches/pacing-by-delay.patch` has it.
 
 **By need** sends no faster than the backlog requires, and so makes no queue while the link has room. Alone it
 would do nothing for a load, whose need has no limit. So the delay's controller stayed as a brake, with a loose

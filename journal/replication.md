@@ -10,7 +10,7 @@ bytes grow by at most 25% from 16 nodes to 64, with write latency level.
 
 | Option | How to run it |
 | --- | --- |
-| Direct, plain | `replication-plain-push.patch`, on commit e36e185. The store gets plain records too. |
+| Direct, plain | `journal/patches/replication-plain-push.patch`, on commit e36e185. The store gets plain records too. |
 | Direct, compressed | `--fan-out 1000` |
 | A tree of relays, compressed | The default. [Replication](../docs/replication.md#relays) describes it. |
 

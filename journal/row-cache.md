@@ -8,7 +8,7 @@ scattered. A cache of rows should hold about five times as many hot keys in the 
 ## The two sides
 
 - **Blocks:** roots, index blocks and data blocks are all cached, decoded.
-- **Rows** (`row-cache.patch`, on commit 7107831): roots and index blocks are cached as before. In place
+- **Rows** (`journal/patches/row-cache.patch`, on commit 7107831): roots and index blocks are cached as before. In place
   of a data block, the cache keeps only the wanted key's rows from it, under the block's place and the
   key's hash. Tables never change, so nothing needs invalidating.
 

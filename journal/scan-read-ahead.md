@@ -81,7 +81,7 @@ in their 20 s, across four pickups. With two nodes, the scanned follower was pau
 
 ## What lost, and wrong guesses
 
-- **Encoding `export`'s pages on three threads** ([the patch](scan-read-ahead-export-writers.patch)). Base64 looked like
+- **Encoding `export`'s pages on three threads** ([the patch](patches/scan-read-ahead-export-writers.patch)). Base64 looked like
   the limit. To `/dev/null` it gave 8,490 and 8,250 against 8,420 and 8,570. To a file it gave 3,130, 3,110, 3,830 and 9,170
   against 6,540, 6,620, 8,880 and 8,590. Its writes were larger, but the cause was not found.
 - **Three waits at each new table** seemed too rare to matter. They were over half of a far scan's time.

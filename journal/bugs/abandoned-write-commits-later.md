@@ -64,12 +64,12 @@ missing time into the request.
 ## Tried, and not kept
 
 **Probing a shut window every second.** Between two probes a cut looks just like a client that rests with replies unread, so only more
-probes can help. `TCP_RTO_MAX_MS` caps their spacing, but only from Linux 6.15. With [a cap of 1 s](../shut-window-probes.patch) a cut of
+probes can help. `TCP_RTO_MAX_MS` caps their spacing, but only from Linux 6.15. With [a cap of 1 s](../patches/shut-window-probes.patch) a cut of
 9 s ended in a reset, as it should. But the kernel derives its own patience from that cap. It ended a connection inside `WATCH` within a cut of 20 s,
 which the node spares so that no client goes on unguarded. It also reset a resting reader with a shrunk buffer after a cut of 3 s. Both survive
 without the cap.
 
-**The same, only while the window is shut**, nothing is in flight and no transaction has begun. In [this version](../shut-window-probes-only-while-shut.patch) the cap also
+**The same, only while the window is shut**, nothing is in flight and no transaction has begun. In [this version](../patches/shut-window-probes-only-while-shut.patch) the cap also
 grows with the silence. The late write was refused in 5 tries of 5, and both of those clients survived, as did a resting reader in a cut of 25 s. But it harmed
 clients that had no cut at all. The kernel drops a closed socket's unsent bytes once its doubled wait has reached the cap. A reader that was resting with a reply of 1 MiB
 got only 124 KiB of it if the node stopped or was killed. So it did if it closed its own half after 15 s, although the cap was lifted first: each

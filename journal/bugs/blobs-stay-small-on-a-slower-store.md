@@ -20,7 +20,7 @@ Cost: none
 | --- | --- | --- | --- |
 | As it is | 576 to 695 | 94 to 121 | 161 to 177 |
 | A blob may take 0.4 s beyond a distance of up to 1 s | 1,021 | 67 | 121 |
-| The same, and [each value must start that much sooner](../blobs-with-a-head-start.patch) | 1,076 to 1,089 | 100 | 175 |
+| The same, and [each value must start that much sooner](../patches/blobs-with-a-head-start.patch) | 1,076 to 1,089 | 100 | 175 |
 | Double a blob that is a quarter larger than the least, and took hardly longer | 1,104 | 95 | 138 |
 | The same, but only if it is twice as large | 745 | 80 to 85 | 173 to 178 |
 

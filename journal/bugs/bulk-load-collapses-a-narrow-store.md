@@ -31,7 +31,7 @@ that outlasts some writes. The lead then bounces too, even at a depth of 100, an
 at once, unpaced. Pacing them as checkpoints are would not help, since uploads are always allowed 4 MiB/s (`least_upload_bytes_per_second`), which is more than such a link has.
 At 8 Mbit/s, reads are refused and the lead moves within seconds.
 
-**What lost.** [A second `FlightWindow`, for the reserve](../reserve-flight-window.patch), sized its uploads by time. In the simulator, at 8 Mbit/s, 597 of 600 writes then committed where 350 had,
+**What lost.** [A second `FlightWindow`, for the reserve](../patches/reserve-flight-window.patch), sized its uploads by time. In the simulator, at 8 Mbit/s, 597 of 600 writes then committed where 350 had,
 with no read refused and no change of leader. On MinIO behind `tbf`, with a queue of 100 ms and on a very busy machine, it was no cure. So the reserve is not the only cause.
 
 | One loader, 1,000 deep | Rows | Reads refused | Leads lost |

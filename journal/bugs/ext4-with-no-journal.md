@@ -29,7 +29,7 @@ probe's, and clears the one in `log/`.
 | --- | --- | --- |
 | Varve, no journal | 650 | 43 |
 | Varve, with a journal | 122 | 0 |
-| Varve with [a sync after each delete](../sync-after-delete.patch), no journal | 193 | 3 |
+| Varve with [a sync after each delete](../patches/sync-after-delete.patch), no journal | 193 | 3 |
 | A script with no Varve that writes, syncs, renames and deletes in the same way, no journal | 280 | 9 |
 | The same script, with a journal | 196 | 0 |
 

@@ -18,7 +18,7 @@ whose record replaces a fence no longer acknowledges that either.
 | --- | --- |
 | Take the lease for lapsed at every record | Each commit takes four requests in a row for one. At least 39 scenarios failed, many because a slow or distant store was no longer served. |
 | Write a twin after every record | It doubles the log's bytes and each commit's time. `SlowMinio` fails from 0.55 s a request. |
-| [Send the twin beside the record](../twin-beside-record.patch) | It cures this at no cost in time, but makes a worse loss. A twin can then be on its way to a slot that a fence has won fairly. If it replaces the fence's twin, the successor's acknowledged writes are cut off, by one failure of the store and with no freeze. |
+| [Send the twin beside the record](../patches/twin-beside-record.patch) | It cures this at no cost in time, but makes a worse loss. A twin can then be on its way to a slot that a fence has won fairly. If it replaces the fence's twin, the successor's acknowledged writes are cut off, by one failure of the store and with no freeze. |
 | The bid, with each request after the last | A commit took three requests for two, a failover three more, and `SlowMinio` failed from 0.75 s. Its scenario also proved too little, since the trap for the fence caught the bid, whose name begins alike. |
 
 ## Why it is so

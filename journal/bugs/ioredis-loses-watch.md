@@ -16,7 +16,7 @@ process sends for `multi().set(...).exec()` with no watch. The 314 bytes are the
 at any later time, from an address that other clients share. So a node must commit both or neither. Nor can a node leave a mark
 in the client: ioredis sends again only its options, its database, its subscriptions and its unanswered commands.
 
-Committing neither was tried, in [this patch](../ioredis-first-exec.patch). The first `EXEC` with no `WATCH`, on a connection that
+Committing neither was tried, in [this patch](../patches/ioredis-first-exec.patch). The first `EXEC` with no `WATCH`, on a connection that
 names itself ioredis, gives nil. The test below then passes, and the test of ioredis's plain use fails: every program's first
 transaction is dropped, with a nil that a program with no watch does not look for. That is worse than the bug, which Redis has too.
 Doing so only for a while after a restart, or after a watch from the same address was lost, would drop sound transactions

@@ -10,7 +10,7 @@ Cost: the backup that meets the full store still fails, and each create that doe
 
 **Fix.** A create that finds the store full removes the temporary files that are a minute old. It goes by the file system's own clock, since a node's fast one once removed live files.
 
-**Tried, and not kept.** [A lock on each temporary file](../locked-temporary-files.patch) let any process remove a dead writer's at once. A tester found that `restore --list` then deleted the live files of earlier releases,
+**Tried, and not kept.** [A lock on each temporary file](../patches/locked-temporary-files.patch) let any process remove a dead writer's at once. A tester found that `restore --list` then deleted the live files of earlier releases,
 which take no lock, and failed their backups. On NFS without locks, nodes would have done the same to each other.
 
 **Test.** `test_a_killed_backups_temporary_file_fails_one_backup_at_most` in `tests/e2e/test_no_room.py`

@@ -16,9 +16,9 @@ The simulator shows three orders.
 
 | Attempt | Result |
 | --- | --- |
-| [The leader reads its slot again after its twin](../reread-after-twin.patch) | It cures only the first order, in which the write now gets `UNKNOWN`. So does a write that one failure did not harm. Each lapse takes one more round trip, which fails `SlowStore.IsServedWithTheShortestLease` at 950 ms and `UnevenStore.LetsANewLeaderServeFromItsFirstRecord`. |
+| [The leader reads its slot again after its twin](../patches/reread-after-twin.patch) | It cures only the first order, in which the write now gets `UNKNOWN`. So does a write that one failure did not harm. Each lapse takes one more round trip, which fails `SlowStore.IsServedWithTheShortestLease` at 950 ms and `UnevenStore.LetsANewLeaderServeFromItsFirstRecord`. |
 | Both sides read the twin before and the slot after, and a fence whose epoch has a record outranks a twin | Tried in the model, which finds the third order. |
-| [The twin gets a twin](../twin-of-a-twin.patch) | It cures all three orders. The model holds with two candidates and two failures, and loses a write with three failures. With three candidates the search did not finish. Each election takes up to two more creates in a row, and one more copy of the unconfirmed records. Eleven scenarios fail. Two expect the old outcome of a replaced fence. In the others a slow, distant, narrow or full store is served worse, or gets no leader. |
+| [The twin gets a twin](../patches/twin-of-a-twin.patch) | It cures all three orders. The model holds with two candidates and two failures, and loses a write with three failures. With three candidates the search did not finish. Each election takes up to two more creates in a row, and one more copy of the unconfirmed records. Eleven scenarios fail. Two expect the old outcome of a replaced fence. In the others a slow, distant, narrow or full store is served worse, or gets no leader. |
 | A first form of the same, only on MinIO | Of 1,500 seeds with `--failing-minio`, three gave errors that nothing excuses. Without it, none of 4,000 did. |
 
 The twin's twin was not kept. It only asks one more failure of a drive that has failed twice, and sound stores would pay for that in availability.
@@ -37,7 +37,7 @@ one failure. Each can get its first record in, and if both leaders then die, not
 So each further name buys one failure. That does not show that no cure exists. Ballots under names that only one node writes, as in Disk Paxos, need no create-if-absent at all.
 But they would replace the election and the way that every reader finds the log, and no earlier build could read the result. That has not been tried.
 
-The variants of `model/fences.pml` are in [a patch](../replaced-twins-model.patch). Run them as `model/check fences -DREPLACED_TWINS -DCANDIDATES=2 -DFAULTS=2 -DTHIRD_NAME`.
+The variants of `model/fences.pml` are in [a patch](../patches/replaced-twins-model.patch). Run them as `model/check fences -DREPLACED_TWINS -DCANDIDATES=2 -DFAULTS=2 -DTHIRD_NAME`.
 
 Tests, in `tests/scenarios/overwritten_record_test.cc`, are expected to fail in the order of the first table: `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`,
 `OpenBugCutsOffASuccessorIfItsLateTwinReplacesTheFences` and `OpenBugIsLostIfItReplacedAFenceWhoseTwinLandsLast`.

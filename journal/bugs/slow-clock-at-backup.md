@@ -11,7 +11,7 @@ ran an hour ahead, and so refused reads by date for 200 hours. Restoring again d
 
 **Cause.** The backup records the cluster's lead over the slower of its own two clocks, and so blames the cluster for either.
 
-**A first fix that failed.** [It](../lead-only-if-in-doubt.patch) recorded a lead only if the cluster doubted its own clock. The review of that
+**A first fix that failed.** [It](../patches/lead-only-if-in-doubt.patch) recorded a lead only if the cluster doubted its own clock. The review of that
 fix put a node and its store on one fast machine. That cluster has no doubt, so its true lead was dropped, and the restored cluster
 answered for timestamps that it had lost. The two cases look the same to a backup: each side has clocks that agree.
 
