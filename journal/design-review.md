@@ -13,12 +13,12 @@ HTTP, import and export. Nothing was run under a thread sanitizer for this.
 
 ## What was broken
 
-Each was reproduced before it was fixed. The tests are in `tests/scenarios/review_findings_test.cc`,
+Each was reproduced before it was fixed. The tests are in `tests/scenarios`,
 except where stated.
 
 | Rule | What happened | Fix |
 | --- | --- | --- |
-| W6 | **A write was applied twice.** A `PUT` with a `TOKEN` waited behind replies that its client did not read. A copy committed on another connection, and the key was overwritten. After 110 s the first copy ran, with its token forgotten, and put the old value back. | A connection that one request has held up for 40 s is treated as paused, so its waiting writes get `LAGGING`. Tested in `tests/e2e/test_connections.py`. |
+| W6 | **A write was applied twice.** A `PUT` with a `TOKEN` waited behind replies that its client did not read. A copy committed on another connection, and the key was overwritten. After 110 s the first copy ran, with its token forgotten, and put the old value back. | A connection that one request has held up for 40 s is treated as paused, so its waiting writes get `LAGGING`. Tested in `tests/e2e/limits/test_connections.py`. |
 | F5 | A busy leader that pushed records but heard nobody still led after 10 s. Pushes overtook each read of the store, so followers never found an empty slot, which was their only sign that the log grew. | Steady pushes are a sign too. |
 | F5 | With a lease of 1 min, followers slept for up to half of it before they looked at complaining. | They wake when a reply is overdue. |
 | F7 | A leader with a clock an hour fast stepped the cluster to it during 1.5 s of isolation: after 1 s it was its own majority. | Nodes count for as long as collection waits for them, 10 s. |

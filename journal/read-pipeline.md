@@ -40,7 +40,7 @@ waits holds nothing. The later ones take only room that nobody wants, within hal
 When one is refused, the pipeline's width shrinks to the reads before it, and grows again only while answers leave room.
 
 **A read from memory allocates nothing.** `Read`s are pooled with their buffers. A row is copied into a buffer that is reused if
-nobody else holds it, so nothing can dangle. The reply's 2 KiB buffer is reused too. `tests/e2e/test_allocations.py` counts with
+nobody else holds it, so nothing can dangle. The reply's 2 KiB buffer is reused too. `tests/e2e/limits/test_allocations.py` counts with
 jemalloc's own statistics. Reads of over 16 keys, and pages, still run as tasks and allocate.
 
 ## Options that were not built

@@ -39,10 +39,10 @@ store traps force the bad timing, and probes or caught requests show that it hap
 | 30 | The leader loses its peers, or the store | `UnreachableLeader.*` |
 | 31 | A follower is left behind | `LeftBehind.*`, `DelayedReply.*` |
 | 32 | Bad manifests and failed pickups | `BadManifest.*`, `SlowPickup.*`, `FailedPickup.*` |
-| 33 | Bad cache directories | `tests/e2e/test_cache_directory.py` |
+| 33 | Bad cache directories | `tests/e2e/availability/test_cache_directory.py` |
 | 34 | A late pointer; a blob moves under a reader | `DelayedPointer.*`, `RewrittenBlob.IsStillReadRight…` |
 | 35 | The store stops or fills; the cache disk fills | `StoreOutage.*`; `DiskCacheTest.FullDiskOnlyCausesMisses` in `tests/cache`, which has no cluster and no load |
-| 36 | A power cut | `PowerCut.*`; `tests/e2e/test_power_cut.py` |
+| 36 | A power cut | `PowerCut.*`; `tests/e2e/durability/test_power_cut.py` |
 | 37 | The origin finds its write before the leader does | `Failover.WriteThatItsOriginReads…` |
 | 38 | The floor under a new leader | `SlowCandidate.FindsTheFloorUnfallen…` |
 | 39 | Acting on an unsynced object | `UnsyncedObject.*`; `tests/store/power_cut_test.cc` for directories |
@@ -65,7 +65,7 @@ must then refuse to start, answer `CORRUPT` or `UNAVAILABLE`, or be right.
 ## What they found
 
 No fault in the product. They were written after the simulator's first sweeps, whose findings are in
-`simulation_findings_test.cc`. So the question was whether they could fail at all.
+`tests/scenarios`. So the question was whether they could fail at all.
 
 - **Planted bugs.** The first version caught 23 of 29. Two of the rest are in the directory store,
   which the simulated cluster does not run. Four were real gaps: a forward resent within an epoch, a

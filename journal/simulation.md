@@ -30,7 +30,7 @@ a bit in a reply, and that fault then found the worst bug below.
 ## What it found
 
 Seeds replay only on the code of their day. So all but the second, the sixth and the last of these have
-a direct test in `tests/scenarios/simulation_findings_test.cc`.
+a direct test in `tests/scenarios`.
 
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |

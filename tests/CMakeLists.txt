@@ -4,7 +4,7 @@ include(GoogleTest)
 
 # One program for each folder of tests, linked with the libraries named here.
 function(varve_tests name)
-  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc ${name}/*/*_test.cc)
   if(sources)
     add_executable(${name}_test ${sources})
     target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)

@@ -12,4 +12,4 @@ died of SIGABRT. A short report to a full disk was lost with exit code 0.
 subcommand. A standard stream that is closed at the start gets a placeholder, or the next file or socket would take its
 number and receive the progress.
 
-Tests: the first two in `tests/e2e/test_surroundings.py`.
+Tests: the first two in `tests/e2e/operating/test_surroundings.py`.

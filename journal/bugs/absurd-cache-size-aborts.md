@@ -10,4 +10,4 @@ then tried on `serve`, `bench` and `demo`, only `--cache-memory` did: at 100 TiB
 The option is now checked against the machine's memory, with room to spare, so that a file which serves unequal machines
 still works. `bench --rows` near its limit takes 8 GB at once, and was not tried on a machine that lacks them.
 
-Test: `test_a_cache_far_larger_than_the_machine_is_refused` in `tests/e2e/test_options.py`.
+Test: `test_a_cache_far_larger_than_the_machine_is_refused` in `tests/e2e/operating/test_options.py`.

@@ -16,4 +16,4 @@ recorded the dispute, but only dates were checked against it.
 back past an open dispute, nor past `ages_from`. A cold start moves `ages_from` up if a dispute was already open, if the
 cluster's clock was known to be ahead, or if both wall clocks are behind the log.
 
-**Test.** `Ages.AreRightOrRefusedAfterAColdStartWithASlowClock` in `tests/scenarios/ages_test.cc`, which fails without the fix.
+**Test.** `Ages.AreRightOrRefusedAfterAColdStartWithASlowClock` in `tests/scenarios/clocks/ages_test.cc`, which fails without the fix.

@@ -21,7 +21,7 @@ the leader vouches for nothing until a confirmed batch says that ages stop there
 **What is left,** from reading the code. If the store is frozen too and there is no host clock, nothing
 [can show it](all-clocks-wrong-together.md) at once. [Followers that take the time from the log](age-from-a-thawed-leaders-log.md) had a bug of their own.
 
-**Tests.** `FreezeWithNoTakeover`, `FreezeOfTheStoreToo` and `tests/e2e/test_frozen_cluster.py`. The simulator now checks ages in true time.
+**Tests.** `FreezeWithNoTakeover`, `FreezeOfTheStoreToo` and `tests/e2e/clocks/test_frozen_cluster.py`. The simulator now checks ages in true time.
 
 **A flaky test.** The expected failure once passed in CI. The tests' clock shim let a timer go off during the pause, so the leader's
 loop lost its timers, and every read got `LAGGING`. The shim now sets the timer again.

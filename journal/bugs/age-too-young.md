@@ -22,4 +22,4 @@ refused with the cause. Counting such an age on the steady clock would be right 
 The simulator and the audit accept that refusal only after the clocks have been at odds.
 
 **Tests.** `Ages.ChangesOfLeaderLoseNoTime` and `Ages.ThatReachPastAStepAreRefusedAndTheRestAreServed`, in
-`tests/scenarios/ages_test.cc`. Both fail without the fix.
+`tests/scenarios/clocks/ages_test.cc`. Both fail without the fix.

@@ -9,4 +9,4 @@ The documents listed this as a limit. A backup's compaction moves rows, and its 
 After a failure, a restore now looks for a newer root, and goes on from its last key in that checkpoint. If the backup that it is restoring has
 been pushed out, it says so. A restore only reads the backup store, so it cannot pin one.
 
-Test: `test_a_restore_outlasts_a_backup_that_moves_its_rows` in `tests/e2e/test_backup_races.py`.
+Test: `test_a_restore_outlasts_a_backup_that_moves_its_rows` in `tests/e2e/backup/test_backup_races.py`.

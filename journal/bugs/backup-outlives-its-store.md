@@ -12,4 +12,4 @@ Backups and restores now write through `OwnedStore`, as nodes do. It reads the i
 and takes back a root that has landed in another store. A backup that is killed just between such a root and its removal leaves the
 root behind. `verify` names it, and removing it is the cure.
 
-Test: `test_a_backup_that_outlives_its_store_spares_the_next` in `tests/e2e/test_backup_races.py` holds up a table, or the root itself.
+Test: `test_a_backup_that_outlives_its_store_spares_the_next` in `tests/e2e/backup/test_backup_races.py` holds up a table, or the root itself.

@@ -14,4 +14,4 @@ were added after a run, and other key names would have changed the main job.
 
 The same review of the tools suspected that `--rate nan` aborts. NaN passed the check of the range, and is now refused.
 
-Tests: `tests/e2e/test_bench_guards.py`.
+Tests: `tests/e2e/benchmarks/test_bench_guards.py`.

@@ -10,4 +10,4 @@ A tester of the operator's tools started three nodes on `0.0.0.0` two seconds be
 With no running interface, the choice of an address fell back to loopback in silence. The node now exits with 1, as it
 does for an address that the machine lacks, so its service starts it again a second later.
 
-Test: `test_a_node_with_no_network_yet_advertises_no_loopback` in `tests/e2e/test_surroundings.py`.
+Test: `test_a_node_with_no_network_yet_advertises_no_loopback` in `tests/e2e/operating/test_surroundings.py`.

@@ -12,4 +12,4 @@ only after the parent's has gone. The first idea was a pin for every child, but 
 them in a minute would have used up the cluster's pins. Pinning again after every `NOPIN` was rejected as well: it would
 undo an operator's `UNPIN`.
 
-[That left a gap](forked-child-loses-pin.md), and the child no longer pins. `tests/e2e/test_python_forks.py` shows both directions.
+[That left a gap](forked-child-loses-pin.md), and the child no longer pins. `tests/e2e/python_client/test_python_forks.py` shows both directions.

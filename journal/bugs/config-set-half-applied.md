@@ -9,4 +9,4 @@ deadline could fall between two.
 
 They are now one command, which the leader applies to a copy of the settings.
 
-Test: `test_several_settings_change_in_one_commit` in `tests/e2e/test_long_commands.py` counts the commits.
+Test: `test_several_settings_change_in_one_commit` in `tests/e2e/limits/test_long_commands.py` counts the commits.

@@ -24,4 +24,4 @@ A copy whose node has an empty cache and cannot reach that leader becomes a sepa
 tell it from the original after a move.
 
 Tests: `test_node_on_a_copy_does_not_join_the_original` and `test_node_that_is_moved_to_an_old_copy_says_so` in
-`tests/e2e/test_own_store.py`.
+`tests/e2e/durability/test_own_store.py`.

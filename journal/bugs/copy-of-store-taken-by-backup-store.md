@@ -19,4 +19,4 @@ backup is above the horizon. Below it, a row that the copy lacks looks the same 
 was new in that backup. Now the cluster must still have the backup's newest row, since whoever has that has had all the others. Otherwise it needs `--not-a-copy` once.
 Asking every upgraded cluster for the flag was rejected, since it would stop every scheduled backup, also where the rows leave no doubt.
 
-Tests: `test_copy_of_the_clusters_store_is_refused` in `tests/e2e/test_backup_lineage.py`, and `tests/e2e/test_backup_of_a_copy.py`.
+Tests: `test_copy_of_the_clusters_store_is_refused` in `tests/e2e/backup/test_backup_lineage.py`, and `tests/e2e/backup/test_backup_of_a_copy.py`.

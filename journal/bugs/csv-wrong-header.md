@@ -17,4 +17,4 @@ JSON Lines are named as such.
 Running the importer on files saved in many ways found one more: in a file of one column that was copied with its
 Markdown code block, the closing fence became a key. It is now skipped if a block opened above the header.
 
-Tests: `test_csv_as_people_save_it` and `test_a_bad_file_gets_its_line_and_cause` in `tests/e2e/test_import_export.py`.
+Tests: `test_csv_as_people_save_it` and `test_a_bad_file_gets_its_line_and_cause` in `tests/e2e/transfer/test_import_export.py`.

@@ -14,4 +14,4 @@ right, got `ERR` for as long as it was retained.
 **Fix.** Earlier spans are kept in a list until the horizon passes them. Past 16, the closest two are joined, which
 refuses the fewest good dates. Handovers also [no longer cause steps](age-too-young.md).
 
-**Test.** `Ages.DatesBetweenTwoStepsStayReadable` in `tests/scenarios/ages_test.cc`, which fails without the fix.
+**Test.** `Ages.DatesBetweenTwoStepsStayReadable` in `tests/scenarios/clocks/ages_test.cc`, which fails without the fix.

@@ -20,5 +20,5 @@ So the steps of the first link count as replies. Those of later links do not, or
 
 A longer patience was rejected, since every recovery from a partition would have waited for it.
 
-**Tests.** `tests/e2e/test_distant_nodes.py`. With real delays between three nodes, one `STEPDOWN` made one change of leader, and all
+**Tests.** `tests/e2e/availability/test_distant_nodes.py`. With real delays between three nodes, one `STEPDOWN` made one change of leader, and all
 nodes served, at 150, 300 and 500 ms each way. TLS adds a round trip that is not reported, and was not tried at a distance.

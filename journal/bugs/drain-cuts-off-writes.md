@@ -16,4 +16,4 @@ ioredis sent those again. A backlog of over 5 s ended in the same way, in 0.1.0 
 would be simpler, but would leave requests unanswered that came before the signal. A write that takes over a second at that moment, which takes a second fault,
 is still cut off, as by a crash.
 
-**Test.** `test_a_drain_that_runs_out_of_time_answers_each_write_that_commits` in `tests/e2e/test_transactions.py`
+**Test.** `test_a_drain_that_runs_out_of_time_answers_each_write_that_commits` in `tests/e2e/writes/test_transactions.py`

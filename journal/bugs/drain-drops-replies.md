@@ -9,4 +9,4 @@ replies. The client's next request met a closed socket, and the reset dropped th
 
 The node now goes on discarding input until the client's machine has acknowledged every reply, or the client closes.
 
-Test: `test_the_last_replies_arrive_though_the_client_sends_more` in `tests/e2e/test_slow_clients.py`.
+Test: `test_the_last_replies_arrive_though_the_client_sends_more` in `tests/e2e/limits/test_slow_clients.py`.

@@ -12,4 +12,4 @@ empty value a word of its own. It refuses another option's name as a separate va
 variable gives. Every option but `--prefix` refuses an empty value, since several took it for their default: `restore
 --at`, `up --store` and `--config` among them.
 
-Tests: `tests/e2e/test_options.py`.
+Tests: `tests/e2e/operating/test_options.py`.

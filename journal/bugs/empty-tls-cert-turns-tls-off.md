@@ -10,4 +10,4 @@ options only had to be present, and `serve` took an empty name for no TLS.
 No option but `--prefix` may now be empty ([more](empty-option-eats-next.md)). CLI11 takes an empty variable for an
 unset one, so those that name TLS files or the cluster are checked apart.
 
-Test: `test_an_empty_certificate_does_not_turn_tls_off` in `tests/e2e/test_options.py`.
+Test: `test_an_empty_certificate_does_not_turn_tls_off` in `tests/e2e/operating/test_options.py`.

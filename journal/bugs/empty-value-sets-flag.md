@@ -8,4 +8,4 @@ The second independent review of the operator's tools wrote `trust-clock = ""` i
 variable does, and the node trusted its clock. CLI11 takes an empty word for true, and [the refusal of empty values](empty-option-eats-next.md)
 covered only options that take one. `--trust-clock=` on the command line did the same. Both are refused now.
 
-The `if-needed` cases in `tests/e2e/test_options.py` show it.
+The `if-needed` cases in `tests/e2e/operating/test_options.py` show it.

@@ -9,4 +9,4 @@ progress line blocked the loop that renews the pin.
 
 A progress line is now skipped unless `poll` says that standard error has room. That covers `import` and `backup` too.
 
-Test: `test_a_paused_terminal_holds_up_no_row` in `tests/e2e/test_export_output.py`.
+Test: `test_a_paused_terminal_holds_up_no_row` in `tests/e2e/transfer/test_export_output.py`.

@@ -10,5 +10,5 @@ for 30 s.
 The scan sent the same `LIMIT` again. It now halves the page at each such refusal, and lets it grow back by a
 sixty-fourth a page.
 
-Test: `test_a_transfer_fits_its_requests_to_small_buffers` in `tests/e2e/test_tools_find_nodes.py`, which covers
+Test: `test_a_transfer_fits_its_requests_to_small_buffers` in `tests/e2e/transfer/test_tools_find_nodes.py`, which covers
 `backup` too.

@@ -13,4 +13,4 @@ Anything that `lstat` did not call a regular file was opened in place with `O_TR
 `/proc/self/fd` is duplicated, which keeps the shell's offset and its append mode. The partial file is private until it
 takes the earlier file's owner, group and mode. If the group cannot be kept, the group gets no access.
 
-Tests: those of links, of standard output by name and of modes in `tests/e2e/test_export_output.py`.
+Tests: those of links, of standard output by name and of modes in `tests/e2e/transfer/test_export_output.py`.

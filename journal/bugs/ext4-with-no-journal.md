@@ -39,4 +39,4 @@ power cuts should not run beside one.
 The patch was not kept, since it adds syncs on every safe file system and does not make this one safe. The name that a file had in `.tmp/` goes stale in the same way, which would take a third sync in every create.
 And one of its three losses came with doubly claimed blocks, as above.
 
-Tests: `tests/e2e/test_no_journal.py`.
+Tests: `tests/e2e/durability/test_no_journal.py`.

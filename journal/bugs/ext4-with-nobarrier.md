@@ -11,4 +11,4 @@ Cost: `init`, `serve`, `up`, `backup` and `restore` exit with 2 on such a mount 
 **Fix.** The check that refuses [ext4 with no journal](ext4-with-no-journal.md) refuses this too, and the same switch accepts it, as for a cache with a battery.
 It reads `/proc/fs/ext4`, which also shows the option where `tune2fs -o` has made it the default. Other file systems are not examined.
 
-**Test.** `test_ext4_with_no_barriers_is_refused` in `tests/e2e/test_no_journal.py`.
+**Test.** `test_ext4_with_no_barriers_is_refused` in `tests/e2e/durability/test_no_journal.py`.

@@ -13,5 +13,5 @@ lone `{`. A closing line of its own would have changed the format, and a line th
 export that is killed. One that is killed before its first row still writes nothing, which reads as no rows. `export` to
 a closed pipe exits with 1. `scan` keeps 0, for `head`.
 
-Tests: the two `test_import_refuses_the_output_...` in `tests/e2e/test_export_output.py`, and
-`test_a_closed_pipe_fails_only_an_export_and_unpins` in `tests/e2e/test_import_export.py`.
+Tests: the two `test_import_refuses_the_output_...` in `tests/e2e/transfer/test_export_output.py`, and
+`test_a_closed_pipe_fails_only_an_export_and_unpins` in `tests/e2e/transfer/test_import_export.py`.

@@ -20,5 +20,5 @@ That tester found a sibling, on any store. A node that is 0.9 s slow runs alone,
 one against one, so no lag was noted. Noting the store's lead as a lag would add up as above whenever it is the store that is wrong. No fix was built for that.
 Another tester got the same from a lone node that was frozen with its clocks for 0.9 s, and then restarted with the right time.
 
-**Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` and `test_cold_starts_do_not_add_up_a_directorys_slow_clock` in `tests/e2e/test_clocks.py`.
+**Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` and `test_cold_starts_do_not_add_up_a_directorys_slow_clock` in `tests/e2e/clocks/test_clocks.py`.
 The two `Ages.OpenBugGainFromAColdStart...` are expected to fail.

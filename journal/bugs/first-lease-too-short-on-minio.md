@@ -13,4 +13,4 @@ a twin and a listing. In the seed the first batch took three records, each with 
 The first guess was that the round trip of [the bid](frozen-leader-writes-no-twin.md) had tipped it. The trace shows that the look for a bid held up no record.
 The bid is a create, so its time now takes the listing's place. Other stores are not affected.
 
-Tests: `SlowMinio.HasASuccessorWhoseFirstLeaseIsFourCreates` in `tests/scenarios/slow_store_test.cc`, and the seed in `Simulation.FailingMinio`.
+Tests: `SlowMinio.HasASuccessorWhoseFirstLeaseIsFourCreates` in `tests/scenarios/availability/slow_store_test.cc`, and the seed in `Simulation.FailingMinio`.

@@ -20,4 +20,4 @@ answered in between, and the test failed in 14 of 24 runs under ASan with 24 at 
 **Wrong guesses.** The check before replies seemed enough, but it cured only old connections. The kernel's age of a connection is counted in ticks of up to 10 ms,
 which is longer than a client takes to connect. A message to the port's thread would race with the client in the same way.
 
-**Test.** `test_a_write_that_follows_a_slow_start_is_taken` in `tests/e2e/test_cold_start.py`
+**Test.** `test_a_write_that_follows_a_slow_start_is_taken` in `tests/e2e/availability/test_cold_start.py`

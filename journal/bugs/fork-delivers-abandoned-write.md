@@ -12,5 +12,5 @@ closes them in the child, at the fork. A socket that another thread is connectin
 the hook, so on Linux `TCP_USER_TIMEOUT` also ends its resending after 10 s. Connecting again after any fork was
 rejected, since a program that forks steadily would starve.
 
-`test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver[1]` in `tests/e2e/test_python_failures.py` shows
+`test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver[1]` in `tests/e2e/python_client/test_python_failures.py` shows
 it.

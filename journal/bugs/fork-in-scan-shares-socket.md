@@ -11,4 +11,4 @@ The request for the next page was already on its way, and both read the one sock
 connection now belongs to the process that opened it, and a child asks for its page again. The client's locks are made
 anew in a child, since the thread that held one is not there.
 
-`tests/e2e/test_python_forks.py` shows both.
+`tests/e2e/python_client/test_python_forks.py` shows both.

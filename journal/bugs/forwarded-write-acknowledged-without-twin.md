@@ -13,4 +13,4 @@ fences (L12), and a node that never leads does so before it confirms one (L11).
 
 Holding the answers until L10's check had passed was the other choice. It would not have helped a node that never leads, which makes no such check.
 
-Tests: `IsNotLostIfItsAdoptersFenceLandsAfterTheOther` and `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/overwritten_record_test.cc`.
+Tests: `IsNotLostIfItsAdoptersFenceLandsAfterTheOther` and `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/durability/overwritten_record_test.cc`.

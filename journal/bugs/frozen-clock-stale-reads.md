@@ -37,7 +37,7 @@ trips from then on. No real host clock was at hand to try that on.
 clock stands still with it until most wall clocks step it. `INFO` can understate the lag until the thawed
 node's first news.
 
-**Tests.** `tests/scenarios/proofs_test.cc`, `tests/e2e/test_frozen_reads.py`, and `model/lease.pml` with
+**Tests.** `tests/scenarios/reads/proofs_test.cc`, `tests/e2e/clocks/test_frozen_reads.py`, and `model/lease.pml` with
 `FREEZES`. The simulator and the audit no longer excuse a stale read, or a wrong `FUTURE` or `TOOOLD`, after a freeze.
 The older scenarios run with a trusted clock, since many of them rely on a lull or on a read's first View.
 The simulator never sets the switch.

@@ -62,6 +62,6 @@ A second developer reviewed the change and checked these.
 
 The times are from a heavily loaded machine. The simulator's check for garbage allows the bids of ended epochs, and nothing else that it did not.
 
-Tests: `tests/scenarios/frozen_leader_test.cc`, `tests/log/bid_test.cc`, `tests/e2e/test_bids.py`, `varve-sim --failing-minio`, and `model/fences.pml` with `-DFREEZES`.
+Tests: `tests/scenarios/durability/frozen_leader_test.cc`, `tests/log/bid_test.cc`, `tests/e2e/availability/test_bids.py`, `varve-sim --failing-minio`, and `model/fences.pml` with `-DFREEZES`.
 That holds with two failures of the store too, in 28 million states, and fails without the bid, without the look after it, or with the leader's look before its record.
 `LateTwin.ThatReplacesAnotherLosesNothingIfTheSlotWasHonoured` is the one that a twin beside its record fails.

@@ -13,4 +13,4 @@ Lowering `--keep` did not help a store that had filled up either. Nothing is los
 failed backup leaves the earlier ones as they were. A root after each step of the merge would bound the room, but changes how overlapping backups find out who won.
 The error and the manual now give the room that is needed, and the remedy.
 
-**Tests**, in `tests/e2e/test_no_room.py`: `test_backup_store_with_room_for_the_changes_takes_them` is expected to fail, and `test_backup_store_that_is_full_says_what_to_do` passes.
+**Tests**, in `tests/e2e/space/test_no_room.py`: `test_backup_store_with_room_for_the_changes_takes_them` is expected to fail, and `test_backup_store_that_is_full_says_what_to_do` passes.

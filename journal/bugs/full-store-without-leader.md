@@ -21,4 +21,4 @@ compaction's room: accepting it is what would leave no leader.
 A tester of the tools reached the same state with `restore`, which left 0.8 MiB of a 100 MiB disk free and so no room for a reserve.
 About 40,000 deletes were taken, and then there was no leader. With 3 MiB free the leader stayed.
 
-Test: `test_store_with_no_room_no_reserve_and_no_garbage_has_a_leader` in `tests/e2e/test_no_room.py`, expected to fail.
+Test: `test_store_with_no_room_no_reserve_and_no_garbage_has_a_leader` in `tests/e2e/space/test_no_room.py`, expected to fail.

@@ -15,5 +15,5 @@ those conditions, and the replies come from the state just before it. `GETDEL` a
 `IFEQ` and `DELIFEQ` rely on the value, and still check its version, so they can lose to a client that keeps writing
 that same value. The test of a retry that runs out of time now uses that race, since `SET ... GET` no longer retries.
 
-Tests: `test_a_busy_counter_can_be_drained_and_loses_no_count` in `tests/e2e/test_transactions.py`.
+Tests: `test_a_busy_counter_can_be_drained_and_loses_no_count` in `tests/e2e/writes/test_transactions.py`.
 `test_racing_conditions_beside_a_busy_counter_have_one_winner` guards the conditions, and passed before too.

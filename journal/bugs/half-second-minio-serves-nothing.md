@@ -23,4 +23,4 @@ and an earlier run at 0.85 s still served nothing after 45 s.
 **What stays.** Creates there still take twice as long, and so does a stretched lease. At 0.2 s, writes resumed 6.9 s after the leader was killed, where c7f69b5 took 3.7 s.
 That is the price of the reading, and the loss that it prevents is worse.
 
-**Tests.** `SlowMinio` and `TooSlowMinio` in `tests/scenarios/slow_store_test.cc`, and `test_a_minio_that_takes_under_a_second_is_served`.
+**Tests.** `SlowMinio` and `TooSlowMinio` in `tests/scenarios/availability/slow_store_test.cc`, and `test_a_minio_that_takes_under_a_second_is_served`.

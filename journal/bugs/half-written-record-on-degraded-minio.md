@@ -21,5 +21,5 @@ With an empty drive in its place, MinIO purged the record.
 
 A test on real drives was dropped: with a file in the drive's place, MinIO purged the record at once in one run and after a moment in another.
 
-Tests, in `tests/e2e/test_failed_drives.py`: `test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair`, and
+Tests, in `tests/e2e/durability/test_failed_drives.py`: `test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair`, and
 `test_a_record_on_too_few_drives_does_not_hold_up_a_failover`, which is expected to fail.

@@ -9,4 +9,4 @@ Known from an earlier check of the documents. The default limit cut the reply, w
 With no `LIMIT` the node now reads one version more, and answers `ERR` if it finds it. Earlier versions can be reached
 with `GETAT`.
 
-Test: `test_a_history_that_cannot_be_whole_says_so` in `tests/e2e/test_long_commands.py`.
+Test: `test_a_history_that_cannot_be_whole_says_so` in `tests/e2e/limits/test_long_commands.py`.

@@ -12,4 +12,4 @@ The sibling, known from the tools, was that five silent nodes at 6 s each used u
 failure now share the time that is left among the untried nodes. Going on past `patience` until all had been tried was
 rejected, since callers rely on it as a bound.
 
-The last two tests in `tests/e2e/test_python_nodes.py` show them.
+The last two tests in `tests/e2e/python_client/test_python_nodes.py` show them.

@@ -13,4 +13,4 @@ Each of those, and the refusals of clients, now takes at most a twenty-fourth of
 The next review still saw `Too many open files` at 512, with 16 threads and open tables. The node's own loops and links take about 50 descriptors and 3
 more for each thread, and nothing was kept for them. Now 192 and 3 for each thread are, which under a limit of about 2,000 leaves fewer for clients: 80 of 512.
 
-Test: `tests/e2e/test_descriptors.py`.
+Test: `tests/e2e/limits/test_descriptors.py`.

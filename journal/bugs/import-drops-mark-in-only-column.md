@@ -8,4 +8,4 @@ The third independent review of the clients found it, in [the fix for U+FEFF ins
 
 A header of one column is settled only after 100 lines, and until then the parser never said that a line began inside a cell. It now goes by the header that it would choose.
 
-Test: `test_a_byte_order_mark_inside_the_only_column_is_text` in `tests/e2e/test_import_export.py`.
+Test: `test_a_byte_order_mark_inside_the_only_column_is_text` in `tests/e2e/transfer/test_import_export.py`.

@@ -11,4 +11,4 @@ It waited only for the next batch, and its exit joined a thread that was blocked
 that wait, and the reader polls an eventfd beside its input. Whole rows are also no longer held back behind half a line
 that has stalled.
 
-Test: `test_an_import_fails_while_its_pipe_is_quiet` in `tests/e2e/test_replaced_cluster.py`.
+Test: `test_an_import_fails_while_its_pipe_is_quiet` in `tests/e2e/transfer/test_replaced_cluster.py`.

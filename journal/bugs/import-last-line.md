@@ -13,4 +13,4 @@ keys when some repeat. To find every repeat, memory would have to grow with the 
 remembered. Past those the count is an upper bound, and says so.
 
 Tests: `test_the_last_line_has_the_timestamp_even_after_a_title` and `test_rows_with_one_key_are_counted_as_one_key` in
-`tests/e2e/test_import_export.py`.
+`tests/e2e/transfer/test_import_export.py`.

@@ -13,5 +13,5 @@ each resent one has a deadline at which its connection is reset. The loop runs i
 stop the reset comes first. What is left is a stop in the microseconds between a turn's timers and its send, which no
 client can close.
 
-Tests: `tests/e2e/test_import_resends.py`, and `DeadlineOfAnyRequestResetsTheConnection` in
+Tests: `tests/e2e/transfer/test_import_resends.py`, and `DeadlineOfAnyRequestResetsTheConnection` in
 `tests/client/client_test.cc`.

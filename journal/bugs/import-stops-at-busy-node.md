@@ -10,4 +10,4 @@ with the exit code of a bad line.
 The refusal starts with `ERR`, which the client took for a wrong request. It now counts as a failure to connect, so the
 client moves on, and a write is not left in doubt by it.
 
-Test: `test_an_import_passes_over_a_node_with_no_room_for_clients` in `tests/e2e/test_tools_find_nodes.py`.
+Test: `test_an_import_passes_over_a_node_with_no_room_for_clients` in `tests/e2e/transfer/test_tools_find_nodes.py`.

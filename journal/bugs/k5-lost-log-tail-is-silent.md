@@ -13,4 +13,4 @@ loss. The note's checksum covers the cluster's id, and nothing else reads it, so
 
 It is only a witness. It trails by up to 100 ms, a node with no `--cache-dir` has none, and `verify` cannot see it.
 
-Tests: the last part of `tests/e2e/test_own_store.py`.
+Tests: the last part of `tests/e2e/durability/test_own_store.py`.

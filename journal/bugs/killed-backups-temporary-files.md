@@ -13,4 +13,4 @@ Cost: the backup that meets the full store still fails, and each create that doe
 **Tried, and not kept.** [A lock on each temporary file](../patches/locked-temporary-files.patch) let any process remove a dead writer's at once. A tester found that `restore --list` then deleted the live files of earlier releases,
 which take no lock, and failed their backups. On NFS without locks, nodes would have done the same to each other.
 
-**Test.** `test_a_killed_backups_temporary_file_fails_one_backup_at_most` in `tests/e2e/test_no_room.py`
+**Test.** `test_a_killed_backups_temporary_file_fails_one_backup_at_most` in `tests/e2e/space/test_no_room.py`

@@ -16,4 +16,4 @@ same. I took the zeros to show only in a rare race. The review of that fix ran `
 
 **Fix.** A row that would end at a multiple of 512 bytes is padded, which JSON allows.
 
-Test: `test_import_refuses_a_redirected_export_that_was_cut_at_a_block` in `tests/e2e/test_export_output.py`.
+Test: `test_import_refuses_a_redirected_export_that_was_cut_at_a_block` in `tests/e2e/transfer/test_export_output.py`.

@@ -26,5 +26,5 @@ served. It now remembers, and a leader with no lease chooses only among those th
 Considered and not built: looking beside the create, or in the background, which weakens L8. And a longer lease only
 during a lapse, with which each late create at 0.7 s would still cost over a second of service, enough for complaints.
 
-`tests/scenarios/slow_store_test.cc` shows it, from 0.3 to 0.95 s. `model/log.pml` has the narrower L8, and fails if the lapse is
+`tests/scenarios/availability/slow_store_test.cc` shows it, from 0.3 to 0.95 s. `model/log.pml` has the narrower L8, and fails if the lapse is
 judged when a create is sent rather than when it ends.

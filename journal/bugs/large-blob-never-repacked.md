@@ -11,4 +11,4 @@ When only such blobs are left to drain, the reserve now grows by the size of the
 it shrinks back without calling the store full. Simply forgetting the shortage after a time was rejected: the step that then fails
 stops all writes. The simulator's excuse is gone.
 
-Test: `LargeBlob` in `tests/scenarios/stuck_collection_test.cc`.
+Test: `LargeBlob` in `tests/scenarios/space/stuck_collection_test.cc`.

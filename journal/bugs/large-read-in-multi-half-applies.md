@@ -10,4 +10,4 @@ its place. The values were deleted and never returned.
 Every `kInvalid` of a step was taken for one of Redis's errors at run time. A transaction now remembers that one of its
 own reads or limits failed, and then fails whole.
 
-Test: `test_a_read_that_is_too_large_fails_the_whole_transaction` in `tests/e2e/test_transactions.py`.
+Test: `test_a_read_that_is_too_large_fails_the_whole_transaction` in `tests/e2e/writes/test_transactions.py`.

@@ -11,4 +11,4 @@ One fixed deadline covered the reads, the second commit and the reading of its r
 values take, up to their allowance. A transaction with 1 MiB of values skips the attempt that checks needless reads, and
 so uploads once. `IFEQ` and `DELIFEQ` fetch only as much as they compare.
 
-Test: `test_a_large_value_has_time_to_move_in_a_transaction` in `tests/e2e/test_transactions.py`.
+Test: `test_a_large_value_has_time_to_move_in_a_transaction` in `tests/e2e/writes/test_transactions.py`.

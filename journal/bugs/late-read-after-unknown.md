@@ -16,5 +16,5 @@ with no clock running.
 commit after the read, as any write that got `UNKNOWN` may. Its deadline at the leader is unchanged, since a shorter one
 would refuse late writes that have time to succeed.
 
-**Test.** `PipelinedReads.DoNotWaitForAWriteWhoseClientWasToldUnknown` in `tests/scenarios/read_pipeline_test.cc`, which fails
+**Test.** `PipelinedReads.DoNotWaitForAWriteWhoseClientWasToldUnknown` in `tests/scenarios/reads/read_pipeline_test.cc`, which fails
 without the fix.

@@ -39,4 +39,4 @@ It allows one failure, where the earlier model allowed any number: with three, t
 On MinIO, the tester's random delays and kills ran for 59 rounds, in which 372 creates replaced another node's. Twins were spared. Nothing was lost, and a new node served every time.
 
 Tests: `LosesToAFenceThatHasItsTwinFirst`, `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` and `ThatASuccessorAdoptedIsNotLost` in
-`tests/scenarios/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/overwritten_fence_test.cc`.
+`tests/scenarios/durability/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/durability/overwritten_fence_test.cc`.

@@ -18,4 +18,4 @@ What was tried on the way:
 - The first version failed on many of 150 random partitions. It yielded only to a strict majority of complaints, though a leader that serves exactly half does not serve most, and it ignored what a complainer knew of the nodes that were still served.
 - In a split into three pairs, every node had a turn each minute. The roster had shrunk to each pair, so nobody dialled the others, and nobody was known to be unreachable. Nodes now dial those that have left in the last 10 minutes too. In a longer partition of that kind the turns come back, but no node would serve most there anyway.
 
-`tests/scenarios/succession_test.cc` shows it, and checks the rule on those 150 partitions while they last.
+`tests/scenarios/failover/succession_test.cc` shows it, and checks the rule on those 150 partitions while they last.

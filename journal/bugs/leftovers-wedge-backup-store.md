@@ -14,4 +14,4 @@ Clearing up before every backup was rejected. The root that makes the sweep safe
 schedule that is shorter than a backup, none would ever finish. A disk with no room even for a manifest and a root, once the attempt's own
 uploads are gone, still gives `FULL`.
 
-Test: `test_a_killed_backups_leftovers_make_way` in `tests/e2e/test_backup_races.py`.
+Test: `test_a_killed_backups_leftovers_make_way` in `tests/e2e/backup/test_backup_races.py`.

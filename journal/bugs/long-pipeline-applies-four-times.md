@@ -13,4 +13,4 @@ further requests are counted and dropped, and get `OVERLOADED` once it reads. Th
 refusals, so a transaction that loses a step aborts.
 
 Tests: `test_a_pipeline_of_over_64_mib_may_be_sent_before_reading` and
-`test_a_pipeline_that_cannot_be_held_is_answered_and_not_cut_off` in `tests/e2e/test_long_commands.py`.
+`test_a_pipeline_that_cannot_be_held_is_answered_and_not_cut_off` in `tests/e2e/limits/test_long_commands.py`.

@@ -19,4 +19,4 @@ Two more things were listed with this, and neither grows with load. The manifest
 peer is limited to 32 MiB for each link, past which it hangs up. They have no budget, and the limits in `docs/commands.md` now name them.
 
 Tests: `ColdLookups.AreChargedAndWaitForRoom` and `AreLimitedAtTheLeader`, and the one of uncached keys in
-`tests/e2e/test_full_buffers.py`.
+`tests/e2e/limits/test_full_buffers.py`.

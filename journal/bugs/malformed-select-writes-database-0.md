@@ -13,4 +13,4 @@ were applied too.
 One check now serves both places, and any `SELECT` but `SELECT 0` sets the guard, or aborts its transaction.
 
 Tests: `test_nothing_meant_for_another_database_reaches_this_one` and `test_a_step_that_cannot_be_honoured_aborts_the_transaction` in
-`tests/e2e/test_transactions.py`.
+`tests/e2e/writes/test_transactions.py`.

@@ -11,4 +11,4 @@ that layout, and says what to set.
 
 Writing every found object again was rejected. Followers find records all the time, a failover on a full store would need room, and an overwrite that is cut short can spoil an object that was sound.
 
-Test: `test_minio_that_reads_from_fewer_drives_than_it_writes_is_refused` in `tests/e2e/test_unsafe_stores.py`.
+Test: `test_minio_that_reads_from_fewer_drives_than_it_writes_is_refused` in `tests/e2e/durability/test_unsafe_stores.py`.

@@ -50,6 +50,6 @@ check sent after the look for a successor, and not beside it, a store that takes
 
 That first form of L12 had four bugs of its own. [The first twin now decides](late-twin-blocks-the-log-for-good.md), and candidates write twins after all.
 
-Tests: `tests/scenarios/overwritten_fence_test.cc`, `tests/scenarios/overwritten_record_test.cc`,
+Tests: `tests/scenarios/durability/overwritten_fence_test.cc`, `tests/scenarios/durability/overwritten_record_test.cc`,
 `RecordInThePlaceOfAFenceIsNeverDelivered` and
 `FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt`.

@@ -17,5 +17,5 @@ floor passes that slot.
 
 A sync is known to cover only the drives of one erasure set. In a pool with several sets, `probes/` may fall on other drives than the record. No such pool was tested.
 
-Tests: `tests/e2e/test_unsynced_minio.py`. `OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced` and `FullServerThatMayBeMinioNeverVouchesForOwnBytesButStillTellsOfOthers` in `tests/store/s3_test.cc`. `FenceOfAnotherNodeWaitsForItsWinnersFirstRecord` and
+Tests: `tests/e2e/durability/test_unsynced_minio.py`. `OwnBytesOnMinioCountOnlyAfterALaterCreateHasSynced` and `FullServerThatMayBeMinioNeverVouchesForOwnBytesButStillTellsOfOthers` in `tests/store/s3_test.cc`. `FenceOfAnotherNodeWaitsForItsWinnersFirstRecord` and
 `CandidateGoesBackToARecordThatAPowerCutHasTaken` in `tests/log/log_test.cc`.

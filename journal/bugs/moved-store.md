@@ -9,4 +9,4 @@ id included, went through a descriptor that was opened at the start.
 
 A get of a top-level object now first checks that the path still leads to that directory. If it does not, the id counts as gone, and the node acknowledges nothing more and exits. A look each second would have left a second of writes to lose.
 
-Test: `test_a_node_acknowledges_nothing_in_a_directory_that_was_moved` in `tests/e2e/test_unsafe_stores.py`.
+Test: `test_a_node_acknowledges_nothing_in_a_directory_that_was_moved` in `tests/e2e/durability/test_unsafe_stores.py`.

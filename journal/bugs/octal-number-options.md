@@ -10,4 +10,4 @@ with any number of nodes.
 CLI11 converts integers in base 0, wraps a negative one around, and takes an empty one for the default. `ParseArguments`
 now puts every number through one check for plain decimal, which also refuses NaN, and drops its leading zeros.
 
-Test: `test_a_number_is_decimal` in `tests/e2e/test_options.py`.
+Test: `test_a_number_is_decimal` in `tests/e2e/operating/test_options.py`.

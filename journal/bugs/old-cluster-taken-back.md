@@ -15,4 +15,4 @@ The fix removes a mechanism. If the newest backup names a cluster, only that one
 taken. A list of replaced clusters in the manifest was the other design. It would not have covered stores that are already
 written, and it is not needed.
 
-Test: `test_replaced_cluster_is_refused_once_its_backups_are_gone` in `tests/e2e/test_backup_lineage.py`.
+Test: `test_replaced_cluster_is_refused_once_its_backups_are_gone` in `tests/e2e/backup/test_backup_lineage.py`.

@@ -17,5 +17,5 @@ rewritten, so the migration cannot be left half done.
 a crash in between would lose the cluster's id. The first release ends its search for roots at the first gap, so there root 2
 is kept, marked, when the others go.
 
-Tests: `tests/e2e/test_release_data.py`, which now also opens a store and backups that c7f69b5 wrote, and
+Tests: `tests/e2e/backup/test_release_data.py`, which now also opens a store and backups that c7f69b5 wrote, and
 `LeaveAMarkWhereTheFirstReleaseEndsItsSearch`. They check the marks, since CI has no older build.

@@ -15,5 +15,5 @@ It was first left open, in the belief that an older store would need a search ac
 that takes another's place is made by `init` or `restore`, so it is always a new one, and older stores can keep their names.
 Only one older store that is moved into the place of another still shares them.
 
-Tests: `test_no_name_that_a_sweep_deletes_is_in_another_store` in `tests/e2e/test_own_store.py`, and
+Tests: `test_no_name_that_a_sweep_deletes_is_in_another_store` in `tests/e2e/durability/test_own_store.py`, and
 `OfAnotherClusterAreNeitherReadNorDeleted`.

@@ -10,4 +10,4 @@ no cluster, though an older backup holds such rows too.
 The shared version must now be one that no earlier backup holds. If earlier backups have been pushed out, and none that
 is kept is older than the newest row, it must be that row.
 
-Test: `test_unnamed_backups_refuse_an_old_restore_of_an_older_one` in `tests/e2e/test_backup_lineage.py`.
+Test: `test_unnamed_backups_refuse_an_old_restore_of_an_older_one` in `tests/e2e/backup/test_backup_lineage.py`.

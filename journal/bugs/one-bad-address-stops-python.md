@@ -9,4 +9,4 @@ The independent test of the clients found it. A node was given a host that ended
 
 A node now refuses control characters in a host, and the client leaves out an address that it cannot parse.
 
-`Address.MalformedTextIsRefused` and the last test in `tests/e2e/test_python_nodes.py` show the two halves.
+`Address.MalformedTextIsRefused` and the last test in `tests/e2e/python_client/test_python_nodes.py` show the two halves.

@@ -19,4 +19,4 @@ its whole seconds can hide.
 Several live nodes on one machine still have a vote each: nothing tells the leader that they share a clock.
 
 **Tests.** `TwoNodes.AWrongClockThatComesBackAtOtherAddressesHasOneVote` and
-`TwoNodes.ALeaderThatIsALittleFastDoesNotBorrowTheStoresVote` in `tests/scenarios/ages_test.cc`. Both fail without the fix.
+`TwoNodes.ALeaderThatIsALittleFastDoesNotBorrowTheStoresVote` in `tests/scenarios/clocks/ages_test.cc`. Both fail without the fix.

@@ -11,4 +11,4 @@ The stores now try every name of a delete. A sweep goes on to the manifests, the
 afterwards. It is tried again with each checkpoint, and after pauses that double up to 30 s. Where the oldest manifest says which
 blobs to look at, it stays until the next full listing.
 
-Test: `FailingDeletes` in `tests/scenarios/stuck_collection_test.cc`.
+Test: `FailingDeletes` in `tests/scenarios/space/stuck_collection_test.cc`.

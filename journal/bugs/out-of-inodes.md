@@ -15,4 +15,4 @@ Only a leader used to collect. A candidate that finds no room now deletes what t
 floor is its cut, so that the log before it can go too. The leader leaves four of the small objects for that. At first the
 candidate waited for all this, and the simulator showed a node that stopped following meanwhile. It now runs in the background.
 
-Tests: `tests/e2e/test_no_room.py`, and `StoreWithNoRoomAndNoReserve` in `tests/scenarios/stuck_collection_test.cc`.
+Tests: `tests/e2e/space/test_no_room.py`, and `StoreWithNoRoomAndNoReserve` in `tests/scenarios/space/stuck_collection_test.cc`.

@@ -11,4 +11,4 @@ Both opened `FILE.partial` with `O_TRUNC` and no lock. `Output` now takes `flock
 leads to the file that it locked, and only then truncates. A unique name was the other choice, but each killed export
 would leave one behind. The folder is now synced after the rename too.
 
-Test: `test_a_second_export_to_one_file_is_refused` in `tests/e2e/test_export_output.py`.
+Test: `test_a_second_export_to_one_file_is_refused` in `tests/e2e/transfer/test_export_output.py`.

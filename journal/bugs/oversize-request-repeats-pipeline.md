@@ -11,5 +11,5 @@ pipeline three more times. ioredis, with `multi({pipeline: false})`, sent the ta
 Such a request is well framed, so the parser now skips it, as it does one that there is no room for. It gets `ERR`, aborts
 its transaction, and the connection goes on. Before login the connection still closes, since nothing can have run.
 
-Tests: `test_too_large_a_request_is_refused_and_the_pipeline_goes_on` in `tests/e2e/test_connections.py`, and
+Tests: `test_too_large_a_request_is_refused_and_the_pipeline_goes_on` in `tests/e2e/limits/test_connections.py`, and
 `RequestParser.SkipsARequestPastALimitAndReadsTheNext`. They replace the cases that expected the close.

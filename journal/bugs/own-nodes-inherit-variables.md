@@ -10,4 +10,4 @@ nodes. With `VARVE_NEVER_LEAD`, `up` got no leader.
 Children inherited the whole environment. They now get no `VARVE_` variable but those about S3. `up` already
 passes its own options on as arguments, those from the environment too.
 
-Tests: the last two in `tests/e2e/test_surroundings.py`.
+Tests: the last two in `tests/e2e/operating/test_surroundings.py`.

@@ -26,7 +26,7 @@ So a connection with input waiting now stays suspect for the whole 12 s.
 A tester showed that this is not enough for a client that closes only its half. The earlier input has used up the wait, so a write whose close comes in a later segment still commits,
 as it did in 35 of 36 tries. A full close was safe in 24. Not tried: ending the wait only for input that was not there at the thaw.
 
-**Tests**, in `tests/e2e/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
+**Tests**, in `tests/e2e/writes/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
 `test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh` for the regression. In
 `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.
 `test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting` covers the earlier input, and its second form is expected to fail.

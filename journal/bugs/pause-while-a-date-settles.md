@@ -14,4 +14,4 @@ The audit later found it again. The record fits two causes, and both are cured. 
 made the date young again. So a read now keeps the soonest moment at which any View let it settle. And a pause could fall between a look at the read and the check of its time,
 which now starts anew too. No test can aim a pause there.
 
-Tests: `DateSettling.*`, and `test_a_pause_while_a_date_settles_is_not_taken_for_lag` in `tests/e2e/test_uncached_reads.py`.
+Tests: `DateSettling.*`, and `test_a_pause_while_a_date_settles_is_not_taken_for_lag` in `tests/e2e/reads/test_uncached_reads.py`.

@@ -16,4 +16,4 @@ stepped no further than that estimate of the last leader's clock.
 new leader steps as far into that range as both its own wall clock and the store's have come. Treating the case as a
 cold start would have let one wrong clock, shared with a directory store, move the cluster's without limit.
 
-**Test.** `TwoNodes.APausedFollowerLeadsWithTheRightTime` in `tests/scenarios/ages_test.cc`, which fails without the fix.
+**Test.** `TwoNodes.APausedFollowerLeadsWithTheRightTime` in `tests/scenarios/clocks/ages_test.cc`, which fails without the fix.

@@ -13,4 +13,4 @@ then the transaction's own timer won. It cannot tell what a read waits for.
 The session now gets that margin after a pause too, and answers `LAGGING`. The deadline for submitting the write does not move.
 Calling every such timeout `OVERLOADED` would have been shorter, but would have hidden a slow store from a transaction of several reads.
 
-Test: `test_a_transaction_that_a_pause_has_overtaken_does_not_blame_the_store` in `tests/e2e/test_refusals.py`.
+Test: `test_a_transaction_that_a_pause_has_overtaken_does_not_blame_the_store` in `tests/e2e/writes/test_refusals.py`.

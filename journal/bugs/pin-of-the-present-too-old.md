@@ -10,4 +10,4 @@ Cost: none
 
 **Fix.** The leader pins the command's own timestamp.
 
-**Test.** `tests/e2e/test_pin_failover.py`
+**Test.** `tests/e2e/reads/test_pin_failover.py`

@@ -16,4 +16,4 @@ Counting only the same node's answer was the first idea. It would end every long
 **What is left.** A tester of that fix found the same wait where the name stays listed: when only the balancer is cut off from the node, or the node is replaced under its name.
 From the client that looks just like a busy node. Python's `REPIN` never waits for memory, so it now moves on after the plain timeout, and a snapshot keeps its pin.
 
-**Tests.** `tests/e2e/test_balancer.py`, where one is expected to fail, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.
+**Tests.** `tests/e2e/python_client/test_balancer.py`, where one is expected to fail, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.

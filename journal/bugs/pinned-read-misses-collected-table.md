@@ -25,7 +25,7 @@ The simulator and the fault run no longer accept "is missing" from any fault, an
 excuses no timeout. What counts toward a timeout instead is the time for which the store was slow or
 failing after the miss.
 
-**Tests.** `tests/scenarios/stranded_node_test.cc`. Its older tests held the pickup to keep a read waiting,
+**Tests.** `tests/scenarios/reads/stranded_node_test.cc`. Its older tests held the pickup to keep a read waiting,
 and now hold the node's gets of manifests. Eight of its tests fail without the fix.
 
 **Left as it is.** The search for the newest root takes several gets in turn. On a store that takes 500 ms for

@@ -9,4 +9,4 @@ wait for its sync and the check of its quorums.
 
 A list of bad servers cannot be complete, so the list is now of good ones, and holds only Amazon's. Any server with an unknown name, or none, needs the operator's word, and is treated as if it were MinIO.
 
-Tests: `RefusesServersThatItDoesNotKnow` in `tests/store/trial_test.cc`, and `test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync` in `tests/e2e/test_unsynced_minio.py`.
+Tests: `RefusesServersThatItDoesNotKnow` in `tests/store/trial_test.cc`, and `test_minio_behind_a_proxy_is_refused_until_it_is_said_to_sync` in `tests/e2e/durability/test_unsynced_minio.py`.

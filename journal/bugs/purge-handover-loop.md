@@ -10,4 +10,4 @@ were the only sign of life. After 20 s the leader handed over, and its successor
 A job's reads now count too. Those of a retry do not, or a leader that can read but not upload would never hand over.
 Flushes still wait for such a step once there are over 16 runs.
 
-Test: `LongPurge` in `tests/scenarios/stuck_collection_test.cc`.
+Test: `LongPurge` in `tests/scenarios/space/stuck_collection_test.cc`.

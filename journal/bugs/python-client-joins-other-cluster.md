@@ -11,4 +11,4 @@ The client never read the cluster's id. Each new connection now begins with `INF
 that the client saw counts as unreachable. That also keeps the other cluster's nodes out of the list. A node that
 refuses the password is passed over too, unless all do, since it may be the other cluster's.
 
-`tests/e2e/test_python_nodes.py` shows it, with and without another password.
+`tests/e2e/python_client/test_python_nodes.py` shows it, with and without another password.

@@ -9,4 +9,4 @@ which means "not applied", and the retention had changed. It raised the last cop
 earlier ones. `config_set` and `unpin` now raise `UnknownOutcomeError` then. `pin` and `repin` do not, since all that
 they can leave is a pin that expires.
 
-`test_a_setting_that_may_have_changed_is_not_reported_as_refused` in `tests/e2e/test_python_failures.py` shows it.
+`test_a_setting_that_may_have_changed_is_not_reported_as_refused` in `tests/e2e/python_client/test_python_failures.py` shows it.

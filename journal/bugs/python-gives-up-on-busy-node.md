@@ -13,4 +13,4 @@ on another connection, and waits for as long as it answers, up to the longest th
 timeout at each try was rejected: it reaches only 24 s within the patience, and starts the fetch again each time.
 
 `test_a_read_outlasts_the_timeout_while_its_node_runs` and `test_a_digest_moves_on_from_a_paused_node`, in
-`tests/e2e/test_python_failures.py`, show it.
+`tests/e2e/python_client/test_python_failures.py`, show it.

@@ -11,5 +11,5 @@ A node keeps that promise for one connection, and the client has many. The clien
 has written or read at, and reads again at that timestamp if `RECENT` gave an older one. Asking for `LATEST` instead
 would have needed a leader. `execute` has no timestamp to learn from, so its writes are not covered.
 
-`test_recent_sees_what_the_client_has_at_a_node_that_is_behind` in `tests/e2e/test_python_nodes.py` shows it for a
+`test_recent_sees_what_the_client_has_at_a_node_that_is_behind` in `tests/e2e/python_client/test_python_nodes.py` shows it for a
 get, a range and a snapshot.

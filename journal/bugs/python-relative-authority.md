@@ -10,4 +10,4 @@ Cost: none
 
 The same tester found that Python 3.13 refuses an authority with no `keyUsage`. That is Python's own rule, and the manual now gives it.
 
-**Test.** `test_a_password_and_tls` in `tests/e2e/test_python_client.py`
+**Test.** `test_a_password_and_tls` in `tests/e2e/python_client/test_python_client.py`

@@ -12,5 +12,5 @@ A call cannot know when the caller's token was first used, so it now assumes the
 ago, and has only the 45 s for delivery. Any copy that follows one in doubt has its connection reset at the end of that
 budget. Putting the time into the token was rejected, since it would cover only tokens that the client makes.
 
-Two tests in `tests/e2e/test_python_failures.py` show it:
+Two tests in `tests/e2e/python_client/test_python_failures.py` show it:
 `test_a_repeated_call_stops_within_the_life_of_the_first_calls_token`, and the one after it.

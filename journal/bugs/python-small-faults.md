@@ -10,4 +10,4 @@ The independent review of the clients left these as leads.
 - `scan(page_rows=200_000)` failed once its pages had doubled past the node's limit. They now stop at it.
 - `dispatcher_report.py` could not sort a null field beside text. It now prints each field as text.
 
-`tests/e2e/test_python_client.py` and `test_python_package.py` show them.
+`tests/e2e/python_client/test_python_client.py` and `test_python_package.py` show them.

@@ -10,4 +10,4 @@ link needed 17 s. [The same bug in `import`](import-narrow-link.md) had been fix
 Python's timeout for `sendall` bounds the whole call. The request now goes in slices, so the timeout ends only a silence. A copy that
 follows one in doubt is still given up within its token's life, since that limit is tested before each slice.
 
-`test_a_write_that_keeps_moving_outlasts_the_timeout` in `tests/e2e/test_python_sizes.py` shows it.
+`test_a_write_that_keeps_moving_outlasts_the_timeout` in `tests/e2e/python_client/test_python_sizes.py` shows it.

@@ -22,4 +22,4 @@ A request is now queued as an exact copy, in a deque.
 
 What remains is the allocator's rounding and its spare memory, which [the manual](../../docs/sizing.md#memory-for-clients) now states.
 
-Test: `test_queued_commands_take_about_what_is_counted` in `tests/e2e/test_read_memory.py`.
+Test: `test_queued_commands_take_about_what_is_counted` in `tests/e2e/limits/test_read_memory.py`.

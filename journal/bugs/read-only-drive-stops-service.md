@@ -9,4 +9,4 @@ start exited with 2, which a service does not try again. Any real refusal of ove
 
 A store that refuses creates and serves gets is now an outage, through which nodes run. And `serve` exits with 2 for a refusal only if the key has never worked: it could not read the store's id, and its `--cache-dir` has no note from an earlier run.
 
-Tests: `test_a_node_outlasts_a_store_that_is_read_only` and `test_a_service_tries_again_with_a_key_that_has_worked` in `tests/e2e/test_unsafe_stores.py`.
+Tests: `test_a_node_outlasts_a_store_that_is_read_only` and `test_a_service_tries_again_with_a_key_that_has_worked` in `tests/e2e/durability/test_unsafe_stores.py`.

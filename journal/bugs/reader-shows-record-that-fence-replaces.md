@@ -10,4 +10,4 @@ showed it. A late fence then replaced it, and the node changed its answer at tha
 The node left no trace of what it had relied on. Now it creates the record's twin first, as a leader or a candidate does, and
 [the first twin decides](late-twin-blocks-the-log-for-good.md). If the fence's twin is there already, it follows the fence and never shows the record.
 
-Test: `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/overwritten_record_test.cc`.
+Test: `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/durability/overwritten_record_test.cc`.

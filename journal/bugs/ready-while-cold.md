@@ -11,5 +11,5 @@ Readiness looked only at the log. It now also waits, once after each start, unti
 units whose home it is. Tables of up to 32 MiB in all need no wait. Clients that ignore `/readyz` are served as before.
 The run of 16 machines has not been repeated.
 
-`tests/e2e/test_cold_start.py` shows it. A [slow peer](cold-node-waits-for-slow-peer.md) can still fail a read on a node
+`tests/e2e/availability/test_cold_start.py` shows it. A [slow peer](cold-node-waits-for-slow-peer.md) can still fail a read on a node
 that is warming.

@@ -10,4 +10,4 @@ The connection's next `GET` then got `QUEUED`, which redis-py returns as the val
 
 A refused `DISCARD` or `RESET` now ends the transaction too. One with arguments does not, as in Redis.
 
-Test: `test_a_discard_that_was_turned_away_still_ends_its_transaction` in `tests/e2e/test_refusals.py`.
+Test: `test_a_discard_that_was_turned_away_still_ends_its_transaction` in `tests/e2e/writes/test_refusals.py`.

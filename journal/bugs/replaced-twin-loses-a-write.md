@@ -39,5 +39,5 @@ But they would replace the election and the way that every reader finds the log,
 
 The variants of `model/fences.pml` are in [a patch](../patches/replaced-twins-model.patch). Run them as `model/check fences -DREPLACED_TWINS -DCANDIDATES=2 -DFAULTS=2 -DTHIRD_NAME`.
 
-Tests, in `tests/scenarios/overwritten_record_test.cc`, are expected to fail in the order of the first table: `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`,
+Tests, in `tests/scenarios/durability/overwritten_record_test.cc`, are expected to fail in the order of the first table: `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`,
 `OpenBugCutsOffASuccessorIfItsLateTwinReplacesTheFences` and `OpenBugIsLostIfItReplacedAFenceWhoseTwinLandsLast`.

@@ -7,4 +7,4 @@ Cost: none
 The independent review of disks and their faults found it.
 A durable get syncs the object's folder, and squashfs has no sync. A store on a read-only file system whose sync gives `EINVAL` now skips it.
 
-Test: `test_a_backup_is_restored_from_a_read_only_image` in `tests/e2e/test_naming_stores.py`, which needs root.
+Test: `test_a_backup_is_restored_from_a_read_only_image` in `tests/e2e/backup/test_naming_stores.py`, which needs root.

@@ -26,4 +26,4 @@ ahead, and a restore adds that. It also warns when its witnesses differ.
 **What no clock shows.** All five may be [slow together](all-clocks-wrong-together.md), or the old cluster's clock may have
 stepped ahead of them after its last backup.
 
-**Test.** `tests/e2e/test_restore_clocks.py`
+**Test.** `tests/e2e/backup/test_restore_clocks.py`

@@ -12,4 +12,4 @@ which keeps the older timestamp and the later expiry. Either reply is then true.
 
 Pinning briefly and then renewing was rejected: it only shortens the stray pin's life, and costs every pin a second commit.
 
-Tests: `tests/e2e/test_resent_pins.py`, and `ClientTest.PinIsSentAgainUnderItsToken`.
+Tests: `tests/e2e/reads/test_resent_pins.py`, and `ClientTest.PinIsSentAgainUnderItsToken`.

@@ -13,5 +13,5 @@ Now its fence must become the slot's twin first (L12), so a loser writes no firs
 
 Passing over an epoch that has only one record was considered. But that record may have been acknowledged, and the store does not show whether it was.
 
-Test: `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` in `tests/scenarios/overwritten_record_test.cc`, where every delete in the log now fails.
+Test: `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` in `tests/scenarios/durability/overwritten_record_test.cc`, where every delete in the log now fails.
 `model/fences.pml` asserts that nobody reaches the delete.

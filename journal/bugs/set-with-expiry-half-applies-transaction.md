@@ -10,4 +10,4 @@ Found by the independent review of the clients. `DECR free-slots` committed besi
 Queueing looked only at a command's flags. A command now also says which of its forms Redis would run and Varve cannot,
 and those are refused when queued. Real syntax errors stay at `EXEC`, as in Redis.
 
-Test: `test_a_step_that_cannot_be_honoured_aborts_the_transaction` in `tests/e2e/test_transactions.py`.
+Test: `test_a_step_that_cannot_be_honoured_aborts_the_transaction` in `tests/e2e/writes/test_transactions.py`.

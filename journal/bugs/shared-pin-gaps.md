@@ -16,6 +16,6 @@ Two independent reviews of [the shared pin](forked-child-loses-pin.md) found fou
 A pin for each process was considered again. Taken at the fork, it would hold the horizon for as long as any unrelated child lived, and
 workers that end without closing would use up the cluster's 1,024. Taken at first use, it needs the parent's pin to linger all the same.
 
-Tests: in `tests/e2e/test_python_forks.py`, `test_a_child_that_comes_after_the_pin_has_gone_takes_its_own`,
+Tests: in `tests/e2e/python_client/test_python_forks.py`, `test_a_child_that_comes_after_the_pin_has_gone_takes_its_own`,
 `test_a_child_renews_the_pin_within_a_page_of_a_scan`, `test_a_pin_goes_with_the_last_child_though_the_parent_has_closed_its_client` and
 `test_threads_that_fork_at_once_agree_on_who_shares_a_pin`.

@@ -12,4 +12,4 @@ connection runs one write at a time, so the excess drained by one small request 
 
 That reading now stops at a quarter.
 
-Test: `test_reading_on_after_a_pause_does_not_make_memory_tight` in `tests/e2e/test_full_buffers.py`.
+Test: `test_reading_on_after_a_pause_does_not_make_memory_tight` in `tests/e2e/limits/test_full_buffers.py`.

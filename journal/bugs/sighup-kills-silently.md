@@ -10,4 +10,4 @@ The earlier notes recorded it, and the review of known bugs showed it: no line i
 rotation of logs may send it to every node at once. `up`, `bench` and `demo` belong to their terminal, so they say so,
 stop their nodes and clean up.
 
-Test: `test_a_node_serves_on_after_sighup` in `tests/e2e/test_surroundings.py`.
+Test: `test_a_node_serves_on_after_sighup` in `tests/e2e/operating/test_surroundings.py`.

@@ -19,5 +19,5 @@ their Views was not built: a slow client would hold ingest, and the tables would
 `LATEST` reads between two writes still get a timestamp between theirs, and are refused if the client leaves them for
 longer than the retention, as in 0.1.0.
 
-**Tests.** `test_nor_does_it_cost_them_reads_that_must_be_fetched` in `tests/e2e/test_slow_readers.py`, which fails without the
+**Tests.** `test_nor_does_it_cost_them_reads_that_must_be_fetched` in `tests/e2e/limits/test_slow_readers.py`, which fails without the
 fix. Two scenarios that had a write overtake a running read now do that with a read between two writes.

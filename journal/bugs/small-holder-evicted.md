@@ -14,5 +14,5 @@ the buffers at all.
 The budget now counts its shares by powers of two, an overflow wakes every thread, and a thread closes only connections of the
 highest rank. A `WATCH` or a queued command is refused when a large request would be, which aborts its transaction and keeps the connection.
 
-Tests: `tests/e2e/test_full_buffers.py`.
+Tests: `tests/e2e/limits/test_full_buffers.py`.
 The first replaces a test of the largest holder, which filled the buffers with a transaction.

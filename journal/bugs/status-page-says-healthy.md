@@ -10,4 +10,4 @@ for 5 s.
 The page now goes on asking a node that it has seen within 10 minutes. The survey's `LATEST` read of the pins was
 already failing in a stall, and that now counts as a problem, for `varve status` too.
 
-Tests: `tests/e2e/test_health.py`.
+Tests: `tests/e2e/operating/test_health.py`.

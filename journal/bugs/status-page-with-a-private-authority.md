@@ -10,4 +10,4 @@ Cost: none
 
 **Fix.** That connection accepts exactly the node's own certificate, and no other.
 
-**Test.** `test_a_lone_node_that_trusts_no_authority_sees_itself` in `tests/e2e/test_tls.py`
+**Test.** `test_a_lone_node_that_trusts_no_authority_sees_itself` in `tests/e2e/protocol/test_tls.py`

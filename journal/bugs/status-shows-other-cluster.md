@@ -11,4 +11,4 @@ The survey trusted whatever answered. It now compares the cluster's id and the n
 other tools asked for the nodes first and the id later, on a connection that could have changed between. `Discover` now
 gets both on one connection, before any other is made.
 
-Test: `test_status_takes_no_other_clusters_node_for_its_own` in `tests/e2e/test_tools_find_nodes.py`.
+Test: `test_status_takes_no_other_clusters_node_for_its_own` in `tests/e2e/transfer/test_tools_find_nodes.py`.

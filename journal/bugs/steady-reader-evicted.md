@@ -9,4 +9,4 @@ was judged by the node's own queue, and the kernel asks for more only when a thi
 
 Progress now counts what the client's machine has acknowledged.
 
-Test: `test_a_slow_reader_is_not_taken_for_stalled` in `tests/e2e/test_slow_clients.py`.
+Test: `test_a_slow_reader_is_not_taken_for_stalled` in `tests/e2e/limits/test_slow_clients.py`.

@@ -16,4 +16,4 @@ A follower that is pushed the log needs no store, so it looked as fit as any, an
 leader. Every process already reads the store's id each second. Its probes now say whether the last reading failed or
 has hung for 3 s. `STEPDOWN`, SIGTERM and complaints pass over such a node. One that lost the store a moment ago can still be chosen.
 
-`tests/scenarios/stepdown_test.cc` shows all of these.
+`tests/scenarios/failover/stepdown_test.cc` shows all of these.

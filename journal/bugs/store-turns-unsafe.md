@@ -9,4 +9,4 @@ The journal of the trial listed this. A MinIO pool that was added later was neve
 A leader now repeats eight races every 30 s, and all 32 once the store is back from an outage, since MinIO must restart to take a pool. It exits if two creates win. That makes 23,000 races a day, so unequal pools are found too,
 and a store that was full at the start is tried as before. No trial can protect the writes that come before it: those are at risk only if two nodes race for one slot in that time.
 
-Test: `test_a_leader_ends_once_its_store_has_become_unsafe` in `tests/e2e/test_unsafe_stores.py`.
+Test: `test_a_leader_ends_once_its_store_has_become_unsafe` in `tests/e2e/durability/test_unsafe_stores.py`.

@@ -25,4 +25,4 @@ That was not built, since it would risk acknowledged writes to save a wait that 
 
 Records of under 64 KiB leave in one piece with their headers, so a pause cannot split those.
 
-Tests: `test_a_locked_slot_is_explained` in `tests/e2e/test_failed_drives.py`. `test_a_locked_slot_does_not_hold_up_a_failover` in the same file is expected to fail.
+Tests: `test_a_locked_slot_is_explained` in `tests/e2e/durability/test_failed_drives.py`. `test_a_locked_slot_does_not_hold_up_a_failover` in the same file is expected to fail.

@@ -16,4 +16,4 @@ gives the report every time.
 **Fix.** That one run of the node, whose purpose is to leave threads behind, has no report of them. Every other node in the tests still has.
 Detaching the threads would silence the report too, but they could then outlive an ordinary close.
 
-**Test.** `test_a_node_stops_and_starts` in `tests/e2e/test_hung_disk.py`
+**Test.** `test_a_node_stops_and_starts` in `tests/e2e/availability/test_hung_disk.py`

@@ -13,4 +13,4 @@ success. Now OpenSSL reads the loop's own buffer in place, so there is nothing t
 Two more buffers could grow before login. The header of a long hello made OpenSSL set aside room for all of it, and is
 now refused. Alerts that the other end provokes and does not read are limited to 64 KiB; no test covers that.
 
-Tests: `test_bytes_after_a_goodbye_are_not_taken` and `test_a_hello_that_goes_on_is_refused` in `tests/e2e/test_tls.py`.
+Tests: `test_bytes_after_a_goodbye_are_not_taken` and `test_a_hello_that_goes_on_is_refused` in `tests/e2e/protocol/test_tls.py`.

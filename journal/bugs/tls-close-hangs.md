@@ -9,4 +9,4 @@ goodbye and waited for the node's, while the node waited for the socket to close
 
 A stream now takes a goodbye for the end of its input, and sends its own before it ends its output or closes.
 
-Test: `test_a_goodbye_is_answered` in `tests/e2e/test_tls.py`.
+Test: `test_a_goodbye_is_answered` in `tests/e2e/protocol/test_tls.py`.

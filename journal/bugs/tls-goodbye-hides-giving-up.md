@@ -17,5 +17,5 @@ With TLS the quiet now runs from the node's own last read of a request, or its l
   goodbye that is found within 0.1 s of a pause now counts as giving up. Receive timestamps were considered and not tried:
   TCP gives one time for each read, which is that of its last packet.
 
-Tests: the three on goodbyes at the end of `tests/e2e/test_tls.py`. The first replaces the expected failure. It holds the
+Tests: the three on goodbyes at the end of `tests/e2e/protocol/test_tls.py`. The first replaces the expected failure. It holds the
 writes behind a `DIGEST` of a coming timestamp, and leaves out any try in which the test itself was too slow.

@@ -13,4 +13,4 @@ the client's.
 Such a stream now notes when input arrives, without reading it. An arrival of up to 128 bytes may be the goodbye, so it counts only once more has
 followed. Reading further ahead would only have moved the limit.
 
-Test: `test_the_quiet_before_a_close_runs_from_requests_that_are_still_unread` in `tests/e2e/test_tls.py`.
+Test: `test_the_quiet_before_a_close_runs_from_requests_that_are_still_unread` in `tests/e2e/protocol/test_tls.py`.

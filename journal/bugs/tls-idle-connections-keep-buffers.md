@@ -8,4 +8,4 @@ Found by the independent review of limits. Each idle connection held about 220 K
 
 OpenSSL's memory buffers never shrink. Input is now read in place, and an output buffer that has grown is replaced.
 
-Test: `test_idle_connections_keep_no_buffers` in `tests/e2e/test_tls.py`.
+Test: `test_idle_connections_keep_no_buffers` in `tests/e2e/protocol/test_tls.py`.

@@ -13,4 +13,4 @@ start, and exits with 2. With no `--tls-ca`, an unknown signer is only logged, s
 certificate is sound; its peers refuse it either way.
 
 Tests: `test_a_node_with_a_bad_certificate_does_not_start` and `test_a_peer_that_trusts_itself_is_refused_all_the_same`
-in `tests/e2e/test_tls.py`.
+in `tests/e2e/protocol/test_tls.py`.

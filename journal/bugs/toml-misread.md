@@ -10,4 +10,4 @@ typed, and that the second of two equal keys was ignored, all with exit code 0.
 CLI11's reader only splits lines. toml++ now parses the file, from its headers alone, and its values go to CLI11 as
 words.
 
-Tests: those of the file in `tests/e2e/test_options.py`.
+Tests: those of the file in `tests/e2e/operating/test_options.py`.

@@ -15,4 +15,4 @@ in the test, so a request now starts past a node that is known to be silent.
 The 30 s were also spent by a slow page or a suspension, so that one failure after either was the last. A try now counts
 as 9 s at most.
 
-Test: `test_a_transfer_gets_past_a_silent_zone` in `tests/e2e/test_tools_find_nodes.py`.
+Test: `test_a_transfer_gets_past_a_silent_zone` in `tests/e2e/transfer/test_tools_find_nodes.py`.

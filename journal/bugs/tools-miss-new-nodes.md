@@ -9,4 +9,4 @@ both failed.
 
 They listed the nodes once. `NodeList` now asks one node after another, every 2 s, and forgets none.
 
-Test: `test_a_transfer_goes_on_at_a_node_that_joined_later` in `tests/e2e/test_tools_find_nodes.py`.
+Test: `test_a_transfer_goes_on_at_a_node_that_joined_later` in `tests/e2e/transfer/test_tools_find_nodes.py`.

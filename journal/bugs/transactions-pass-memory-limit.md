@@ -15,5 +15,5 @@ it before any is charged. Setting their room aside first let more transactions c
 2,182 MiB. The rest was freed memory in the allocator's arenas. While the buffers are over half full they are now purged
 after any reservation of over 64 MiB, which gave 1,819 MiB with as many commits.
 
-Test: `test_the_keys_that_a_transaction_writes_are_charged_for` in `tests/e2e/test_transactions.py`. The watches and the
+Test: `test_the_keys_that_a_transaction_writes_are_charged_for` in `tests/e2e/writes/test_transactions.py`. The watches and the
 ops have none.

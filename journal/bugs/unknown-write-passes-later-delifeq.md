@@ -12,4 +12,4 @@ commit of its is in doubt until a later one has committed. While one is, a trans
 empty commit, which the leader judges after the earlier one, and reads only then. That covers every source of `UNKNOWN`,
 a node's skip over the log too, which was not tested by itself.
 
-Test: `test_a_false_condition_does_not_pass_a_write_that_got_unknown` in `tests/e2e/test_transactions.py`.
+Test: `test_a_false_condition_does_not_pass_a_write_that_got_unknown` in `tests/e2e/writes/test_transactions.py`.

@@ -15,6 +15,6 @@ A volume that is not in `/etc/fstab` is not known to a user who has no lasting h
 same command meets the same empty folder and the same files as in a first run, which must succeed. So no fix is possible but a flag. A mark under the mount cannot be made while the volume covers it, and one beside the mount point
 needs root, and is lost with a container as the note is.
 
-Test: `test_no_store_is_made_where_a_volume_is_missing` in `tests/e2e/test_naming_stores.py`.
+Test: `test_no_store_is_made_where_a_volume_is_missing` in `tests/e2e/backup/test_naming_stores.py`.
 
-Expected to fail: `test_no_store_is_made_where_an_unknown_volume_is_missing` in `tests/e2e/test_open_gaps.py`.
+Expected to fail: `test_no_store_is_made_where_an_unknown_volume_is_missing` in `tests/e2e/backup/test_naming_stores.py`.

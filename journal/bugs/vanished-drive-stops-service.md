@@ -15,5 +15,5 @@ counts only if the id was there before and after it, and no request of it found 
 exits with 1. The tester suggested repeating the trial. That was rejected: a second pool that takes few objects fails only some trials, and would be forgiven.
 So an absence that begins and ends within one trial, and leaves no such sign, still gives 2. The store did then let two creates win.
 
-Tests, in `tests/e2e/test_failed_drives.py`: `test_a_bucket_that_goes_during_a_start_is_no_wrong_setting` and
+Tests, in `tests/e2e/durability/test_failed_drives.py`: `test_a_bucket_that_goes_during_a_start_is_no_wrong_setting` and
 `test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store`.

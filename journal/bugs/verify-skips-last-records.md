@@ -13,4 +13,4 @@ counted its values a second time: CI saw 300 for 150. The test was first made to
 The values of such a checkpoint are still read, since they may have been repacked, but are not counted.
 
 Tests: `test_a_value_that_only_the_last_record_names_is_checked` and `test_a_value_is_counted_once_if_its_checkpoint_has_no_root_yet`
-in `tests/e2e/test_verify.py`.
+in `tests/e2e/durability/test_verify.py`.

@@ -14,4 +14,4 @@ strand existing clusters, since versioning can be suspended but not turned off.
 
 Tables, manifests and roots leave markers too, but a few for each checkpoint where the log leaves thousands. Such a bucket still needs a lifecycle rule, since deletes free no space.
 
-Tests: `test_collection_goes_on_if_the_whole_log_cannot_be_listed` in `tests/e2e/test_unsafe_stores.py`, and `CollectionOfItsOwnEpochGoesOnIfTheWholeLogCannotBeListed`.
+Tests: `test_collection_goes_on_if_the_whole_log_cannot_be_listed` in `tests/e2e/durability/test_unsafe_stores.py`, and `CollectionOfItsOwnEpochGoesOnIfTheWholeLogCannotBeListed`.

@@ -10,4 +10,4 @@ deliberate, to match Redis, and against the documents.
 The exception is removed, so the transaction aborts. The comparison with redis-server now sends `UNWATCH` where it drew
 a `WATCH` inside `MULTI`.
 
-Test: `test_a_step_that_cannot_be_honoured_aborts_the_transaction` in `tests/e2e/test_transactions.py`.
+Test: `test_a_step_that_cannot_be_honoured_aborts_the_transaction` in `tests/e2e/writes/test_transactions.py`.

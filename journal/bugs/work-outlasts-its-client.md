@@ -13,4 +13,4 @@ connection and resets a probe, about a minute on Linux.
 `SCAN` gave way to others but matched its whole page. It now ends the page after a fixed amount of matching.
 
 Tests: `test_a_digest_stops_when_its_client_gives_up` and `test_a_costly_pattern_ends_its_page_early` in
-`tests/e2e/test_long_commands.py`.
+`tests/e2e/limits/test_long_commands.py`.

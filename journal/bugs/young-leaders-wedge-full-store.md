@@ -17,4 +17,4 @@ A candidate also stops if the log moves while it looks for the root. It would ot
 
 While no leader lasts 2 s, the store may still stay full. That costs only time, and the docs say so.
 
-Test: `KeepsGettingLeadersThoughEachDiesYoung` in `tests/scenarios/full_store_test.cc`.
+Test: `KeepsGettingLeadersThoughEachDiesYoung` in `tests/scenarios/space/full_store_test.cc`.

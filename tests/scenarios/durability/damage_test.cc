@@ -1,4 +1,5 @@
 // Objects in the store that are damaged, missing or in the wrong place.
+#include "log/record.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -181,6 +182,36 @@ TEST_P(DamagedObject, GivesAnErrorOrTheRightAnswer) {
 INSTANTIATE_TEST_SUITE_P(
     All, DamagedObject,
     testing::Combine(testing::Values("tables/", "blobs/", "manifests/", "roots/", "log/"), kHarms));
+
+TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
+  TestCluster cluster({.settings = {.checkpoint_interval = 200ms}});
+  TestNode& deposed = cluster.leader();
+  const Epoch epoch = deposed.view()->leadership->epoch;
+  deposed.Freeze();
+  cluster.store().Write(RecordName({epoch, {1000}}), Bytes::Copy("a damaged late create"));
+  const Timestamp ts = cluster.Put("k", "new");
+  cluster.RunFor(20s);
+  deposed.Thaw();
+  cluster.RunFor(1s);
+  EXPECT_FALSE(deposed.view()->leading);
+  EXPECT_EQ(deposed.Get("k", ts), "new");
+}
+
+// Its failures have made the node pause between its tries, but this try has taken long enough.
+TEST(SimulationFindings, GarbledRecordIsReadAgainAsSoonAsASlowTryEnds) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& follower = cluster.follower();
+  follower.Isolate();
+  SimStore::Trap garbled(cluster.store(), {StoreOp::kGet, "log/", follower.name()}, Fate::kGarble);
+  cluster.RunFor(2s);
+  SimStore::Trap held(cluster.store(), {StoreOp::kGet, "roots/", follower.name()}, Fate::kHold);
+  cluster.RunFor(1100ms);
+  garbled.Release();
+  ASSERT_EQ(follower.Get("k"), "CORRUPT");
+  held.Release();
+  cluster.RunFor(100ms);
+  EXPECT_FALSE(follower.view()->damage);
+}
 
 }  // namespace
 }  // namespace varve::sim

@@ -120,5 +120,50 @@ TEST(ClockStep, GivesALateWriteNoMoreTime) {
   }
 }
 
+TEST(ReviewFindings, LeaderThatBrieflyHearsNobodyDoesNotStepToItsOwnWrongClock) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  leader.StepWallClock(1h);
+  cluster.RunFor(3s);
+  const Timestamp before = cluster.Put("k", "v");
+  leader.Isolate();
+  cluster.RunFor(1500ms);
+  cluster.Heal();
+  EXPECT_LT(cluster.Put("k", "v") - before, 1min);
+}
+
+TEST(SimulationFindings, ReturningLeaderDoesNotExpirePinsByResumingItsOwnOldClock) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& first = cluster.leader();
+  TestNode& second = cluster.follower();
+  // The log stands still for a minute, which the restarted node's slow wall clock hides from it.
+  first.Freeze();
+  second.Kill();
+  cluster.RunFor(1min);
+  second.StepWallClock(-1h);
+  second.Restart();
+  const int64_t id = cluster.Pin(cluster.Put("k", "v"), 30s);
+  second.Kill();
+  first.Thaw();
+  cluster.RunFor(5s);
+  EXPECT_EQ(Outcome(cluster.leader().Submit(RenewPin{id, 1h})), "OK");
+}
+
+TEST(SimulationFindings, FollowerThatMissedAStepOfTheClockDoesNotCallTheNewTimeFuture) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  cluster.RunFor(3s);
+  follower.Isolate();
+  follower.CutOffFromStore();
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  cluster.RunFor(500ms);
+  const Timestamp ts = cluster.Put("k", "v");
+  ASSERT_GT(cluster.times_reached("clock.majority_step"), 0);
+  auto read = follower.GetAsync("k", ts);
+  cluster.RunFor(100ms);
+  cluster.Heal();
+  EXPECT_EQ(read.get(), "v");
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -12,7 +12,7 @@ from harness import PATIENCE, varve
 from minio_server import BUCKET, running_minio
 from rig.nodes import BINARY
 from s3_proxy import running_proxy
-from test_full_store import small_disk  # noqa: F401
+from space.test_full_store import small_disk  # noqa: F401
 
 BACKUPS = f"s3://{BUCKET}/backups"
 

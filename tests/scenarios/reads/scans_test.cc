@@ -166,5 +166,16 @@ INSTANTIATE_TEST_SUITE_P(All, Scan,
                                           testing::Bool()),
                          Describe);
 
+TEST(SimulationFindings, ScanOfManySmallTablesAdvancesOnASlowStore) {
+  TestCluster cluster(
+      {.node = {.storage = {.block_bytes = 1, .table_bytes = 1}, .cache_bytes = 1}});
+  Commit commit;
+  for (int i = 0; i < 200; ++i) commit.ops.push_back({OpKind::kPut, fmt::format("k{:03}", i)});
+  const Timestamp ts = cluster.leader().Submit(commit)->ts;
+  cluster.Cycle();
+  cluster.store().conditions() = {.least_latency = 50ms, .most_latency = 60ms};
+  EXPECT_EQ(cluster.follower().Scan(ts), cluster.Expected(ts));
+}
+
 }  // namespace
 }  // namespace varve::sim

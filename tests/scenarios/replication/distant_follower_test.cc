@@ -47,5 +47,27 @@ TEST(DistantFollowerThatIsCutOff, ServesRecentWhileItKeepsUpWithABusyLog) {
   }
 }
 
+// A leader with no lease answers only the newest probe, once it has one again.
+TEST(ReviewFindings, DistantFollowerRecoversFromProbesThatWereNeverAnswered) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  cluster.network().conditions().least_latency = cluster.network().conditions().most_latency = 60ms;
+  cluster.RunFor(2s);
+  follower.Put("k", "v");
+  const int64_t epoch = EpochOf(follower);
+
+  cluster.store().SetStalled(true);
+  std::vector<Pending<std::string>> reads;
+  for (; reads.size() < 120; cluster.RunFor(10ms)) reads.push_back(follower.GetAsync("k"));
+  cluster.store().SetStalled(false);
+  cluster.RunFor(6s);
+
+  ASSERT_EQ(EpochOf(follower), epoch) << "a new link would hide the fault";
+  EXPECT_EQ(follower.Get("k"), "v");
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_EQ(Outcome(follower.Submit(Write(OpKind::kPut, "w", std::string(1000, 'v')))), "OK");
+  }
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -9,7 +9,7 @@ import pytest
 from harness import PATIENCE, wait_until
 from rig.resp import frame
 
-HERE = Path(__file__).parent
+E2E = Path(__file__).parents[1]
 
 
 class LostUpdateError(Exception):
@@ -57,29 +57,29 @@ def test_redis_benchmark_runs_without_errors(shared_cluster, port, depth):
 
 
 def test_debians_redis_py(port):
-    run(sys.executable, HERE / "use_redis_py.py", port, "py:")
+    run(sys.executable, E2E / "use_redis_py.py", port, "py:")
 
 
 @pytest.mark.parametrize("protocol", [[], [3]])
 def test_the_newest_redis_py(port, protocol):
     python = os.environ.get("VARVE_NEW_PYTHON")
     require(python, "set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py")
-    run(python, HERE / "use_redis_py.py", port, f"new{len(protocol)}:", *protocol)
+    run(python, E2E / "use_redis_py.py", port, f"new{len(protocol)}:", *protocol)
 
 
 @pytest.mark.parametrize("library", ["ioredis", "node-redis"])
 def test_node_clients(port, library):
-    require((HERE / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
-    run("node", HERE / "node" / f"{library}.js", port, f"{library}:")
+    require((E2E / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
+    run("node", E2E / "node" / f"{library}.js", port, f"{library}:")
 
 
 @pytest.mark.xfail(
     strict=True, raises=LostUpdateError, reason="ioredis reconnects, and does not watch again"
 )
 def test_ioredis_keeps_its_watch_through_a_crash(start_cluster):
-    require((HERE / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
+    require((E2E / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
     node = start_cluster(1).nodes[0]
-    command = ["node", HERE / "node" / "ioredis-watch.js", str(node.port)]
+    command = ["node", E2E / "node" / "ioredis-watch.js", str(node.port)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
         assert client.stdout.readline() == b"watching\n"
         node.restart()

@@ -382,5 +382,22 @@ TEST(UnreachableLeader, ThatLosesOnlyTheStoreIsReplacedAndThenFollows) {
   cluster.ExpectMatchesOracle();
 }
 
+TEST(SimulationFindings, SlowFailoverIsNotFollowedByAHandover) {
+  TestCluster cluster({.settings = {.lease = 2s}});
+  cluster.leader().Kill();
+  const Epoch epoch = cluster.leader().view()->leadership->epoch;
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, epoch.number);
+}
+
+TEST(SimulationFindings, LeadDoesNotGoRoundWhileLinksTakeOverASecondToOpen) {
+  TestCluster cluster({.nodes = 4});
+  cluster.network().conditions() = {.least_latency = 400ms, .most_latency = 400ms};
+  cluster.RunFor(3s);
+  std::ignore = cluster.leader().StepDown();
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.leader().view()->leadership->epoch.number, 2);
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -150,5 +150,15 @@ TEST_F(RewrittenBlob, DoesNotReviveAKeyThatIsOverwrittenDeletedAndPurgedMeanwhil
   cluster_.ExpectMatchesOracle();
 }
 
+TEST(ReviewFindings, LargeValueMayTakeLongerToFetchThanOtherReads) {
+  TestCluster cluster;
+  const std::string document(16 * kMiB, 'd');
+  cluster.Put("document", document);
+  cluster.store().conditions().bytes_per_second = 3 * kMiB;
+  const WorldTime began = cluster.world().now();
+  EXPECT_TRUE(cluster.follower().Get("document") == document);
+  EXPECT_GT(cluster.world().now() - began, kRequestTimeout);
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -167,3 +167,24 @@ def test_a_wrong_bucket_or_key_is_a_wrong_setting(minio, shared_cluster, free_po
     }.get(name, ("--store",))
     result = varve(name, *options, url, env=os.environ | key, check=False, timeout=PATIENCE)
     assert (result.returncode, mistake in result.stderr) == (2, True), result
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="nothing tells such a mount point from a new store",
+)
+def test_no_store_is_made_where_an_unknown_volume_is_missing(tmp_path):
+    point = tmp_path / "point"
+    point.mkdir()
+    init = ("init", "--if-needed", "--store", point / "store")
+    mount = f"mount -t tmpfs tmpfs '{point}'"
+    try:
+        first = with_mounts(mount, *init, XDG_STATE_HOME=str(tmp_path / "lost state"))
+    except pytest.fail.Exception as error:
+        raise RuntimeError("the harness is broken") from error
+    assert first.returncode == 0, first.stderr
+
+    varve(*init, check=False, env=os.environ | {"XDG_STATE_HOME": str(tmp_path / "state")})
+    if (point / "store").exists():
+        pytest.fail("a new cluster was made on the disk below")

@@ -143,5 +143,18 @@ TEST(Pins, ThatRaceTheHorizonAreHonouredOrTooOld) {
   EXPECT_THAT(outcomes, testing::ElementsAre(testing::Key("OK"), testing::Key("TOOOLD")));
 }
 
+TEST(SimulationFindings, StalledListingKeepsAPinThatWasRenewedMeanwhile) {
+  TestCluster cluster({.settings = {.lease = 10s}});
+  const int64_t id = cluster.Pin(cluster.Put("k", "v"), 1s);
+  Pause pause("read.view_taken");
+  TestClient client = cluster.leader().Connect();
+  auto pins = client.Call([](Session& session) { return session.Pins(); });
+  pause.WaitUntilReached();
+  ASSERT_EQ(Outcome(cluster.leader().Submit(RenewPin{id, 1h})), "OK");
+  cluster.RunFor(2s);
+  pause.Release();
+  EXPECT_EQ(pins.get()->size(), 1);
+}
+
 }  // namespace
 }  // namespace varve::sim

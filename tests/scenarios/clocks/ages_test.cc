@@ -296,5 +296,24 @@ TEST_F(TwoNodes, ALeaderThatIsALittleFastDoesNotBorrowTheStoresVote) {
   EXPECT_LT(ClockError(), kClockTolerance);
 }
 
+TEST(ReviewFindings, ReadOfAMomentAgoDoesNotChaseTheClock) {
+  TestCluster cluster;
+  cluster.Put("k", "v");
+  cluster.store().conditions() = {.least_latency = 200ms, .most_latency = 210ms};
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.follower().Get("k", When::Ago(10ms)), "v");
+}
+
+TEST(SimulationFindings, AgeOnAnIdleLeaderWaitsForNoRecord) {
+  TestCluster cluster({.nodes = 1, .settings = {.lease = 3s}, .node = {.trust_clock = false}});
+  cluster.Put("k", "v");
+  cluster.RunFor(2s);
+  for (int round = 0; round < 5; ++round, cluster.RunFor(130ms)) {
+    const WorldTime began = cluster.world().now();
+    ASSERT_EQ(cluster.leader().Get("k", When::Ago(1s)), "v");
+    EXPECT_LT((cluster.world().now() - began) / 1ms, 20);
+  }
+}
+
 }  // namespace
 }  // namespace varve::sim

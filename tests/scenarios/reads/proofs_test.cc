@@ -223,5 +223,25 @@ TEST(HostClockThatFails, IsNoLongerReliedOn) {
   EXPECT_FALSE(freezes.counted());
 }
 
+// The follower misses each push, and cannot confirm the last record from the store. So a proof
+// waits for the next record, while more replies come than the follower remembers.
+TEST(SimulationFindings, ProofIsKeptUntilItsRecordIsApplied) {
+  const Tuning tuning{.backlog_bytes = 1, .probes = {.most_uncredited = 2}};
+  TestCluster cluster({.nodes = 2, .node = {.tuning = tuning, .trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.follower();
+  const auto miss_a_push = [&] {
+    const Timestamp before = leader.view()->applied_ts();
+    cluster.WaitUntil([&] { return leader.view()->applied_ts() > before; }, "a record");
+    cluster.network().BreakLinks(follower.name());
+  };
+  cluster.Put("k", "v");
+  miss_a_push();
+  cluster.RunFor(30ms);
+  auto read = follower.GetAsync("k");
+  while (!read.ready()) miss_a_push();
+  EXPECT_EQ(read.get(), "v");
+}
+
 }  // namespace
 }  // namespace varve::sim

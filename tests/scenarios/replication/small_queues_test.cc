@@ -34,5 +34,24 @@ TEST_F(SmallQueues, LoseNoVerdictToTheCheckpointThatFollowsIt) {
   EXPECT_EQ(cluster_.times_reached("pickup.jumped"), 0);
 }
 
+TEST(ReviewFindings, ExpiredWritesDoNotPileUpOnALinkThatIsNeverSilent) {
+  constexpr size_t kValueBytes = 8 * kMiB;
+  constexpr size_t kWrites = 32;
+  TestCluster cluster({.nodes = 2,
+                       .node = {.tuning = {.queue_bytes = kMiB, .retire_patience = 1h},
+                                .storage = {.large_value_bytes = kGiB}}});
+  TestNode& follower = cluster.follower();
+  cluster.RunFor(1s);
+  cluster.Block(follower, cluster.leader());
+  const Commit put = Write(OpKind::kPut, "k", std::string(kValueBytes, 'v'));
+  for (size_t i = 0; i < kWrites; ++i) ASSERT_FALSE(follower.Submit(put).ok());
+  cluster.Heal();
+  cluster.RunFor(10s);
+  const uint64_t late =
+      cluster.times_reached("admission.deadline_passed") + cluster.times_reached("admission.full");
+  EXPECT_LE(late * kValueBytes, kMaxPeerMessageBytes + kValueBytes);
+  follower.Put("k", "v");
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -212,5 +212,42 @@ TEST_P(LargestCommit, GoesThroughASlowStoreWithNoElectionAndNoResend) {
 // The smallest values that make up the limit, and the largest that go through the log.
 INSTANTIATE_TEST_SUITE_P(All, LargestCommit, testing::Values(kMaxValueBytes / kMaxCommitOps, 1023));
 
+Op Increment(std::string key) {
+  return {.kind = OpKind::kIncrement, .key = std::move(key), .delta = 1};
+}
+
+TEST(SimulationFindings, DeleteInTheSameCommitDoesNotChangeAnIncrementsResult) {
+  TestCluster cluster;
+  cluster.Put("doomed", "v");
+  EXPECT_EQ(cluster.leader().Submit(Commit{{Increment("n"), {OpKind::kDel, "doomed"}}})->number, 1);
+}
+
+TEST(SimulationFindings, NumberCanBeIncrementedWhenEveryValueCountsAsLarge) {
+  TestCluster cluster({.node = {.storage = {.large_value_bytes = 1, .runs = 1}}});
+  cluster.Put("n", "41");
+  for (int i = 0; i < 4; ++i) {
+    cluster.Put("other", "v");
+    cluster.Cycle();
+  }
+  EXPECT_EQ(cluster.leader().Submit(Commit{{Increment("n")}})->number, 42);
+}
+
+// Seeds reach this branch often, but hardly ever in a way that a client could notice.
+TEST(SimulationFindings, WriteAddressedToAnEarlierEpochOfTheSameLeaderIsDropped) {
+  TestCluster cluster;
+  TestNode& leader = cluster.leader();
+  TestNode& unaware = cluster.follower(1);
+  unaware.CutOffFromStore();
+  cluster.Promote(cluster.follower());
+  cluster.Promote(leader);
+  cluster.RunFor(1s);
+  auto put = unaware.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  cluster.RunFor(1s);
+  EXPECT_EQ(leader.Get("k"), kAbsent);
+  cluster.Heal();
+  EXPECT_EQ(Outcome(put.get()), "OK");
+  EXPECT_GT(cluster.times_reached("downstream.follower_of_other_epoch"), 0);
+}
+
 }  // namespace
 }  // namespace varve::sim

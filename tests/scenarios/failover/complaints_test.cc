@@ -55,5 +55,44 @@ TEST(Complaints, ReplaceAnUnreachableLeaderOnASlowStore) {
   }
 }
 
+// Both followers still get pushes, but the leader hears nothing from them.
+void DeafenLeader(TestCluster& cluster, const TestNode& leader) {
+  for (const TestNode& node : cluster.nodes()) {
+    if (&node != &leader) cluster.Block(node, leader);
+  }
+}
+
+TEST(ReviewFindings, BusyLeaderThatPushesButHearsNobodyIsReplaced) {
+  TestCluster cluster;
+  cluster.store().conditions() = {.least_latency = 20ms, .most_latency = 22ms};
+  TestNode& deaf = cluster.leader();
+  TestClient writer = deaf.Connect();
+  DeafenLeader(cluster, deaf);
+  for (Duration waited{}; waited < 10s && deaf.view()->leading; waited += 5ms) {
+    std::ignore = writer.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+    cluster.RunFor(5ms);
+  }
+  EXPECT_FALSE(deaf.view()->leading);
+}
+
+TEST(ReviewFindings, LongLeaseDoesNotDelayComplaints) {
+  TestCluster cluster({.settings = {.lease = 1min}});
+  TestNode& deaf = cluster.leader();
+  const Epoch epoch = deaf.view()->leadership->epoch;
+  DeafenLeader(cluster, deaf);
+  cluster.RunFor(10s);
+  EXPECT_NE(deaf.view()->leadership->epoch, epoch);
+}
+
+TEST(ReviewFindings, StallOfTheStoreIsNoCauseForComplaint) {
+  TestCluster cluster({.settings = {.lease = 2s}});
+  cluster.RunFor(3s);
+  cluster.store().SetStalled(true);
+  cluster.RunFor(4s);
+  cluster.store().SetStalled(false);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.times_reached("follower.complained"), 0);
+}
+
 }  // namespace
 }  // namespace varve::sim
