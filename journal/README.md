@@ -1,0 +1,104 @@
+# The journal
+
+Each file here records one design decision: the problem, the options that were tried, their numbers,
+and the reason for the choice. An entry describes the code as it was then. [The manual](../docs)
+describes it as it is now.
+
+- [bugs/](bugs/README.md) has one file for each bug.
+- [patches/](patches) has the designs that lost. Each applies to the code of its time.
+- [measurements/](measurements) has raw figures and plots.
+
+## The whole
+
+- [The job that Varve is built for, and how it is measured](main-job.md)
+- [How other engines pin, adopt and retire checkpoints](prior-art.md)
+- [Why the source is divided as it is](source-layout.md)
+
+## The log and leadership
+
+- [Where the log is kept](where-the-log-lives.md)
+- [How records reach 64 nodes](replication.md)
+- [What makes a failover short](failover.md)
+- [Who judges a write's conditions](judging-writes.md)
+- [The speed of conditional writes and bulk loads](write-path.md)
+- [How old roots are deleted safely](deleting-roots.md)
+
+## Clocks
+
+- [Reads by date when wall clocks are wrong](wrong-clocks.md)
+- [Machines that freeze together with their clocks](frozen-machines.md)
+- [How a follower answers `LATEST`: probes, read leases or lulls](latest-reads.md)
+
+## Reads
+
+- [What one read sees, and what keeps it from being pruned](the-view.md)
+- [The design of the read path](read-path.md)
+- [Running all of a connection's reads at once](read-pipeline.md)
+- [What was wrong with the first such pipeline](pipeline-faults.md)
+- [Bounding the memory of reads](read-memory.md)
+- [Finding a key with one probe for each run](one-probe-lookups.md)
+- [Reading ahead for scans](scan-read-ahead.md)
+- [Scanning past deleted rows](skipping-deletes.md)
+- [One key with very many versions](long-histories.md)
+
+## Ingest, checkpoints and space
+
+- [What holds the rows between two checkpoints](ingest.md)
+- [How a checkpoint is stored](checkpoint-format.md)
+- [How tables are merged](compaction.md)
+- [Where large values are kept](large-values.md)
+- [Freeing space by key range](purging-by-range.md)
+- [When an object may be deleted](tickets-and-collection.md)
+- [What happens when the store is full](full-store.md)
+
+## Caches
+
+- [Caching blocks or rows](row-cache.md)
+- [How much the disk cache fetches at a time](cache-unit.md)
+- [One cache across the cluster](shared-cache.md)
+
+## Stores and backups
+
+- [How a directory store writes](directory-store.md)
+- [Finding out whether a store's creates are safe](store-probe.md)
+- [Silent addresses, slow lookups and throttling on S3](s3-addresses.md)
+- [Whose backups a store takes](backup-lineage.md)
+
+## Load and the network
+
+- [The choice of event loop](event-loop.md)
+- [Which thread does what, and who takes the page faults](threads-and-page-faults.md)
+- [What is slowed or refused under overload](overload.md)
+- [The shared parts of flow control](flow-classes.md)
+- [Pacing the leader's uploads](pacing.md)
+- [Sharing a leader's narrow link](narrow-leader.md)
+- [Outlasting things that hang](hangs.md)
+
+## Clients and tools
+
+- [How RESP and Redis's transactions are served](wire-protocol.md)
+- [Import, export, the Python client and the package](tools-and-python.md)
+
+## Speed and scale
+
+- [The least that a request can cost on this hardware](floor.md)
+- [The first attempt to hold the peak](main-job-speed.md)
+- [Holding the peak on one machine](holding-the-peak.md)
+- [The speed of the other commands and tools](other-commands.md)
+- [What large data changed](large-data.md)
+- [What only separate machines showed](separate-machines.md)
+- [Comparing Varve fairly with other systems](peers.md)
+- [What the fixes of 0.2.0 cost in speed](cost-of-fixes.md)
+
+## Testing
+
+- [Situations that have broken other engines](scenarios.md)
+- [The seeded simulator](simulation.md)
+- [Which errors the simulator accepts](simulation-excuses.md)
+- [Faults against real processes](fault-run.md)
+- [Which errors the fault run accepts](fault-run-errors.md)
+- [Checking recorded traffic against each promise](audit.md)
+- [Which errors the audit accepts](audit-excuses.md)
+- [Small models of the log and the lease](models.md)
+- [What is fuzzed, and what that found](fuzzing.md)
+- [Reading the code against the rules](design-review.md)
