@@ -171,5 +171,5 @@ def test_threads_that_fork_at_once_agree_on_who_shares_a_pin(monkeypatch):
 
 
 def test_a_child_needs_no_lock_that_was_held_at_the_fork(db):
-    with db._router._lock, child(db.close):
+    with db._session._router._lock, child(db.close):
         pass

@@ -60,7 +60,7 @@ def test_recent_sees_what_the_client_has_at_a_node_that_is_behind(start_cluster,
         else:
             node.call("PUT", "k", "new")
             assert db.history("k")[0].value == b"new"
-        call = db._router.call
+        call = db._session._router.call
 
         def lag(words, *rest, **options):
             return call(
@@ -69,7 +69,7 @@ def test_recent_sees_what_the_client_has_at_a_node_that_is_behind(start_cluster,
                 **options,
             )
 
-        db._router.call = lag
+        db._session._router.call = lag
         assert READS[read](db).value == b"new"
 
 

@@ -4,15 +4,12 @@ import contextlib
 import os
 import threading
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from ._forks import in_child
+from ._session import Session
 from ._sharers import Sharers
 from .errors import NoPinError, TooOldError, VarveError
 from .values import Pin
-
-if TYPE_CHECKING:
-    from .client import Client
 
 _RENEWALS_PER_LIFETIME = 6
 # How long a pin outlasts a process that has done with it, if another may still use it.
@@ -23,9 +20,9 @@ def _start(work: Callable[[], object]) -> None:
     threading.Thread(target=work, name="varve-pin", daemon=True).start()
 
 
-def _remove(client: "Client", pin: Pin) -> None:
+def _remove(session: Session, pin: Pin) -> None:
     with contextlib.suppress(VarveError, ValueError):  # The pin then expires by itself.
-        client.unpin(pin.id)
+        session.unpin(pin.id)
 
 
 class Renewal:
@@ -36,9 +33,9 @@ class Renewal:
     finds it gone at its first renewal takes one of its own.
     """
 
-    def __init__(self, client: "Client", pin: Pin, sharers: Sharers, *, borrowed: bool) -> None:
+    def __init__(self, session: Session, pin: Pin, sharers: Sharers, *, borrowed: bool) -> None:
         self.pin = pin
-        self._client = client
+        self._session = session
         self._borrowed = borrowed  # And not yet renewed.
         self._own: Pin | None = None
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
@@ -64,12 +61,12 @@ class Renewal:
         if self.inherited():
             return
         if self._own is not None:
-            _remove(self._client, self._own)
+            _remove(self._session, self._own)
         elif self._sharers.all_left(0):
-            _remove(self._client, self.pin)
+            _remove(self._session, self.pin)
         else:
             with contextlib.suppress(VarveError, ValueError):
-                self._client.repin(self.pin.id, self._linger_seconds)
+                self._session.repin(self.pin.id, self._linger_seconds)
             _start(self._unpin_after_the_others)
 
     def _note_fork(self) -> None:
@@ -77,8 +74,9 @@ class Renewal:
 
     def _unpin_after_the_others(self) -> None:
         if self._sharers.all_left(self._linger_seconds):
-            with self._client._twin() as client:  # The program may have closed its own by now.
-                _remove(client, self.pin)
+            # The program may have closed its client by now.
+            with contextlib.closing(self._session.twin()) as session:
+                _remove(session, self.pin)
 
     def _run(self) -> None:
         interval = self._linger_seconds / _RENEWALS_PER_LIFETIME
@@ -94,11 +92,11 @@ class Renewal:
 
     def _renew(self) -> None:
         try:
-            self._client.repin((self._own or self.pin).id, self.pin.seconds_left)
+            self._session.repin((self._own or self.pin).id, self.pin.seconds_left)
         except NoPinError:
             if not self._borrowed:
                 raise
-            self._own = self._client.pin(self.pin.ts, self.pin.seconds_left)
+            self._own = self._session.pin(self.pin.ts, self.pin.seconds_left)
             if self._stopped.is_set():
-                _remove(self._client, self._own)
+                _remove(self._session, self._own)
         self._borrowed = False

@@ -1,21 +1,15 @@
 """A method for each of Varve's commands."""
 
-import contextlib
-import functools
 import itertools
 import os
-import secrets
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from . import errors
-from ._attempts import Attempts
 from ._connection import Access
-from ._high_water import HighWater
 from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
-from ._writer import write
+from ._session import SLOW_SECONDS, Session
 from .ops import Op
 from .snapshot import Snapshot
 from .values import (
@@ -36,8 +30,6 @@ from .values import (
 )
 
 _ALL_KEYS = KeyRange()
-# The extra time for DIGEST, CHECKPOINT and STEPDOWN, which a node need not answer within 4 s.
-_SLOW_SECONDS = 3600
 # These would change a connection that later requests share.
 _STATEFUL = {"AUTH", "HELLO", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
 
@@ -76,9 +68,7 @@ class Client:
     """
 
     def __init__(self, router: Router, patience: float) -> None:
-        self._router = router
-        self._patience = patience
-        self._seen = HighWater()
+        self._session = Session(router, patience)
 
     def __enter__(self) -> "Client":
         return self
@@ -87,29 +77,21 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._router.close()
+        self._session.close()
 
     def snapshot(self, at: When = "LATEST", *, pin_seconds: int = 60) -> Snapshot:
         """Pins `at` until the snapshot closes, or until `pin_seconds` after this process dies."""
-        send_ahead = functools.partial(self._router.send_ahead, seconds=self._patience)
-        return Snapshot(self, self.pin(at, pin_seconds), send_ahead)
+        return Snapshot(self._session, self.pin(at, pin_seconds))
 
     def now(self) -> int:
-        return self._seen.reach(int(self._call("NOW")))
+        return self._session.seen.reach(int(self._session.call("NOW")))
 
     def get(self, key: Data, at: When = "LATEST") -> Row | None:
         return self.get_many([key], at)[0]
 
     def get_many(self, keys: Iterable[Data], at: When = "LATEST") -> list[Row | None]:
         """At one timestamp, in the order asked. An absent key gives None."""
-        if isinstance(keys, str | bytes):
-            raise TypeError("get_many takes a list of keys")
-        names = [key.encode() if isinstance(key, str) else key for key in keys]
-        entries = self._read("GETAT", when_word(at), *names)[1] if names else []
-        return [
-            None if value is None else Row(name, value, version)
-            for name, (value, version) in zip(names, entries, strict=True)
-        ]
+        return self._session.get_many(keys, at)
 
     def range(
         self,
@@ -122,18 +104,20 @@ class Client:
     ) -> Page:
         """One page, with nothing pinned. Under `keys_only` every value is empty."""
         query = PageQuery(keys, at, limit, reverse, keys_only)
-        ts, last, rows = self._read(*query.words())
+        ts, last, rows = self._session.read(*query.words())
         return Page(ts, list(parse_rows(rows)), query.rest(last))
 
     def history(self, key: Data, limit: int | None = None) -> list[Change]:
         """Newest first, back to the horizon."""
-        changes = [Change(*item) for item in self._call("HISTORY", key, *option_words(LIMIT=limit))]
+        changes = [
+            Change(*item) for item in self._session.call("HISTORY", key, *option_words(LIMIT=limit))
+        ]
         # With no versions, the reply does not say since when the key has been absent.
-        self._seen.reach(changes[0].version if changes else self.now())
+        self._session.seen.reach(changes[0].version if changes else self.now())
         return changes
 
     def digest(self, keys: KeyRange = _ALL_KEYS, at: When = "LATEST") -> Digest:
-        ts, rows, digits = self._read("DIGEST", when_word(at), *keys.words(), slow=True)
+        ts, rows, digits = self._session.read("DIGEST", when_word(at), *keys.words(), slow=True)
         return Digest(ts, rows, digits.decode())
 
     def put(
@@ -183,53 +167,39 @@ class Client:
         return self._write(["COMMIT", *itertools.chain.from_iterable(ops)], None, read_at, token)
 
     def pin(self, at: When, seconds: int) -> Pin:
-        least = self._seen.least(when_word(at))
-        try:
-            pin_id, ts = self._call("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
-        except errors.InvalidRequestError as error:
-            if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
-                raise
-            pin_id, ts = self._call("PIN", when_word(at), seconds)
-        if ts < least:
-            try:
-                return self.pin(least, seconds)
-            finally:
-                with contextlib.suppress(errors.VarveError):  # It then expires by itself.
-                    self.unpin(pin_id)
-        return Pin(pin_id, self._seen.reach(ts), seconds)
+        return self._session.pin(at, seconds)
 
     def repin(self, pin_id: int, seconds: int) -> None:
-        # It never waits for memory, and a pin cannot wait for a node that only seems busy.
-        self._router.call(["REPIN", pin_id, seconds], Attempts(self._patience))
+        self._session.repin(pin_id, seconds)
 
     def unpin(self, pin_id: int) -> None:
-        self._change(["UNPIN", pin_id], repeatable=True)
+        self._session.unpin(pin_id)
 
     def pins(self) -> list[Pin]:
-        return [Pin(*item) for item in self._call("PINS")]
+        return [Pin(*item) for item in self._session.call("PINS")]
 
     def checkpoint(self) -> int:
-        return int(self._call("CHECKPOINT", slow=True))
+        return int(self._session.call("CHECKPOINT", slow=True))
 
     def step_down(self, successor: str | None = None) -> None:
         words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
-        self._change(words, repeatable=False, busy_seconds=_SLOW_SECONDS)
+        self._session.change(words, repeatable=False, busy_seconds=SLOW_SECONDS)
 
     def nodes(self) -> list[Node]:
-        return parse_nodes(self._call("NODES"))
+        return parse_nodes(self._session.call("NODES"))
 
     def info(self) -> dict[str, str]:
         """About the node that is in use."""
-        return parse_info(self._call("INFO"))
+        return parse_info(self._session.call("INFO"))
 
     def config_get(self, pattern: str = "*") -> dict[str, str]:
-        reply = self._call("CONFIG", "GET", pattern)
+        reply = self._session.call("CONFIG", "GET", pattern)
         in_resp3 = isinstance(reply, dict)
         pairs = reply.items() if in_resp3 else zip(reply[::2], reply[1::2], strict=True)
         return {name.decode(): value.decode() for name, value in pairs}
 
     def config_set(self, name: str, duration: str) -> None:
-        self._change(["CONFIG", "SET", name, duration], repeatable=True)
+        self._session.change(["CONFIG", "SET", name, duration], repeatable=True)
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
@@ -237,40 +207,12 @@ class Client:
         name = os.fsdecode(command)
         if _STATEFUL.intersection(name.upper().split()[:1]):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
-        return self._change(
+        return self._session.change(
             [command, *arguments], repeatable=False, busy_seconds=LONGEST_READ_SECONDS
         )
-
-    def _twin(self) -> "Client":
-        return Client(self._router.twin(), self._patience)
-
-    def _call(self, *words: Word, slow: bool = False) -> Any:
-        busy_seconds = _SLOW_SECONDS if slow else LONGEST_READ_SECONDS
-        return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)
-
-    def _read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
-        """For a command whose reply begins with the timestamp that it was read at."""
-        least = self._seen.least(when)
-        reply = self._call(command, when, *words, slow=slow)
-        if reply[0] < least:
-            reply = self._call(command, least, *words, slow=slow)
-        self._seen.reach(reply[0])
-        return reply
-
-    def _change(self, words: Sequence[Word], *, repeatable: bool, busy_seconds: float = 0) -> Any:
-        """For a command with no token, whose error must say whether it may have taken effect."""
-        attempts = Attempts(self._patience, repeatable=repeatable)
-        try:
-            return self._router.call(words, attempts, busy_seconds=busy_seconds)
-        except (errors.UnknownOutcomeError, errors.NoPinError):
-            raise
-        except errors.VarveError as error:
-            if not attempts.doubtful:
-                raise
-            raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
 
     def _write(
         self, words: list[Word], if_version: int | None, read_at: int | None, token: Data | None
     ) -> int:
         words += option_words(IFVERSION=if_version, READAT=read_at)
-        return self._seen.reach(write(self._router, words, token, self._patience))
+        return self._session.write(words, token)

@@ -1,23 +1,18 @@
 """Reads at one timestamp, for as long as they take."""
 
-import contextlib
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 from ._paging import PageQuery, parse_rows
 from ._renewal import Renewal
+from ._session import Session
 from ._sharers import Sharers
 from .errors import OverloadedError
-from .values import Data, KeyRange, Pin, Row, Word
-
-if TYPE_CHECKING:
-    from .client import Client
+from .values import Data, KeyRange, Pin, Row
 
 _FIRST_PAGE_ROWS = 1000
 _MOST_PAGE_ROWS = 100_000  # A node refuses a larger LIMIT.
-
-SendAhead = Callable[[Sequence[Word], bool], contextlib.AbstractContextManager[Callable[[], Any]]]
 
 
 class Snapshot:
@@ -26,10 +21,9 @@ class Snapshot:
     If the pin is lost, a read still gives that state or raises TooOldError.
     """
 
-    def __init__(self, client: "Client", pin: Pin, send_ahead: SendAhead) -> None:
+    def __init__(self, session: Session, pin: Pin) -> None:
         self.ts = pin.ts
-        self._client = client
-        self._send_ahead = send_ahead
+        self._session = session
         self._closed = False
         self._sharers = Sharers()
         self._renewals: list[Renewal] = []
@@ -49,10 +43,10 @@ class Snapshot:
             renewal.unpin()
 
     def get(self, key: Data) -> Row | None:
-        return self._open_client().get(key, self.ts)
+        return self.get_many([key])[0]
 
     def get_many(self, keys: Iterable[Data]) -> list[Row | None]:
-        return self._open_client().get_many(keys, self.ts)
+        return self._open_session().get_many(keys, self.ts)
 
     def scan(
         self,
@@ -78,13 +72,12 @@ class Snapshot:
         rows: list[Any] = []
         while keys is not None:
             query = PageQuery(keys, self.ts, limit, reverse, keys_only)
-            self._open_client()
-            with self._send_ahead(query.words(), limit > 1) as reply:
+            with self._open_session().send_ahead(query.words(), limit > 1) as reply:
                 for row in parse_rows(rows):
                     yield row
                     if self._renewals[-1].forked:  # A page may outlast the pin.
-                        self._open_client()
-                self._open_client()
+                        self._open_session()
+                self._open_session()
                 try:
                     _, last, rows = reply()
                 except OverloadedError:
@@ -97,14 +90,14 @@ class Snapshot:
             keys, limit = query.rest(last), min(2 * limit, page_rows, fitting)
         yield from parse_rows(rows)
 
-    def _open_client(self) -> "Client":
+    def _open_session(self) -> Session:
         if self._closed:
             raise ValueError("the snapshot is closed")
         if self._renewals[-1].inherited():
             self._renew(self._renewals[-1].pin, borrowed=True)
-        return self._client
+        return self._session
 
     def _renew(self, pin: Pin, *, borrowed: bool) -> None:
-        renewal = Renewal(self._client, pin, self._sharers, borrowed=borrowed)
+        renewal = Renewal(self._session, pin, self._sharers, borrowed=borrowed)
         self._renewals.append(renewal)
         weakref.finalize(self, renewal.stop)  # So that a forgotten snapshot's pin expires.

@@ -1,0 +1,98 @@
+"""The requests that a client, its snapshots and their renewals have in common."""
+
+import contextlib
+import secrets
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+from . import errors
+from ._attempts import Attempts
+from ._high_water import HighWater
+from ._router import LONGEST_READ_SECONDS, Router
+from ._writer import write
+from .values import Data, Pin, Row, When, Word, when_word
+
+# The extra time for DIGEST, CHECKPOINT and STEPDOWN, which a node need not answer within 4 s.
+SLOW_SECONDS = 3600
+
+
+class Session:
+    """Tries each request for `patience` seconds. Threads may share it."""
+
+    def __init__(self, router: Router, patience: float) -> None:
+        self.seen = HighWater()
+        self._router = router
+        self._patience = patience
+
+    def twin(self) -> "Session":
+        """Another with the same cluster, which stays open when this one is closed."""
+        return Session(self._router.twin(), self._patience)
+
+    def close(self) -> None:
+        self._router.close()
+
+    def call(self, *words: Word, slow: bool = False) -> Any:
+        busy_seconds = SLOW_SECONDS if slow else LONGEST_READ_SECONDS
+        return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)
+
+    def send_ahead(
+        self, words: Sequence[Word], can_shrink: bool
+    ) -> contextlib.AbstractContextManager[Callable[[], Any]]:
+        return self._router.send_ahead(words, can_shrink, self._patience)
+
+    def read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
+        """For a command whose reply begins with the timestamp that it was read at."""
+        least = self.seen.least(when)
+        reply = self.call(command, when, *words, slow=slow)
+        if reply[0] < least:
+            reply = self.call(command, least, *words, slow=slow)
+        self.seen.reach(reply[0])
+        return reply
+
+    def change(self, words: Sequence[Word], *, repeatable: bool, busy_seconds: float = 0) -> Any:
+        """For a command with no token, whose error must say whether it may have taken effect."""
+        attempts = Attempts(self._patience, repeatable=repeatable)
+        try:
+            return self._router.call(words, attempts, busy_seconds=busy_seconds)
+        except (errors.UnknownOutcomeError, errors.NoPinError):
+            raise
+        except errors.VarveError as error:
+            if not attempts.doubtful:
+                raise
+            raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
+
+    def write(self, words: list[Word], token: Data | None) -> int:
+        return self.seen.reach(write(self._router, words, token, self._patience))
+
+    def get_many(self, keys: Iterable[Data], at: When) -> list[Row | None]:
+        if isinstance(keys, str | bytes):
+            raise TypeError("get_many takes a list of keys")
+        names = [key.encode() if isinstance(key, str) else key for key in keys]
+        entries = self.read("GETAT", when_word(at), *names)[1] if names else []
+        return [
+            None if value is None else Row(name, value, version)
+            for name, (value, version) in zip(names, entries, strict=True)
+        ]
+
+    def pin(self, at: When, seconds: int) -> Pin:
+        least = self.seen.least(when_word(at))
+        try:
+            pin_id, ts = self.call("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
+        except errors.InvalidRequestError as error:
+            if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
+                raise
+            pin_id, ts = self.call("PIN", when_word(at), seconds)
+        if ts < least:
+            try:
+                return self.pin(least, seconds)
+            finally:
+                with contextlib.suppress(errors.VarveError):  # It then expires by itself.
+                    self.unpin(pin_id)
+        return Pin(pin_id, self.seen.reach(ts), seconds)
+
+    def repin(self, pin_id: int, seconds: int) -> None:
+        # It never waits for memory, and a pin cannot wait for a node that only seems busy.
+        self._router.call(["REPIN", pin_id, seconds], Attempts(self._patience))
+
+    def unpin(self, pin_id: int) -> None:
+        self.change(["UNPIN", pin_id], repeatable=True)
