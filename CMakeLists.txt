@@ -7,6 +7,7 @@ set(VARVE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize"
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled.cmake)
 
 # One library for each folder, with those of its subfolders that are not named before it. A folder
 # may use only the libraries that it names here, and theirs. scripts/check_layers.py enforces that.
@@ -19,6 +20,7 @@ function(varve_library folder)
   if(sources)
     add_library(varve_${name} STATIC ${sources})
     target_link_libraries(varve_${name} PUBLIC ${ARGN})
+    target_precompile_headers(varve_${name} REUSE_FROM common_headers)
   else()
     add_library(varve_${name} INTERFACE)
     target_link_libraries(varve_${name} INTERFACE ${ARGN})

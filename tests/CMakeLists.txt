@@ -1,6 +1,7 @@
 find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
+varve_precompiled(test_headers HEADERS <gmock/gmock.h> LIBRARIES GTest::gmock)
 
 # One program for each folder of tests, linked with the libraries named here.
 function(varve_tests name)
@@ -8,6 +9,7 @@ function(varve_tests name)
   if(sources)
     add_executable(${name}_test ${sources})
     target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()
