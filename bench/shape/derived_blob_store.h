@@ -29,6 +29,13 @@ class DerivedBlobStore final : public Store {
   uint64_t list_requests() const { return list_requests_; }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    return others_.CreateOnce(std::move(name), std::move(bytes));
+  }
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    if (blobs_.contains(name)) return Future<Result<bool>>::Ready(true);
+    return others_.Exists(std::move(name), lane);
+  }
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override;
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override;

@@ -37,6 +37,14 @@ class StoreRecorder::Tap : public Store {
                             store_->CreateInSteps(name, bytes, lane, stored));
   }
 
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    return recorder_.Follow({node_, name, recorder_.now()}, store_->CreateOnce(name, bytes));
+  }
+
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    return recorder_.Follow({node_, name, recorder_.now()}, store_->Exists(name, lane));
+  }
+
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     return recorder_.Follow(
         {node_, name, recorder_.now(), recorder_.deployment_.store().Read(name), options},
@@ -90,6 +98,14 @@ class StoreRecorder::WatchTap : public Store {
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     return store_->Create(std::move(name), std::move(bytes), lane);
+  }
+
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    return store_->CreateOnce(std::move(name), std::move(bytes));
+  }
+
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    return Follow({node_, name, recorder_.now()}, store_->Exists(name, lane));
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {

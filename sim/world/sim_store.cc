@@ -35,16 +35,16 @@ class SimStore::Client : public Store {
 
   Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
                                const Promise<Done>& stored) override {
-    store_.world_.Note(Checksum(bytes.view()));
-    LearnDate();
-    Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
-    admitted.reads_id = may_misplace();
-    admitted.stored = stored;
-    admitted.body_bytes = bytes.size();
-    return store_.Submit<Done>(std::move(admitted),
-                               [&store = store_, name, bytes, lane](Request& request) {
-                                 return store.Create(request, name, bytes, lane);
-                               });
+    return SendCreate(name, bytes, lane, stored, /*once=*/false);
+  }
+
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    return SendCreate(name, bytes, Lane::kLog, {}, /*once=*/true);
+  }
+
+  Future<Result<bool>> Exists(std::string name, Lane /*lane*/) override {
+    return store_.Submit<bool>(store_.Admit(process_, StoreOp::kGet, {name}),
+                               [&store = store_, name](Request&) { return store.Exists(name); });
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
@@ -74,6 +74,21 @@ class SimStore::Client : public Store {
   std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
+  Future<Status> SendCreate(const std::string& name, const Bytes& bytes, Lane lane,
+                            const Promise<Done>& stored, bool once) {
+    store_.world_.Note(Checksum(bytes.view()));
+    LearnDate();
+    Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
+    if (once && admitted.fate == Fate::kLandTwice) admitted.fate = Fate::kNormal;
+    admitted.reads_id = may_misplace();
+    admitted.stored = stored;
+    admitted.body_bytes = bytes.size();
+    return store_.Submit<Done>(std::move(admitted),
+                               [&store = store_, name, bytes, lane](Request& request) {
+                                 return store.Create(request, name, bytes, lane);
+                               });
+  }
+
   // Like a real store's, the date is carried forward on the client's monotonic clock.
   void LearnDate() { date_at_zero_ = store_.process_.WallTime() - Uptime(); }
   Duration Uptime() const { return Elapsed({}, process_.Now()); }
@@ -213,6 +228,12 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
   if (power_cuts != power_cuts_ || !request.client->alive()) co_return Unavailable();
   if (const auto found = objects_.find(name); found != objects_.end()) found->second.synced = true;
   co_return kOk;
+}
+
+Task<Result<bool>> SimStore::Exists(const std::string& name) {
+  const bool exists = objects_.contains(name);
+  co_await Travel();
+  co_return exists;
 }
 
 Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {

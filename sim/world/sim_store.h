@@ -15,6 +15,7 @@
 
 namespace varve::sim {
 
+// Exists counts as a get.
 enum class StoreOp : uint8_t { kCreate, kGet, kList, kDelete };
 
 // What becomes of one request.
@@ -23,7 +24,7 @@ enum class Fate : uint8_t {
   kFail,       // kUnavailable, with no effect.
   kLoseReply,  // Takes effect, and then kUnavailable.
   kLandLate,   // kUnavailable, and takes effect after a hold.
-  kLandTwice,  // As normal, and takes effect again after a hold.
+  kLandTwice,  // As normal, and takes effect again after a hold. CreateOnce never does.
   kHold,       // Held before it takes effect.
   kHoldSync,   // A create that is held while its object is visible but unsynced.
   kHoldReply,  // Held after it has taken effect.
@@ -168,6 +169,7 @@ class SimStore {
   static Task<> Cross(Link& link, size_t bytes);
 
   Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes, Lane lane);
+  Task<Result<bool>> Exists(const std::string& name);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
   bool GetResident(const Process& client, std::string_view name, uint64_t offset,
                    std::span<char> out);

@@ -61,7 +61,7 @@ class OwnedStore::Claim {
   }
 
   static Task<Status> Create(std::shared_ptr<Claim> self, std::string name, Bytes bytes, Lane lane,
-                             Promise<Done> stored) {
+                             Promise<Done> stored, bool once) {
     ++self->creates_;
     const absl::Cleanup ended = [&self] { --self->creates_; };
     const Instant began = Now();
@@ -74,7 +74,8 @@ class OwnedStore::Claim {
     const bool check_after = root || self->store_.may_misplace();
     const Instant sent_at = Now();
     const Instant check_due = sent_at + self->check_time_.load();
-    const Future<Status> creation = self->store_.Create(name, std::move(bytes), lane);
+    const Future<Status> creation = once ? self->store_.CreateOnce(name, std::move(bytes))
+                                         : self->store_.Create(name, std::move(bytes), lane);
     Status owned = kOk;
     if (!wait && !check_after) owned = co_await self->Check(quick_lane);
     // A reading that is late may have been made on time, and then held up with its answer.
@@ -223,8 +224,13 @@ Future<Status> OwnedStore::Create(std::string name, Bytes bytes, Lane lane) {
 
 Future<Status> OwnedStore::CreateInSteps(std::string name, Bytes bytes, Lane lane,
                                          const Promise<Done>& stored) {
-  return Start(Executor::Current().tasks(),
-               Claim::Create(claim_, std::move(name), std::move(bytes), lane, stored));
+  return Start(Executor::Current().tasks(), Claim::Create(claim_, std::move(name), std::move(bytes),
+                                                          lane, stored, /*once=*/false));
+}
+
+Future<Status> OwnedStore::CreateOnce(std::string name, Bytes bytes) {
+  return Start(Executor::Current().tasks(), Claim::Create(claim_, std::move(name), std::move(bytes),
+                                                          Lane::kLog, {}, /*once=*/true));
 }
 
 Future<Status> OwnedStore::Delete(std::vector<std::string> names) {

@@ -37,8 +37,12 @@ class OwnedStore : public Store {
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
   Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
                                const Promise<Done>& stored) override;
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override;
   Future<Status> Delete(std::vector<std::string> names) override;
 
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    return store_.Exists(std::move(name), lane);
+  }
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     return store_.Get(std::move(name), options);
   }

@@ -41,6 +41,8 @@ class Backend {
   virtual ~Backend() = default;
 
   virtual void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) = 0;
+  virtual void CreateOnce(std::string name, Bytes bytes, Reply<Done> reply) = 0;
+  virtual void Exists(std::string name, Lane lane, Reply<bool> reply) = 0;
   virtual void Get(std::string name, GetOptions options, Reply<Bytes> reply) = 0;
   virtual bool GetResident(std::string_view /*name*/, uint64_t /*offset*/,
                            std::span<char> /*out*/) {

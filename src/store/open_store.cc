@@ -14,6 +14,7 @@ namespace varve {
 namespace {
 
 Counter gets("store_gets", "Gets sent to the store.");
+Counter looks("store_looks", "Requests that ask the store whether an object exists.");
 Counter creates("store_creates", "Creates sent to the store.");
 Counter lists("store_lists", "Listings of the store.");
 Counter deletes("store_deletes", "Objects that the store was asked to delete.");
@@ -31,6 +32,17 @@ class BackedStore : public Store {
     creates.Add();
     written_bytes.Add(bytes.size());
     return Send<Done>(&Backend::Create, std::move(name), std::move(bytes), lane);
+  }
+
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    creates.Add();
+    written_bytes.Add(bytes.size());
+    return Send<Done>(&Backend::CreateOnce, std::move(name), std::move(bytes));
+  }
+
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    looks.Add();
+    return Send<bool>(&Backend::Exists, std::move(name), lane);
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {

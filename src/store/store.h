@@ -66,6 +66,15 @@ class Store {
     return Create(std::move(name), std::move(bytes), lane);
   }
 
+  // As Create in Lane::kLog, but the request is sent at most once, so it takes effect at most once
+  // even in a store that lets a create replace an object. After kUnavailable it may yet do so.
+  virtual Future<Status> CreateOnce(std::string name, Bytes bytes) = 0;
+
+  // Whether the name was taken at some moment during the call. Use this, and not a get's kNotFound,
+  // wherever a false "absent" would lose data: a failing store is least able to get this answer
+  // wrong. No cache gives it, and in Lane::kLog it waits behind no other kind of request.
+  virtual Future<Result<bool>> Exists(std::string name, Lane lane) = 0;
+
   // Fails with kNotFound. The result is short, or empty, if the object ends within the range.
   // If the future is dropped while the get waits its turn, it may never be sent.
   virtual Future<Result<Bytes>> Get(std::string name, GetOptions options) = 0;

@@ -50,6 +50,18 @@ Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
   co_return Unsafe("ignores create-if-absent (If-None-Match: *)");
 }
 
+// The first look would plant "missing" in any cache on the way to the store.
+Task<Status> CheckLooks(Store& store, Lane lane, std::string name) {
+  CO_ASSIGN_OR_RETURN(const bool before, co_await store.Exists(name, lane));
+  CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, Bytes::Copy("first"), lane, kPatience));
+  CO_ASSIGN_OR_RETURN(const bool after, co_await store.Exists(name, lane));
+  if (!before && after) co_return kOk;
+  co_return MakeError(ErrorCode::kInvalid,
+                      "the store says that an object {}, so a leader could not tell whether it has "
+                      "been replaced: remove any cache in front of the store, or use another store",
+                      before ? "exists before it is made" : "is missing after it has been made");
+}
+
 Task<Status> Enter(Store& store, Lane lane, std::string name, int racer, int& winners) {
   const Bytes bytes(fmt::to_string(racer));
   Status created = co_await store.Create(name, bytes, lane);
@@ -120,6 +132,7 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   TaskScope scope;
   std::vector<Future<Status>> checks;
   checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
+  checks.push_back(Start(scope, CheckLooks(store, trial.lane, NewName(names))));
   checks.push_back(Start(scope, RunHeats(store, trial, names)));
   Status verdict = co_await Worst(std::move(checks));
   const bool lists = trial.lists && verdict.ok();

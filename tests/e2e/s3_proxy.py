@@ -21,9 +21,10 @@ class _Forward(http.server.BaseHTTPRequestHandler):
         status, answer = self.server.intercept(self.command, self.path) or self.ask_store(body)
         self.send_response(status)
         self.send_header("Content-Length", len(answer))
+        self.send_header("X-Amz-Request-Id", "1")
         with contextlib.suppress(ConnectionError):  # Its other copy was answered first.
             self.end_headers()
-            self.wfile.write(answer)
+            self.wfile.write(b"" if self.command == "HEAD" else answer)
 
     def ask_store(self, body):
         with contextlib.closing(http.client.HTTPConnection(self.server.store.netloc)) as store:
@@ -34,7 +35,7 @@ class _Forward(http.server.BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    do_GET = do_PUT = do_POST = do_DELETE = forward
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
 
 
 class Proxy(http.server.ThreadingHTTPServer):

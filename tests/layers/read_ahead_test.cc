@@ -27,6 +27,12 @@ class MeteredStore : public Store {
   Future<Status> Create(std::string name, Bytes contents, Lane lane) override {
     return store_.Create(std::move(name), std::move(contents), lane);
   }
+  Future<Status> CreateOnce(std::string name, Bytes contents) override {
+    return store_.CreateOnce(std::move(name), std::move(contents));
+  }
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    return store_.Exists(std::move(name), lane);
+  }
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
     return store_.List(std::move(prefix), std::move(after), lane);

@@ -24,6 +24,12 @@ class Passthrough : public Store {
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     return store_.Create(std::move(name), std::move(bytes), lane);
   }
+  Future<Status> CreateOnce(std::string name, Bytes bytes) override {
+    return store_.CreateOnce(std::move(name), std::move(bytes));
+  }
+  Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    return store_.Exists(std::move(name), lane);
+  }
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     return store_.Get(std::move(name), options);
   }

@@ -44,6 +44,23 @@ TEST_P(Conformance, SecondCreateIsRefusedAndChangesNothing) {
   EXPECT_EQ(store_->Text("log/1-a/7"), "first");
 }
 
+TEST_P(Conformance, CreateOnceTakesOnlyAFreeName) {
+  ASSERT_EQ(Message(store_->CreateOnce("claim/2", "first")), "OK");
+  EXPECT_TRUE(store_->CreateOnce("claim/2", "second").Is(ErrorCode::kExists));
+  EXPECT_EQ(store_->Text("claim/2"), "first");
+}
+
+TEST_P(Conformance, LookSeesWhatAnotherProcessHasJustDoneInEveryLane) {
+  BlockingStore other({.url = url_});
+  for (const Lane lane : {Lane::kLog, Lane::kClient, Lane::kBulk, Lane::kCompaction}) {
+    EXPECT_EQ(store_->Look("tables/a", lane), "absent");
+    ASSERT_TRUE(other.CreateOnce("tables/a", "bytes").ok());
+    EXPECT_EQ(store_->Look("tables/a", lane), "present");
+    ASSERT_EQ(store_->Text("tables/a"), "bytes");
+    ASSERT_TRUE(other.Delete({"tables/a"}).ok());
+  }
+}
+
 TEST_P(Conformance, RacingCreatesHaveOneWinner) {
   BlockingStore other({.url = url_});
   for (int slot = 0; slot < 20; ++slot) {

@@ -52,6 +52,18 @@ TEST_F(DirectoryStore, RemovedFolderIsMadeAgainUnlessItHeldRecords) {
   EXPECT_TRUE(store_.Create("log/1-a/2", "bytes").Is(ErrorCode::kUnavailable));
 }
 
+TEST_F(DirectoryStore, LookThatFailsDoesNotFindAbsent) {
+  fs::create_symlink("claim", directory_ / "claim");
+  EXPECT_THAT(store_.Look("claim/2"), HasSubstr("symbolic links"));
+}
+
+TEST_F(DirectoryStore, LookFindsNothingAbsentInADirectoryThatWasReplaced) {
+  BlockingStore store({.url = directory_ / "store", .create_directory = true});
+  fs::rename(directory_ / "store", directory_ / "aside");
+  fs::create_directory(directory_ / "store");
+  EXPECT_THAT(store.Look("claim/2"), HasSubstr("no longer at"));
+}
+
 TEST_F(DirectoryStore, DeleteGoesOnPastAnObjectThatStays) {
   ASSERT_TRUE(store_.Create("blobs/a/b", "bytes").ok() && store_.Create("blobs/c", "bytes").ok());
   EXPECT_THAT(Message(store_.Delete({"blobs/a", "blobs/c"})), HasSubstr("blobs/a"));

@@ -102,6 +102,15 @@ class BlockingStore {
   Status Create(const std::string& name, std::string_view bytes, Lane lane = Lane::kLog) {
     return Wait(store_->Create(name, Bytes::Copy(bytes), lane));
   }
+  Status CreateOnce(const std::string& name, std::string_view bytes) {
+    return Wait(store_->CreateOnce(name, Bytes::Copy(bytes)));
+  }
+  // "present", "absent", or the error's message.
+  std::string Look(const std::string& name, Lane lane = Lane::kLog) {
+    const Result<bool> exists = Wait(store_->Exists(name, lane));
+    if (!exists.ok()) return Message(exists);
+    return *exists ? "present" : "absent";
+  }
   Result<Bytes> Get(const std::string& name, GetOptions options = {}) {
     return Wait(store_->Get(name, options));
   }

@@ -123,7 +123,9 @@ struct MockS3::Server {
       out.body() = response.body;
       if (!response.date.empty()) out.set(http::field::date, response.date);
       if (!response.server.empty()) out.set(http::field::server, response.server);
+      for (const auto& [name, value] : response.headers) out.set(name, value);
       out.prepare_payload();
+      if (in.method() == http::verb::head) out.body().clear();
       http::write(socket, out, error);
     }
     shutdown(socket.native_handle(), SHUT_RDWR);

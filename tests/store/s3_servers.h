@@ -84,6 +84,7 @@ class MockS3 {
     std::string body;
     std::string date;
     std::string server = "AmazonS3";
+    std::map<std::string, std::string> headers = {{"x-amz-request-id", "1"}};
   };
 
   using Handler = std::function<Response(const Request&)>;

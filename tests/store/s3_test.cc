@@ -104,6 +104,84 @@ TEST(S3, OnlyNoSuchKeyMeansMissing) {
   }
 }
 
+TEST(S3, LookIsOneHeadThatNoCacheMayAnswer) {
+  const MockS3 server(Script{{404}, {200, "bytes"}});
+  BlockingStore store = Connect();
+  const uint64_t looks = CounterTotal("store_looks");
+  EXPECT_EQ(store.Look("a", Lane::kBulk), "absent");
+  EXPECT_EQ(store.Look("a", Lane::kBulk), "present");
+  EXPECT_EQ(CounterTotal("store_looks") - looks, 2);
+  EXPECT_EQ(server.connections(), 1);
+  ASSERT_EQ(server.requests().size(), 2);
+  EXPECT_EQ(server.requests()[0].method, "HEAD");
+  EXPECT_EQ(server.requests()[0].headers.at("cache-control"), "no-cache");
+}
+
+TEST(S3, LookFindsAbsentOnlyOnTheStoresOwn404ForTheKey) {
+  const Response no_key = Response::Failure(404, "NoSuchKey");
+  const Response of_proxy{.status = 404, .body = "no route", .headers = {}};
+  Response no_bucket = Response::Failure(404, "NoSuchBucket");
+  no_bucket.headers["x-minio-error-code"] = "NoSuchBucket";
+  for (const auto& [head, get, advice] : std::vector<std::tuple<Response, Response, std::string>>{
+           {{503}, no_key, "HTTP 503"},
+           {{403}, no_key, "HTTP 403"},
+           {{204}, no_key, "HTTP 204"},
+           {{403}, Response::Failure(403, "AccessDenied"), "s3:ListBucket"},
+           {of_proxy, of_proxy, "does not speak S3"},
+           {of_proxy, no_key, "absent"},
+           {no_bucket, no_key, "no bucket"}}) {
+    const MockS3 server(
+        [&](const MockS3::Request& request) { return request.method == "HEAD" ? head : get; });
+    EXPECT_THAT(Connect().Look("a"), HasSubstr(advice));
+  }
+}
+
+TEST(S3, LookIsHedgedAndRetried) {
+  const MockS3 server(Script{{Response::kStall}, {404}, {503}, {404}});
+  BlockingStore store = Connect();
+  const uint64_t retries = CounterTotal("store_retries");
+  EXPECT_EQ(store.Look("a"), "absent");
+  EXPECT_EQ(CounterTotal("store_retries"), retries);
+  EXPECT_EQ(store.Look("a"), "absent");
+}
+
+TEST(S3, LookIsServedWhileTheLogsCreatesStall) {
+  const MockS3 server([](const MockS3::Request& request) {
+    return Response{request.method == "PUT" ? Response::kStall : 404};
+  });
+  BlockingStore store = Connect();
+  const auto first = store.async().Create("record", {}, Lane::kLog);
+  for (int i = 0; i < 100; ++i) std::ignore = store.async().Create("record", {}, Lane::kLog);
+  EXPECT_EQ(store.Look("a"), "absent");
+  EXPECT_FALSE(first.ready());
+}
+
+TEST(S3, CreateOnceIsNotSentAgainAfterAnyFailure) {
+  for (const Response& failure : {Response{Response::kHangUp}, Response::Failure(503, "SlowDown"),
+                                  Response::Failure(409, "ConditionalRequestConflict")}) {
+    const MockS3 server([&failure](const MockS3::Request& request) {
+      return request.method == "PUT" ? failure : Response{};
+    });
+    BlockingStore store = Connect();
+    ASSERT_TRUE(store.Get("leaves-a-connection-open", {.lane = Lane::kLog}).ok());
+    EXPECT_TRUE(store.CreateOnce("a", "bytes").Is(ErrorCode::kUnavailable));
+    EXPECT_EQ(std::ranges::count(server.requests(), "PUT", &MockS3::Request::method), 1);
+  }
+}
+
+TEST(S3, CreateOnceIsNotHedged) {
+  const MockS3 server([](const MockS3::Request&) { return Response{Response::kStall}; });
+  const auto copies = [&server](const char* target) {
+    return std::ranges::count(server.requests(), target, &MockS3::Request::target);
+  };
+  BlockingStore store = Connect();
+  const auto once = store.async().CreateOnce("once", {});
+  ASSERT_TRUE(Eventually([&] { return copies("/bucket/p/once") > 0; }));
+  const auto later = store.async().Create("later", {}, Lane::kLog);
+  ASSERT_TRUE(Eventually([&] { return copies("/bucket/p/later") > 1; }));
+  EXPECT_EQ(copies("/bucket/p/once"), 1);
+}
+
 TEST(S3, CreateSendsTheSameBytesThroughPassingFailures) {
   const MockS3 server(Script{Response::Failure(409, "ConditionalRequestConflict"),
                              Response::Failure(503, "SlowDown"),
@@ -363,6 +441,7 @@ TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {
     skewed.date = "Fri, 24 May 2013 12:00:00 GMT";
     return skewed;
   });
+  EXPECT_EQ(Connect().Look("a"), "present");
   EXPECT_EQ(Connect().Text("a"), "bytes");
 }
 

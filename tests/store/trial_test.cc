@@ -32,6 +32,7 @@ class Trial : public testing::Test {
       const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.method == "GET") return Response{200, objects_.at(key)};
+      if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
       if (request.method == "POST") {
         deletes_ += request.body;
         std::erase_if(objects_, [&](const auto& object) {
@@ -59,12 +60,19 @@ class Trial : public testing::Test {
 
   std::map<std::string, std::string> objects_;
   std::string deletes_;
+  int head_status_ = 200;  // For an object that exists.
   std::string name_ = "AmazonS3";
 };
 
 TEST_F(Trial, RefusesAServerThatIgnoresTheCondition) {
   EXPECT_THAT(Verdict([](const Request&, bool) { return Response{}; }),
               HasSubstr("ignores create-if-absent"));
+}
+
+TEST_F(Trial, RefusesAServerThatRemembersThatANameWasMissing) {
+  head_status_ = 404;
+  EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
+              HasSubstr("is missing after it has been made"));
 }
 
 TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {

@@ -182,6 +182,17 @@ Status Directory::MakeDurable(const std::string& name, const File& object) {
   return SetNameInDoubt(copy.file, false);
 }
 
+Result<bool> Directory::Exists(const std::string& name) const {
+  struct stat status{};
+  if (fstatat(root_.fd(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
+  // Other processes may have made the name in a directory that has taken this one's place.
+  const Status absent = errno == ENOENT
+                            ? CheckIsAtPath()
+                            : SystemError(fmt::format("look for {} in", name), root_.path());
+  if (absent.ok()) return false;
+  return Error{ErrorCode::kUnavailable, absent.error().message};
+}
+
 Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options) {
   if (options.dated) SetClock(staging_.Touch());
   ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenObject(name));

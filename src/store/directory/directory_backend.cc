@@ -18,9 +18,20 @@ class DirectoryBackend : public Backend {
   }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
-    Run(lane, std::move(reply), [this, name = std::move(name), bytes = std::move(bytes), lane] {
-      return directory_.Create(name, bytes.view(), Merged(lane));
-    });
+    Run(WorkersOf(lane), std::move(reply),
+        [this, name = std::move(name), bytes = std::move(bytes), lane] {
+          return directory_.Create(name, bytes.view(), Merged(lane));
+        });
+  }
+
+  // A Directory starts a create again only if its file never got the name.
+  void CreateOnce(std::string name, Bytes bytes, Reply<Done> reply) override {
+    Create(std::move(name), std::move(bytes), Lane::kLog, std::move(reply));
+  }
+
+  void Exists(std::string name, Lane lane, Reply<bool> reply) override {
+    Run(lane == Lane::kLog ? log_looks_ : WorkersOf(lane), std::move(reply),
+        [this, name = std::move(name)] { return directory_.Exists(name); });
   }
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
@@ -28,7 +39,7 @@ class DirectoryBackend : public Backend {
     if (options.lane == Lane::kClient) {
       if (auto bytes = directory_.GetIfResident(name, options)) return reply(*std::move(bytes));
     }
-    Run(options.lane, std::move(reply),
+    Run(WorkersOf(options.lane), std::move(reply),
         [this, name = std::move(name), options] { return directory_.Get(name, options); });
   }
 
@@ -38,13 +49,14 @@ class DirectoryBackend : public Backend {
 
   void List(std::string prefix, std::string after, Lane lane,
             Reply<std::vector<ObjectInfo>> reply) override {
-    Run(lane, std::move(reply), [this, prefix = std::move(prefix), after = std::move(after)] {
-      return directory_.List(prefix, after);
-    });
+    Run(WorkersOf(lane), std::move(reply),
+        [this, prefix = std::move(prefix), after = std::move(after)] {
+          return directory_.List(prefix, after);
+        });
   }
 
   void Delete(std::vector<std::string> names, Reply<Done> reply) override {
-    Run(Lane::kBulk, std::move(reply),
+    Run(WorkersOf(Lane::kBulk), std::move(reply),
         [this, names = std::move(names)] { return directory_.Delete(names); });
   }
 
@@ -56,9 +68,10 @@ class DirectoryBackend : public Backend {
  private:
   static Lane Merged(Lane lane) { return lane == Lane::kCompaction ? Lane::kBulk : lane; }
 
+  Workers& WorkersOf(Lane lane) { return lanes_.at(static_cast<size_t>(Merged(lane))); }
+
   template <typename T, typename Call>
-  void Run(Lane lane, Reply<T> reply, Call call) {
-    Workers& workers = lanes_.at(static_cast<size_t>(Merged(lane)));
+  static void Run(Workers& workers, Reply<T> reply, Call call) {
     if (workers.waiting() >= kMaxWaitingRequests) {
       return reply(MakeError(ErrorCode::kUnavailable,
                              "the store has stalled, with {} requests waiting",
@@ -78,6 +91,7 @@ class DirectoryBackend : public Backend {
   Directory directory_;
   // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
   std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};
+  Workers log_looks_{4};  // All of the log's own threads may be waiting for syncs.
   Workers janitor_{1};
 };
 

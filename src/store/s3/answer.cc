@@ -83,6 +83,10 @@ S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response)
   if (!response.ok()) return {.message = response.error().message};
   S3Answer answer{.http = *std::move(response)};
   if (!request.server_path.empty()) return answer;
+  if (request.method == "HEAD") {
+    answer.code = answer.http.error_code;
+    return answer;
+  }
   const Bytes& body = answer.http.body;
   const bool is_get = request.method == "GET";
   if (answer.ok() && (is_get ? !request.key.empty() : body.empty())) return answer;

@@ -76,12 +76,12 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.
     if (request.pace && attempt == 1) deadline = Now() + tuning_.longest_retrying;
-    if (!answer.passing() || attempt == options_.bounds.attempts || Now() > deadline)
-      co_return answer;
     // A signature is good for 15 minutes, and a node's clock may be further out than that.
     if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {
       clock_error_ = answer.http.date - loop_.WallTime();
     }
+    const bool last = request.once || attempt == options_.bounds.attempts || Now() > deadline;
+    if (!answer.passing() || last) co_return answer;
     retries.Add();
     co_await backoff.Wait();
   }
@@ -89,10 +89,12 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
 
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   const Instant start = Now();
-  const bool may_copy = options_.hedged && request.body.size() <= tuning_.hedged_bytes;
+  const bool may_copy =
+      options_.hedged && !request.once && request.body.size() <= tuning_.hedged_bytes;
   const bool hedged = may_copy && request.method != "POST";
   HedgeTimer& read_timer = request.key.empty() ? list_timer_ : get_timer_;
-  HedgeTimer& timer = request.method == "GET" ? read_timer : create_timer_;
+  HedgeTimer& timer =
+      request.method == "GET" || request.method == "HEAD" ? read_timer : create_timer_;
   Race race;
   TaskScope copies;
   copies.Spawn(SendCopy(request, race));

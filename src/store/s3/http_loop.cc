@@ -50,10 +50,14 @@ class Transfer {
       Set(CURLOPT_READDATA, this);
       Set(CURLOPT_SEEKFUNCTION, &Transfer::Rewind);
       Set(CURLOPT_SEEKDATA, this);
+    } else if (request.method == "HEAD") {
+      Set(CURLOPT_NOBODY, 1L);
     } else if (request.method != "GET") {
       Set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
       Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
+    // libcurl silently sends a request again if a connection that it had used before dies.
+    if (request.once) Set(CURLOPT_FRESH_CONNECT, 1L);
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
     // With a directory of authorities as well, libcurl parses the file for every connection.
     Set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
@@ -96,6 +100,10 @@ class Transfer {
     response.date = Timestamp{} + std::chrono::seconds(
                                       std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
     response.server = Header("Server");
+    if (request_.method == "HEAD") {
+      response.has_request_id = *Header("X-Amz-Request-Id") != 0;
+      response.error_code = Header("X-Minio-Error-Code");
+    }
     // Until MinIO has read its settings, it gives the quorums of its defaults.
     if (std::string_view(Header("X-Minio-Storage-Class-Defaults")) == "false") {
       std::ignore = absl::SimpleAtoi(Header("X-Minio-Write-Quorum"), &response.quorum) ||

@@ -27,14 +27,17 @@ struct HttpRequest {
   std::string url;
   std::vector<std::string> headers;  // Each "name: value".
   Bytes body;
-  BodyPace pace;  // Optional.
+  BodyPace pace;      // Optional.
+  bool once = false;  // It must not reach the server twice.
 };
 
 struct HttpResponse {
   int status = 0;
   Bytes body;
-  Timestamp date;            // The server's, or zero.
-  std::string server;        // Its name for itself, if it gives one.
+  Timestamp date;               // The server's, or zero.
+  std::string server;           // Its name for itself, if it gives one.
+  bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
+  std::string error_code;    // MinIO names its error in a header, for want of a body, after a HEAD.
   int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
 };

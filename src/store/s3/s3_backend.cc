@@ -43,6 +43,29 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   co_return Bytes::Copy(body.view().substr(std::min(options.offset, body.size()), options.size));
 }
 
+// With failing drives, MinIO can answer a GET with NoSuchKey. It answers a HEAD with a 503.
+Task<Result<bool>> HeadObject(S3Channel& channel, std::string name) {
+  const S3Request request{.method = "HEAD",
+                          .key = channel.settings().prefix + name,
+                          .headers = {{"cache-control", "no-cache"}}};
+  S3Answer answer = co_await channel.Call(request);
+  const auto present = [&answer] { return answer.http.status == 200; };
+  const auto absent = [&answer] {
+    return answer.http.status == 404 && (answer.code.empty() || answer.code == "NoSuchKey");
+  };
+  // With no body, a refusal gives no reason, and a 404 may be a proxy's own. A GET shows which,
+  // and corrects the channel's clock if that was the reason.
+  if (!present() && !answer.passing() && !(absent() && answer.http.has_request_id)) {
+    const Result<Bytes> got = co_await GetObject(channel, name, {.size = 1}, nullptr);
+    if (got.ok()) co_return true;
+    if (!got.Is(ErrorCode::kNotFound))
+      co_return Error{ErrorCode::kUnavailable, got.error().message};
+    if (!absent()) answer = co_await channel.Call(request);
+  }
+  if (present() || absent()) co_return present();
+  co_return Error{ErrorCode::kUnavailable, answer.Explain(channel.settings(), request).message};
+}
+
 Task<> DeleteKey(S3Channel& channel, std::string key) {
   const S3Request request{.method = "DELETE", .key = std::move(key)};
   co_await channel.Call(request);
@@ -61,13 +84,20 @@ Task<Status> AwaitSync(S3Channel& channel) {
   co_return answer.Explain(channel.settings(), request);
 }
 
-Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPace pace) {
+// As in S3Request.
+struct PutOptions {
+  BodyPace pace;
+  bool once = false;
+};
+
+Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOptions options) {
   const S3Request request{
       .method = "PUT",
       .key = channel.settings().prefix + name,
       .headers = {{"if-none-match", "*"}, {"content-type", "application/octet-stream"}},
       .body = bytes,
-      .pace = std::move(pace)};
+      .pace = std::move(options.pace),
+      .once = options.once};
   const S3Answer answer = co_await channel.Call(request);
   if (answer.ok()) co_return kOk;
   // Older MinIO says 304 when the bytes are the same.
@@ -92,7 +122,8 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, BodyPa
 
 Task<Status> PutRecord(S3Channel& channel, std::string name, Bytes bytes, UploadRate* rate) {
   const auto pending = rate->OnLogCreate(Now(), bytes.size());
-  const Status created = co_await PutObject(channel, std::move(name), std::move(bytes), nullptr);
+  const Status created =
+      co_await PutObject(channel, std::move(name), std::move(bytes), PutOptions{});
   rate->OnLogAnswer(Now(), pending, created.ok());
   co_return created;
 }
@@ -194,6 +225,8 @@ class S3Backend : public Backend {
               .quick_resends = true,
               .yields = false,
               .warns_of_locks = true}),
+        log_looks_(settings, *endpoint_, tuning_,
+                   {.bounds = tuning.log, .hedged = true, .quick_resends = true, .yields = false}),
         client_(settings, *endpoint_, tuning_, {.bounds = tuning.client, .hedged = true}),
         pieces_(settings, *endpoint_, tuning_,
                 {.bounds = tuning.pieces, .hedged = true, .newest_first = true}),
@@ -207,13 +240,24 @@ class S3Backend : public Backend {
       Run(log_, std::move(reply), PutRecord, std::move(name), std::move(bytes), &bulk_rate_);
     } else if (lane == Lane::kClient) {
       // Hashing a blob takes long enough to hold up the gets on the same thread.
-      Run(uploads_, std::move(reply), PutObject, std::move(name), std::move(bytes), nullptr);
+      Run(uploads_, std::move(reply), PutObject, std::move(name), std::move(bytes), PutOptions{});
     } else {
       const BodyPace pace = [this, lane](size_t left) {
         return bulk_turns_.Take(left, /*gives_way=*/lane == Lane::kCompaction);
       };
-      Run(bulk_, std::move(reply), PutObject, std::move(name), std::move(bytes), pace);
+      Run(bulk_, std::move(reply), PutObject, std::move(name), std::move(bytes),
+          PutOptions{.pace = pace});
     }
+  }
+
+  void CreateOnce(std::string name, Bytes bytes, Reply<Done> reply) override {
+    Run(log_, std::move(reply), PutObject, std::move(name), std::move(bytes),
+        PutOptions{.once = true});
+  }
+
+  void Exists(std::string name, Lane lane, Reply<bool> reply) override {
+    Run(lane == Lane::kLog ? log_looks_ : ChannelOf(lane), std::move(reply), HeadObject,
+        std::move(name));
   }
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
@@ -234,7 +278,9 @@ class S3Backend : public Backend {
     Run(bulk_, std::move(reply), DeleteObjects, std::move(names));
   }
 
-  bool outage() const override { return log_.failing() || client_.failing() || bulk_.failing(); }
+  bool outage() const override {
+    return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing();
+  }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
   std::optional<Timestamp> date() const override { return log_.clock().Read(); }
   Refusal TakeRefusal() override {
@@ -274,13 +320,14 @@ class S3Backend : public Backend {
   UploadRate bulk_rate_{tuning_};
   UploadTurns bulk_turns_{bulk_rate_, tuning_};
   S3Channel log_;
+  S3Channel log_looks_;  // The log's creates may fill its channel, or keep its thread hashing.
   S3Channel client_;
   S3Channel pieces_;
   S3Channel large_pieces_;
   S3Channel uploads_;
   S3Channel bulk_;
-  const std::array<S3Channel*, 6> channels_{&log_,          &client_,  &pieces_,
-                                            &large_pieces_, &uploads_, &bulk_};
+  const std::array<S3Channel*, 7> channels_{&log_,          &log_looks_, &client_, &pieces_,
+                                            &large_pieces_, &uploads_,   &bulk_};
 };
 
 }  // namespace

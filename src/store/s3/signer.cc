@@ -87,7 +87,8 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
                   absl::StrJoin(headers, "\n", absl::PairFormatter(":")), names, body_hash);
   headers["authorization"] = Authorization(settings, time, canonical, names);
 
-  HttpRequest http{.method = request.method, .body = request.body, .pace = request.pace};
+  HttpRequest http{
+      .method = request.method, .body = request.body, .pace = request.pace, .once = request.once};
   http.url = fmt::format("{}://{}{}{}{}", settings.scheme, settings.host, path,
                          query.empty() ? "" : "?", query);
   for (const auto& [name, value] : headers) {

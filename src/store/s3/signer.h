@@ -17,6 +17,7 @@ struct S3Request {
   Bytes body;
   BodyPace pace;            // Optional.
   std::string server_path;  // If set, it stands for the bucket and the key.
+  bool once = false;        // It is never hedged or tried again.
 };
 
 HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);
