@@ -95,7 +95,7 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
   // A refusal is a wrong setting, which a service does not try again, only if they never worked.
-  if (!identity.ok() && !Witness::HasNote(options_.cache.directory)) {
+  if (!identity.ok() && !ConfirmedNote::HasNote(options_.cache.directory)) {
     co_return BlameSettings(*store_, identity);
   }
   CO_RETURN_IF_ERROR(identity);
@@ -161,15 +161,14 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         return LoadOrigin(*store_, identity.id);
                       }));
   if (!cache.directory.empty()) {
-    Witness& witness = witness_.emplace(cache.directory, identity.id);
-    CO_RETURN_IF_ERROR(
-        co_await OutwaitOutage<Done>(*store_, [&] { return witness.Check(*store_); }));
+    ConfirmedNote& note = note_.emplace(cache.directory, identity.id);
+    CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(*store_, [&] { return note.Check(*store_); }));
   }
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   protocol_.Call([this] {
     node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_)));
-    if (witness_) node_->Inform(std::bind_front(&Witness::Note, &*witness_));
+    if (note_) node_->Inform(std::bind_front(&ConfirmedNote::Note, &*note_));
   });
   co_await AwaitReplay(*node_);
 

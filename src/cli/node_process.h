@@ -7,9 +7,9 @@
 #include "cli/node_ports.h"
 #include "cli/serve_options.h"
 #include "cluster/node.h"
+#include "log/confirmed_note.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
-#include "log/witness.h"
 #include "net/event_loop.h"
 #include "net/ride.h"
 #include "net/tcp_transport.h"
@@ -64,7 +64,7 @@ class NodeProcess {
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Cache> cache_;
   std::unique_ptr<ReadAheadPool> read_ahead_;
-  std::optional<Witness> witness_;
+  std::optional<ConfirmedNote> note_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;

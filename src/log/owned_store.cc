@@ -8,8 +8,8 @@
 #include "base/async.h"
 #include "base/envelope.h"
 #include "log/identity.h"
+#include "log/rollback.h"
 #include "log/roots.h"
-#include "log/witness.h"
 
 namespace varve {
 namespace {

@@ -6,9 +6,9 @@
 #include "log/bid.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
+#include "log/rollback.h"
 #include "log/roots.h"
 #include "log/twin.h"
-#include "log/witness.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {

@@ -10,16 +10,12 @@
 
 namespace varve {
 
-// Whether the store has lost a record that a leader confirmed, and has not just collected it. That
-// is so if it was rolled back, even if other leaders have gone on from there.
-Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed);
-
 // A note on a node's own disk of how far the log was confirmed, which shows a store that has lost
 // its last records (L9). Nothing else relies on it, so a note that is old, damaged, missing or
 // another cluster's is harmless, and so is a disk that fails or hangs.
-class Witness {
+class ConfirmedNote {
  public:
-  Witness(std::string directory, ClusterId cluster);
+  ConfirmedNote(std::string directory, ClusterId cluster);
 
   // Whether a node has run with this directory before.
   static bool HasNote(const std::string& directory);

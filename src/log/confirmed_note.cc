@@ -1,14 +1,11 @@
-#include "log/witness.h"
+#include "log/confirmed_note.h"
 
 #include <fcntl.h>
 #include <unistd.h>
 
 #include "base/async.h"
 #include "base/envelope.h"
-#include "log/bid.h"
-#include "log/listing.h"
-#include "log/roots.h"
-#include "log/twin.h"
+#include "log/rollback.h"
 #include "store/file.h"
 
 namespace varve {
@@ -31,57 +28,19 @@ Result<std::string> ReadNote(const std::string& path, ClusterId cluster) {
   return Unseal<std::string>(cluster, kFileName, note);
 }
 
-// If the checkpoint holds a record, its epoch went on, to a later record or a fence that stays
-// (L3).
-Task<Result<bool>> WentOn(Store& store, LogPosition position, const Root& root) {
-  if (root.confirmed > position.slot) {
-    const Result<Bytes> commit = co_await store.Get(RecordName({position.epoch, root.confirmed}),
-                                                    {.lane = Lane::kLog, .size = 1});
-    if (commit.ok()) co_return true;
-  }
-  const std::string name = RecordName(position);
-  CO_ASSIGN_OR_RETURN(const auto later, co_await store.List(name.substr(0, name.rfind('/') + 1),
-                                                            TwinName(name), Lane::kLog));
-  co_return std::ranges::any_of(later,
-                                [](const ObjectInfo& each) { return !ParseBidName(each.name); });
-}
-
 }  // namespace
 
-Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed) {
-  const Result<bool> held = co_await HoldsRecord(store, cluster, confirmed);
-  // The replay reports a damaged record, if it needs it.
-  if (held.ok() ? *held : held.Is(ErrorCode::kCorrupt)) co_return false;
-  CO_RETURN_IF_ERROR(held);
-  Roots roots(store, cluster);
-  CO_ASSIGN_OR_RETURN(Root root, co_await roots.Newest());
-  if (confirmed.slot > root.cut_slot) co_return true;
-  for (;;) {
-    const Epoch cut_epoch = root.added->cut_epoch;
-    if (cut_epoch == confirmed.epoch) co_return false;
-    CO_ASSIGN_OR_RETURN(const bool went_on, co_await WentOn(store, confirmed, root));
-    if (went_on) co_return false;
-    // The epoch had ended before the listing, which cannot have missed its fence.
-    if (cut_epoch != Epoch{}) co_return true;
-    // An earlier release's root does not say so. In a live epoch, all that a listing was about to
-    // show may have been collected meanwhile.
-    const Slot floor = root.floor;
-    CO_ASSIGN_OR_RETURN(root, co_await roots.Newest());
-    if (root.floor == floor) co_return true;
-  }
-}
-
-bool Witness::HasNote(const std::string& directory) {
+bool ConfirmedNote::HasNote(const std::string& directory) {
   return !directory.empty() &&
          access(fmt::format("{}/{}", directory, kFileName).c_str(), F_OK) == 0;
 }
 
-Witness::Witness(std::string directory, ClusterId cluster)
+ConfirmedNote::ConfirmedNote(std::string directory, ClusterId cluster)
     : directory_(std::move(directory)),
       cluster_(cluster),
       disk_(new Workers(1), [](Workers* disk) { CloseOrLeave(disk, kDiskPatience); }) {}
 
-Task<Status> Witness::Check(Store& store) {
+Task<Status> ConfirmedNote::Check(Store& store) {
   const Promise<Result<std::string>> read;
   disk_->Post([read, path = directory_, cluster = cluster_] { read.Set(ReadNote(path, cluster)); });
   const Result<std::string> name = co_await read.future().OrAt(Now() + kDiskPatience, TimedOut());
@@ -99,7 +58,7 @@ Task<Status> Witness::Check(Store& store) {
                       *name, directory_, kFileName);
 }
 
-Task<> Witness::Note(LogPosition position) {
+Task<> ConfirmedNote::Note(LogPosition position) {
   if (position.slot <= noted_) co_return;
   noted_ = position.slot;
   const Promise<Status> written;

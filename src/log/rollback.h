@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/task.h"
+#include "log/record.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Whether the store has lost a record that a leader confirmed, and has not just collected it. That
+// is so if it was rolled back, even if other leaders have gone on from there.
+Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed);
+
+}  // namespace varve
