@@ -2,12 +2,11 @@
 
 namespace varve {
 
-// Fields that a stored struct has gained since format 1. While each has its default they take no
-// bytes, so objects of format 1 read as they always did. New fields go at the end of `Fields`, and
-// each needs an operator==.
+// How structs gained fields before format 3, kept only for the frozen copies of those structs. New
+// code uses OptionalFields.
 //
-// A zero byte announces them, so this must stand before a field whose encoding never starts with
-// one.
+// While each field has its default they take no bytes. Otherwise a zero byte announces them, so
+// this stands before a field whose encoding never starts with one.
 template <typename Fields>
 struct Added {
   Fields* operator->() { return &fields; }

@@ -1,5 +1,5 @@
-// The encoding of stored and exchanged structs: their fields in order, with no tags. So changing
-// such a struct changes a format. docs/formats.md describes the bytes.
+// The encoding of stored and exchanged structs: their fields in order, with no tags. So such a
+// struct may change only after its OptionalFields. docs/formats.md describes the bytes.
 #pragma once
 
 #include <algorithm>
@@ -9,15 +9,18 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <variant>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
 #include <boost/mp11/algorithm.hpp>
+#include <boost/mp11/bind.hpp>
 #include <boost/pfr/core.hpp>
 
 #include "base/added.h"
 #include "base/bytes.h"
+#include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -70,6 +73,44 @@ size_t FieldsInUse(const Fields& fields) {
   return count;
 }
 
+template <typename Struct>
+inline constexpr size_t kFieldCount = boost::pfr::tuple_size_v<Struct>;
+
+template <typename Struct, typename Index>
+using FieldType = boost::pfr::tuple_element_t<Index::value, Struct>;
+
+// How many of a struct's fields come before its OptionalFields: all, if it has none.
+template <typename Struct>
+inline constexpr size_t kRequiredCount =
+    boost::mp11::mp_find<boost::mp11::mp_transform_q<boost::mp11::mp_bind_front<FieldType, Struct>,
+                                                     boost::mp11::mp_iota_c<kFieldCount<Struct>>>,
+                         OptionalFields>::value;
+
+// Visits the fields from `kFirst` up to, but not including, `kEnd`.
+template <size_t kFirst, size_t kEnd, typename Struct, typename Visitor>
+void VisitFields(Struct& value, const Visitor& visit) {
+  [&]<size_t... kOffsets>(std::index_sequence<kOffsets...>) {
+    (visit(boost::pfr::get<kFirst + kOffsets>(value)), ...);
+  }(std::make_index_sequence<kEnd - kFirst>());
+}
+
+template <typename Sink, typename T>
+void Emit(Sink& sink, const T& value);
+
+template <typename Sink, typename Struct>
+void EmitStruct(Sink& sink, const Struct& value) {
+  constexpr size_t kRequired = kRequiredCount<Struct>;
+  constexpr size_t kAll = kFieldCount<Struct>;
+  const auto emit = [&sink](const auto& field) { Emit(sink, field); };
+  VisitFields<0, kRequired>(value, emit);
+  if constexpr (kRequired < kAll) {
+    Measurer optional;
+    VisitFields<kRequired + 1, kAll>(value, [&](const auto& field) { Emit(optional, field); });
+    sink.Number(optional.size);
+    VisitFields<kRequired + 1, kAll>(value, emit);
+  }
+}
+
 template <typename Sink, typename T>
 void Emit(Sink& sink, const T& value) {
   if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
@@ -97,7 +138,7 @@ void Emit(Sink& sink, const T& value) {
       if (index < count) Emit(sink, field);
     });
   } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&sink](const auto& field) { Emit(sink, field); });
+    EmitStruct(sink, value);
   }
 }
 
@@ -139,13 +180,28 @@ class Decoder {
         if (index < count) this->Read(field);
       });
     } else if constexpr (!std::is_empty_v<T>) {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
+      ReadStruct(value);
     }
   }
 
  private:
   static constexpr uint64_t kMostReserved = 4096;
   static constexpr size_t kLongestNumber = 10;
+
+  template <typename Struct>
+  void ReadStruct(Struct& value) {
+    constexpr size_t kRequired = kRequiredCount<Struct>;
+    constexpr size_t kAll = kFieldCount<Struct>;
+    VisitFields<0, kRequired>(value, [this](auto& field) { this->Read(field); });
+    if constexpr (kRequired < kAll) {
+      const std::string_view optional = Text();
+      const std::string_view after = std::exchange(rest_, optional);
+      VisitFields<kRequired + 1, kAll>(value, [this](auto& field) {
+        if (!rest_.empty()) this->Read(field);
+      });
+      if (ok_) rest_ = after;
+    }
+  }
 
   // After a failure there is nothing left to read.
   uint64_t Number(uint64_t limit) {

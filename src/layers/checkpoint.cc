@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/envelope.h"
+#include "layers/format2.h"
 #include "store/create.h"
 #include "store/object_id.h"
 
@@ -18,9 +19,9 @@ constexpr Duration kSavePatience = 30s;
 void InferLostHistory(Manifest& manifest) {
   ClusterState& state = manifest.cut.state;
   const Timestamp ts = manifest.cut.time.ts;
-  if (manifest.ref.id.value != 0 || state.added->lost_history != TimeSpan{}) return;
+  if (manifest.ref.id.value != 0 || state.lost_history != TimeSpan{}) return;
   if (state.horizon <= Timestamp{} || state.horizon == ts - state.settings.retention) return;
-  state.added->lost_history = {state.horizon + 1us, ts};
+  state.lost_history = {state.horizon + 1us, ts};
 }
 
 bool IsSound(const TableInfo& table) {
@@ -62,7 +63,8 @@ Status CheckTree(const Tree& tree, std::string_view name) {
 Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
   const std::string name = ManifestName(ref);
   CO_ASSIGN_OR_RETURN(const Bytes object, co_await storage.store->Get(name, {}));
-  CO_ASSIGN_OR_RETURN(Manifest manifest, Unseal<Manifest>(storage.cluster, name, object));
+  CO_ASSIGN_OR_RETURN(Manifest manifest,
+                      (Unseal<Manifest, format2::Manifest>(storage.cluster, name, object)));
   if (manifest.ref != ref) {
     co_return MakeError(ErrorCode::kCorrupt, "{} calls itself {}", name,
                         ManifestName(manifest.ref));

@@ -43,17 +43,15 @@ bool IsSound(const ClusterState& state) {
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
-         IsSound(state.last_step_ts) && IsSound(state.added->doubtful_dates.from) &&
-         IsSound(state.added->disputed_since.value_or(Timestamp{})) &&
-         IsSound(state.added->ages_from) &&
-         state.added->earlier_doubts.size() <= kMostEarlierDoubts &&
-         std::ranges::all_of(state.added->earlier_doubts, sound_span) &&
-         state.added->made_up.size() <= kMostMadeUpSpans &&
-         std::ranges::all_of(state.added->made_up, sound_span) &&
-         IsSound(state.added->restored_on) && state.added->clock_lag >= 0s &&
-         state.added->clock_lag <= kClockTolerance && sound_lead(state.added->store_lead) &&
-         sound_lead(state.added->moved_in_dispute) &&
-         state.added->reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
+         IsSound(state.last_step_ts) && IsSound(state.doubtful_dates.from) &&
+         IsSound(state.disputed_since.value_or(Timestamp{})) && IsSound(state.ages_from) &&
+         state.earlier_doubts.size() <= kMostEarlierDoubts &&
+         std::ranges::all_of(state.earlier_doubts, sound_span) &&
+         state.made_up.size() <= kMostMadeUpSpans &&
+         std::ranges::all_of(state.made_up, sound_span) && IsSound(state.restored_on) &&
+         state.clock_lag >= 0s && state.clock_lag <= kClockTolerance &&
+         sound_lead(state.store_lead) && sound_lead(state.moved_in_dispute) &&
+         state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
          std::ranges::all_of(state.pins, sound);
 }
 

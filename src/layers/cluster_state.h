@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/added.h"
+#include "base/format.h"
+#include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -17,6 +18,7 @@ struct Settings {
   Duration retention = 10min;
   Duration checkpoint_interval = 30s;
   Duration lease = 1s;
+  OptionalFields optional_fields;
 };
 
 inline constexpr Duration kLongestLease = 1min;
@@ -43,6 +45,7 @@ struct Pin {
   Timestamp ts;
   // On the steady clock, so that a step of the cluster's clock expires nothing.
   Timestamp steady_expiry;
+  OptionalFields optional_fields;
 };
 
 // The timestamps from `from` up to, but not including, `until`.
@@ -68,7 +71,19 @@ struct Reign {
 
 inline constexpr size_t kReignsRemembered = 32;
 
-struct AddedState {
+struct ClusterState {
+  // Only a node that reads this format may use the store. It rises when the operator says so.
+  FormatNumber format = NewestFormat();
+  Settings settings;
+  // The oldest readable timestamp.
+  Timestamp horizon;
+  // Tokens committed at or before this are forgotten.
+  Timestamp token_horizon;
+  // The leader refuses pointers to blobs whose ticket is at or before this.
+  Timestamp closed_blob_ticket;
+  // When the cluster's clock last stepped. Both horizons stand still for their full span after it.
+  Timestamp last_step_ts;
+  std::vector<Pin> pins;
   // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
   TimeSpan doubtful_dates;
   // The leader takes no write that adds a row.
@@ -97,20 +112,7 @@ struct AddedState {
   // About how far the cluster's clock was adjusted during the last dispute. It stays once it shows
   // that this clock gave way.
   Duration moved_in_dispute{};
-};
-
-struct ClusterState {
-  Added<AddedState> added;  // The retention, which comes next, is never zero.
-  Settings settings;
-  // The oldest readable timestamp.
-  Timestamp horizon;
-  // Tokens committed at or before this are forgotten.
-  Timestamp token_horizon;
-  // The leader refuses pointers to blobs whose ticket is at or before this.
-  Timestamp closed_blob_ticket;
-  // When the cluster's clock last stepped. Both horizons stand still for their full span after it.
-  Timestamp last_step_ts;
-  std::vector<Pin> pins;
+  OptionalFields optional_fields;
 };
 
 // A reading of the cluster's clock.

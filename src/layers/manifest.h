@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/optional_fields.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
 #include "layers/tree.h"
@@ -36,6 +37,7 @@ struct Cut {
   ClusterTime time;
   Leadership leadership;
   ClusterState state;
+  OptionalFields optional_fields;
 };
 
 // A checkpoint: every row committed up to a cut, less what compaction dropped at or below the cut's
@@ -46,6 +48,7 @@ struct Manifest {
   // No later checkpoint adds an object that a leader uploaded under a ticket at or before this.
   Timestamp closed_job_ticket;
   Tree tree;
+  OptionalFields optional_fields;
 };
 
 inline std::string ManifestName(CheckpointRef ref) {

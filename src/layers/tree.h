@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/optional_fields.h"
 #include "layers/space.h"
 #include "store/object_id.h"
 #include "table/table_info.h"
@@ -15,6 +16,7 @@ struct Run {
   std::vector<TableInfo> tables;
   // Compaction is part way through merging it into the next run.
   bool merging = false;
+  OptionalFields optional_fields;
 
   uint64_t bytes() const {
     uint64_t bytes = 0;
@@ -32,6 +34,7 @@ struct BlobInfo {
   bool repacked = false;
   // Compaction moves each of its values that it meets to a new blob.
   bool draining = false;
+  OptionalFields optional_fields;
 };
 
 // Runs are newest first: a key's rows in one run are all newer than its rows in the next.
@@ -39,6 +42,7 @@ struct Tree {
   std::vector<Run> row_runs;
   std::vector<Run> token_runs;
   std::vector<BlobInfo> blobs;  // In order of id.
+  OptionalFields optional_fields;
 
   const std::vector<Run>& runs(Space space) const {
     return space == Space::kRows ? row_runs : token_runs;

@@ -34,7 +34,7 @@ Status CheckRetained(Timestamp asked, const ClusterState& state) {
                      "one, or PIN a timestamp to keep it",
                      asked, state.horizon);
   }
-  const TimeSpan& lost = state.added->lost_history;
+  const TimeSpan& lost = state.lost_history;
   if (!lost.Contains(asked)) return kOk;
   return MakeError(ErrorCode::kTooOld,
                    "timestamp {} lies between the backup that this cluster was restored from, at "

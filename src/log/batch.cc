@@ -6,8 +6,17 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
+#include "log/format2.h"
 
 namespace varve {
+namespace {
+
+Result<Batch> DecodeOldBatch(const Bytes& encoded) {
+  ASSIGN_OR_RETURN(const format2::Batch old, Decode<format2::Batch>(encoded));
+  return Upgrade(old);
+}
+
+}  // namespace
 
 bool CanFollow(const Batch& batch, Timestamp closed_before) {
   Timestamp last = closed_before;
@@ -50,7 +59,7 @@ Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
     if (!part->last) return std::nullopt;
     encoded_ = Bytes(std::exchange(earlier_parts_, {}));
   }
-  Result<Batch> batch = Decode<Batch>(encoded_);
+  Result<Batch> batch = record.old_batch ? DecodeOldBatch(encoded_) : Decode<Batch>(encoded_);
   if (!batch.ok()) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch",
                      RecordName(record.position));

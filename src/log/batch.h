@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/optional_fields.h"
 #include "base/result.h"
 #include "layers/manifest.h"
 #include "log/receipt.h"
@@ -49,6 +50,7 @@ struct Batch {
   std::optional<CheckpointRef> checkpoint;
   // Ends the ingest generation, after this batch.
   bool cut = false;
+  OptionalFields optional_fields;
 };
 
 // Whether a leader could have written this batch next after one that closed `closed_before`.

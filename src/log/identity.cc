@@ -4,6 +4,7 @@
 
 #include "base/envelope.h"
 #include "layers/checkpoint.h"
+#include "log/format2.h"
 #include "log/roots.h"
 #include "store/create.h"
 #include "store/date.h"
@@ -54,24 +55,21 @@ Task<Status> CheckUnclaimed(Store& store) {
 
 Task<Status> ClaimStore(Store& store, Identity identity) {
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
-  const Status created =
-      co_await CreateExactly(store, std::string(kIdentityName),
-                             Seal({}, kIdentityName, identity, kMarkedVersion), Lane::kLog, 10s);
+  const Status created = co_await CreateExactly(store, std::string(kIdentityName),
+                                                Seal({}, kIdentityName, identity), Lane::kLog, 10s);
   co_return created.Is(ErrorCode::kExists) ? Taken() : created;
 }
 
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on) {
-  AddedState added;
+  ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
   if (restored_on) {
-    added.lost_history = {ts + 1us, Timestamp::Max()};
-    added.restored_on = *restored_on;
+    state.lost_history = {ts + 1us, Timestamp::Max()};
+    state.restored_on = *restored_on;
   }
-  const Manifest manifest{
-      .ref = {.nonce = Executor::Current().Random()},
-      .cut = {.time = {ts},
-              .state = {.added = {added}, .settings = settings, .horizon = std::min(horizon, ts)}},
-      .tree = std::move(tree)};
+  const Manifest manifest{.ref = {.nonce = Executor::Current().Random()},
+                          .cut = {.time = {ts}, .state = state},
+                          .tree = std::move(tree)};
   CO_RETURN_IF_ERROR(co_await SaveManifest({.store = &store, .cluster = cluster}, manifest));
   Roots roots(store, cluster);
   CO_RETURN_IF_ERROR(co_await roots.Publish({.checkpoint = manifest.ref}));
@@ -85,12 +83,16 @@ Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
                                     {});
 }
 
+Result<Identity> UnsealIdentity(const Bytes& object) {
+  return Unseal<Identity, format2::Identity>({}, kIdentityName, object);
+}
+
 Task<Result<Identity>> LoadIdentity(Store& store) {
   const Result<Bytes> object =
       co_await store.Get(std::string(kIdentityName), {.lane = Lane::kLog, .durable = true});
   if (object.Is(ErrorCode::kNotFound)) co_return co_await ExplainAbsence(store);
   CO_RETURN_IF_ERROR(object);
-  co_return Unseal<Identity>({}, kIdentityName, *object);
+  co_return UnsealIdentity(*object);
 }
 
 Task<Status> SaveOrigin(Store& store, ClusterId cluster, Origin origin) {
@@ -102,7 +104,8 @@ Task<Result<std::optional<Origin>>> LoadOrigin(Store& store, ClusterId cluster) 
   const Result<Bytes> object = co_await store.Get(std::string(kOriginName), {.lane = Lane::kLog});
   if (object.Is(ErrorCode::kNotFound)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(object);
-  CO_ASSIGN_OR_RETURN(const Origin origin, Unseal<Origin>(cluster, kOriginName, *object));
+  CO_ASSIGN_OR_RETURN(const Origin origin,
+                      (Unseal<Origin, format2::Origin>(cluster, kOriginName, *object)));
   co_return origin;
 }
 

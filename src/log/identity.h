@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/optional_fields.h"
 #include "base/task.h"
 #include "layers/manifest.h"
 #include "store/store.h"
@@ -14,12 +15,14 @@ struct Identity {
   ClusterId id;
   // Peers prove to each other that they know this.
   std::string secret;
+  OptionalFields optional_fields;
 };
 
 // The backup that a cluster was restored from.
 struct Origin {
   ClusterId backup_store;
   Timestamp ts;
+  OptionalFields optional_fields;
 
   friend bool operator==(const Origin&, const Origin&) = default;
 };
@@ -45,6 +48,9 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);
+
+// Reads the object `cluster`, of any format. Fails with kCorrupt.
+Result<Identity> UnsealIdentity(const Bytes& object);
 
 // Fails with kNotFound if the store is empty, kCorrupt if it has a cluster's objects but has lost
 // its identity, and kInvalid if it holds something else.

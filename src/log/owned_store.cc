@@ -185,7 +185,7 @@ class OwnedStore::Claim {
 
   Result<ClusterId> UnsealId(const Bytes& object) const {
     if (id_name_ == kBackupIdName) return Unseal<ClusterId>({}, id_name_, object);
-    ASSIGN_OR_RETURN(const Identity identity, Unseal<Identity>({}, id_name_, object));
+    ASSIGN_OR_RETURN(const Identity identity, UnsealIdentity(object));
     return identity.id;
   }
 

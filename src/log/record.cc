@@ -4,6 +4,7 @@
 
 #include "base/envelope.h"
 #include "base/hooks.h"
+#include "log/format2.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -70,12 +71,12 @@ Record Compressed(Record record) {
 }
 
 Bytes SealRecord(ClusterId cluster, const Record& record) {
-  return Seal(cluster, RecordName(record.position), record, kMarkedVersion);
+  return Seal(cluster, RecordName(record.position), record);
 }
 
 Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes& object) {
   const std::string name = RecordName(position);
-  ASSIGN_OR_RETURN(Record record, Unseal<Record>(cluster, name, object));
+  ASSIGN_OR_RETURN(Record record, (Unseal<Record, format2::Record>(cluster, name, object)));
   if (record.position != position || record.confirmed >= position.slot) {
     return MakeError(ErrorCode::kCorrupt, "{} does not belong in its slot", name);
   }

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/optional_fields.h"
 #include "base/result.h"
 #include "layers/manifest.h"
 
@@ -53,6 +54,9 @@ struct Record {
   // Set in a leader's last record, to the node that should take over. Empty means any.
   std::optional<std::string> handover;
   std::variant<BatchPart, Fence, CompressedPart> body;
+  // The batch has the layout of formats 1 and 2.
+  bool old_batch = false;
+  OptionalFields optional_fields;
 
   const Fence* fence() const { return std::get_if<Fence>(&body); }
   size_t bytes() const;

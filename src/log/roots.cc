@@ -21,9 +21,9 @@ constexpr int64_t kMarkedRoot = 2;
 Task<Status> KeepMarkedRoot(Store& store, ClusterId cluster) {
   const std::string name = RootName(kMarkedRoot);
   const Result<Bytes> found = co_await store.Get(name, {Lane::kBulk});
-  if (found.ok() && IsMarked(*found)) co_return kOk;
+  if (found.ok() && EnvelopeVersion(*found) > 1) co_return kOk;
   if (found.ok()) CO_RETURN_IF_ERROR(co_await store.Delete({name}));
-  const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot}, kMarkedVersion);
+  const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot});
   co_return co_await CreateExactly(store, name, mark, Lane::kBulk, 10s);
 }
 
@@ -32,10 +32,10 @@ Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
   const Result<Bytes> object = co_await store.Get(std::string(kIdentityName), {Lane::kLog});
   CO_RETURN_IF_ERROR(object);
   // The caller has read it whole before, so the next reading may be sound again.
-  if (const auto identity = Unseal<Identity>({}, kIdentityName, *object); !identity.ok()) {
+  if (const auto identity = UnsealIdentity(*object); !identity.ok()) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
-  co_return IsMarked(*object) ? RootOwner(cluster) : std::nullopt;
+  co_return EnvelopeVersion(*object) > 1 ? RootOwner(cluster) : std::nullopt;
 }
 
 }  // namespace
@@ -177,7 +177,7 @@ Task<Result<Root>> Roots::AdvanceFrom(Root start) {
   co_return known_;
 }
 
-Task<Result<Root>> Roots::Publish(Root root, uint8_t version) {
+Task<Result<Root>> Roots::Publish(Root root) {
   CO_RETURN_IF_ERROR(co_await LearnOwner());
   const auto rank = [](const Root& of) { return std::pair(of.checkpoint.id, of.floor); };
   while (known_.number == 0 || rank(known_) < rank(root)) {
@@ -186,7 +186,7 @@ Task<Result<Root>> Roots::Publish(Root root, uint8_t version) {
     INVARIANT_LE(root.floor, root.cut_slot, "the floor stays below the replay point");
     const std::string name = NameOf(root.number);
     const Status created =
-        co_await CreateExactly(store_, name, Seal(cluster_, name, root, version), Lane::kLog, 10s);
+        co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
     if (created.Is(ErrorCode::kExists)) {
       REACHED("roots.number_taken");
     } else {

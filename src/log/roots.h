@@ -88,7 +88,7 @@ class Roots {
 
   // Makes `root` the newest, numbering it and raising its floor as needed, unless a root already
   // names a later checkpoint, or that one with as high a floor. Returns the root that stands.
-  Task<Result<Root>> Publish(Root root, uint8_t version = kFormatVersion);
+  Task<Result<Root>> Publish(Root root);
 
   // When the store last answered a step of a search. One may take dozens, in a row.
   Instant answered_at() const { return answered_at_; }

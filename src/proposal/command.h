@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
@@ -28,6 +29,7 @@ enum class OpKind : uint8_t {
 // As an op's `if_version`, it asks only that the key be present.
 inline constexpr Timestamp kAnyVersion{-1};
 
+// Stored tokens hold a hash of its encoding, so it can gain no field. Add one to Commit instead.
 struct Op {
   OpKind kind = OpKind::kPut;
   std::string key;
@@ -46,6 +48,7 @@ struct Commit {
   // Conflict if any named key was written or deleted after this.
   std::optional<Timestamp> read_at;
   std::string token;  // Empty for none.
+  OptionalFields optional_fields;
 };
 
 struct AddPin {
@@ -56,15 +59,18 @@ struct AddPin {
   Duration lifetime{};
   // Copies with the same id share one pin. Zero lets the leader choose.
   int64_t id = 0;
+  OptionalFields optional_fields;
 };
 
 struct RenewPin {
   int64_t id = 0;
   Duration lifetime{};
+  OptionalFields optional_fields;
 };
 
 struct RemovePin {
   int64_t id = 0;
+  OptionalFields optional_fields;
 };
 
 struct SetSetting {
@@ -75,12 +81,16 @@ struct SetSetting {
 // All its changes apply, or none does.
 struct Configure {
   std::vector<SetSetting> changes;
+  OptionalFields optional_fields;
 };
 
-struct CutNow {};
+struct CutNow {
+  OptionalFields optional_fields;
+};
 
 struct HandOver {
   std::string successor;  // Empty for any node that may lead.
+  OptionalFields optional_fields;
 };
 
 using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver>;

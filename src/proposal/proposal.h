@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/optional_fields.h"
 #include "log/batch.h"
 #include "proposal/command.h"
 #include "proposal/evidence.h"
@@ -22,6 +23,7 @@ struct Proposal {
   uint64_t fingerprint = 0;
   // The oldest ticket among its blobs.
   std::optional<Timestamp> ticket;
+  OptionalFields optional_fields;
 
   // Roughly its memory, for bounding queues.
   size_t bytes() const {

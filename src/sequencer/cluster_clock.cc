@@ -54,32 +54,31 @@ void JoinClosest(std::vector<TimeSpan>& spans) {
 
 // `span` must end no earlier than those before it.
 void DoubtDates(TimeSpan span, ClusterState& state) {
-  AddedState& added = state.added.fields;
-  std::vector<TimeSpan>& spans = added.earlier_doubts;
-  spans.push_back(added.doubtful_dates);
+  std::vector<TimeSpan>& spans = state.earlier_doubts;
+  spans.push_back(state.doubtful_dates);
   std::erase_if(spans, [&](TimeSpan earlier) { return earlier.until <= state.horizon; });
   for (; !spans.empty() && spans.back().until >= span.from; spans.pop_back()) {
     span.from = std::min(span.from, spans.back().from);
   }
   if (spans.size() > kMostEarlierDoubts) JoinClosest(spans);
-  added.doubtful_dates = span;
+  state.doubtful_dates = span;
 }
 
 // Commits made while the clock was behind would be found at dates before they were made.
 void DoubtUntilStep(Timestamp behind_since, ClusterState& state) {
   DoubtDates({behind_since, state.last_step_ts}, state);
-  state.added->disputed_since.reset();
-  state.added->ages_from = state.last_step_ts;
+  state.disputed_since.reset();
+  state.ages_from = state.last_step_ts;
 }
 
 bool GaveWay(const ClusterState& state) {
-  return std::chrono::abs(state.added->moved_in_dispute) > kMostInnocentMove;
+  return std::chrono::abs(state.moved_in_dispute) > kMostInnocentMove;
 }
 
 // The dates are served again only if the other clocks came round to the cluster's.
 void EndDispute(Timestamp now, ClusterState& state) {
-  const std::optional<Timestamp> since = std::exchange(state.added->disputed_since, std::nullopt);
-  if (since && GaveWay(state) && state.added->doubtful_dates.until != Timestamp::Max()) {
+  const std::optional<Timestamp> since = std::exchange(state.disputed_since, std::nullopt);
+  if (since && GaveWay(state) && state.doubtful_dates.until != Timestamp::Max()) {
     DoubtDates({*since, now}, state);
   }
 }
@@ -87,7 +86,7 @@ void EndDispute(Timestamp now, ClusterState& state) {
 // The last leader's clock may itself have been behind the one that was heard, so what it stamped
 // can be younger than the made-up time would show.
 void NoteMadeUp(TimeSpan span, ClusterState& state) {
-  std::vector<TimeSpan>& spans = state.added->made_up;
+  std::vector<TimeSpan>& spans = state.made_up;
   if (spans.size() == kMostMadeUpSpans) {
     // Counted as later than it was, the oldest only holds the horizons back for longer.
     spans[1].from = spans[1].from - (spans[0].until - spans[0].from);
@@ -134,8 +133,7 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   const bool cold = !view.freshness.clock;
   const Timestamp later = LaterDate(store_);
   // The clock stays as far behind as it was, or ages past the step would be too young by that.
-  Timestamp dated =
-      EarlierDate(store_) - (state.added->disputed_since ? 0s : state.added->clock_lag);
+  Timestamp dated = EarlierDate(store_) - (state.disputed_since ? 0s : state.clock_lag);
   // No other node can show that this one is a little fast, but a date that is exact does.
   if (cold && store_.has_exact_date()) dated = std::min(dated, store_.date().value_or(dated));
   Timestamp reached = dated;
@@ -144,21 +142,21 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
     const Timestamp told = view.EstimateTime(Now()).ts;
     reached = std::max(std::min(later, told), std::min(reached, told + view.freshness.clock_slack));
   }
-  if (const TimeSpan lost = state.added->lost_history; lost.until == Timestamp::Max()) {
+  if (const TimeSpan lost = state.lost_history; lost.until == Timestamp::Max()) {
     // The cluster that was backed up may have used any timestamp up to the true date, and none may
     // be used again. So this once, the clock goes by the latest of its witnesses.
-    reached = std::max(later, state.added->restored_on);
+    reached = std::max(later, state.restored_on);
     if (reached > EarlierDate(store_) + kClockTolerance) {
       spdlog::warn(
           "the clocks of this node, the store and the restore differ by {} ms, and the "
           "cluster's starts from the latest",
           (reached - EarlierDate(store_)) / 1ms);
-      state.added->doubtful_dates = lost;
+      state.doubtful_dates = lost;
     }
   }
   // Wall clocks that are not to be believed cannot say for how long every node was down.
-  const bool in_doubt = state.added->disputed_since || later + kClockTolerance < Read().ts ||
-                        state.added->doubtful_dates.until == Timestamp::Max();
+  const bool in_doubt = state.disputed_since || later + kClockTolerance < Read().ts ||
+                        state.doubtful_dates.until == Timestamp::Max();
   const Duration behind = reached - Read().ts;
   if (behind > (cold ? 0s : kClockTolerance)) {
     Adjust(behind);
@@ -166,7 +164,7 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
     if (view.leadership->epoch.number > 1) {
       REACHED(cold ? "clock.cold_start_step" : "clock.stall_step");
       state.last_step_ts = Read().ts;
-      if (const auto since = state.added->disputed_since) DoubtUntilStep(*since, state);
+      if (const auto since = state.disputed_since) DoubtUntilStep(*since, state);
     }
   } else if (const Duration lost =
                  LostTime(view, Read().ts, std::min(reached, dated), /*agreed=*/reached);
@@ -178,13 +176,13 @@ void ClusterClock::Resume(const View& view, ClusterState& state) {
   }
   in_time_ts_ = Read().ts;
   // With no dispute open, time that all the nodes' clocks have lost will open one.
-  if (state.added->disputed_since) {
+  if (state.disputed_since) {
     store_objected_at_ = Now();
-    watch_.Inherit(in_time_ts_ + state.added->store_lead);
+    watch_.Inherit(in_time_ts_ + state.store_lead);
   }
   if (in_doubt && (cold || behind > kClockTolerance)) {
     REACHED("clock.downtime_unknown");
-    state.added->ages_from = in_time_ts_;
+    state.ages_from = in_time_ts_;
   }
 }
 
@@ -194,9 +192,9 @@ bool ClusterClock::Follow(std::vector<ClockLead> leads, Timestamp as_of, bool ma
   if (Read().ts > as_of + kMostInnocentMove) return false;
   const Votes votes = Count(leads);
   const Duration most_slew = Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor;
-  auto& disputed_since = state.added->disputed_since;
-  TimeSpan& doubtful = state.added->doubtful_dates;
-  Duration& lag = state.added->clock_lag;
+  auto& disputed_since = state.disputed_since;
+  TimeSpan& doubtful = state.doubtful_dates;
+  Duration& lag = state.clock_lag;
   if (may_step && votes.most_at_least > kClockTolerance) {
     REACHED("clock.majority_step");
     Adjust(votes.most_at_least);
@@ -277,7 +275,7 @@ bool ClusterClock::NoteLoss(ClusterState& state) {
   }
   frozen_ = false;
   watch_.ForgetLoss();
-  state.added->ages_from = Read().ts;
+  state.ages_from = Read().ts;
   return true;
 }
 
@@ -293,8 +291,8 @@ bool ClusterClock::StoreObjects() {
 bool ClusterClock::NoteStoreLead(ClusterState& state) const {
   // The bound does not rise with a loss that is too short to show, so such losses add up.
   const std::optional<Timestamp> bound = watch_.Bound();
-  const Duration lead = bound && state.added->disputed_since ? *bound - Read().ts : 0s;
-  Duration& noted = state.added->store_lead;
+  const Duration lead = bound && state.disputed_since ? *bound - Read().ts : 0s;
+  Duration& noted = state.store_lead;
   if (noted == lead ||
       (lead != 0s && noted > lead - kLeadResolution && noted < lead + kLeadResolution)) {
     return false;
@@ -304,17 +302,17 @@ bool ClusterClock::NoteStoreLead(ClusterState& state) const {
 }
 
 bool ClusterClock::NoteMove(ClusterState& state) {
-  if (!state.added->disputed_since || GaveWay(state)) unnoted_move_ = {};
+  if (!state.disputed_since || GaveWay(state)) unnoted_move_ = {};
   if (std::chrono::abs(unnoted_move_) < kLagResolution) return false;
-  state.added->moved_in_dispute += std::exchange(unnoted_move_, {});
+  state.moved_in_dispute += std::exchange(unnoted_move_, {});
   return true;
 }
 
 void ClusterClock::Dispute(std::string_view witness, ClusterState& state) const {
-  if (state.added->disputed_since) return;
+  if (state.disputed_since) return;
   REACHED("clock.disputed");
-  state.added->disputed_since = in_time_ts_;
-  state.added->moved_in_dispute = {};
+  state.disputed_since = in_time_ts_;
+  state.moved_in_dispute = {};
   spdlog::warn("the cluster's clock is over {} ms off {}, so new dates are refused",
                kClockTolerance / 1ms, witness);
 }

@@ -53,7 +53,7 @@ Task<> Collector::RootLoop() {
                     .cut_slot = newest.cut.slot,
                     .confirmed = kept_.back().confirmed,
                     .floor = inherited_retired_ ? oldest_needed : Slot{}};
-    const Result<Root> standing = co_await roots_.Publish(root, kMarkedVersion);
+    const Result<Root> standing = co_await roots_.Publish(root);
     if (!standing.ok()) {
       if (standing.Is(ErrorCode::kFull)) {
         co_await reserve_.MakeRoom(0);

@@ -58,7 +58,7 @@ Reserve::Reserve(const ViewCell& views, const Census& census, const Tuning& tuni
       background_(background),
       on_change_(std::move(on_change)),
       filler_(*views.Load()->checkpoint->storage().store),
-      full_(views.Load()->state->added->store_full) {
+      full_(views.Load()->state->store_full) {
   tasks_.Spawn(Run());
 }
 

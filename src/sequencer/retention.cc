@@ -17,7 +17,7 @@ void DropExpired(ClusterTime now, ClusterState& state) {
 // The newest timestamp that is at least `age` old, not counting the time that leaders made up.
 Timestamp Aged(ClusterTime now, Duration age, const ClusterState& state) {
   Timestamp ts = now.ts - age;
-  for (const TimeSpan& span : state.added->made_up | std::views::reverse) {
+  for (const TimeSpan& span : state.made_up | std::views::reverse) {
     if (ts < span.until) ts = ts - (span.until - span.from);
   }
   return ts;
@@ -67,10 +67,10 @@ Status Apply(const RemovePin& command, ClusterTime /*now*/, ClusterState& state)
 }
 
 void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
-  std::vector<Reign>& reigns = state.added->reigns;
+  std::vector<Reign>& reigns = state.reigns;
   if (reigns.size() == kReignsRemembered) reigns.erase(reigns.begin());
   reigns.push_back(reign);
-  TimeSpan& lost = state.added->lost_history;
+  TimeSpan& lost = state.lost_history;
   if (lost.until == Timestamp::Max()) lost.until = now;
 }
 
@@ -81,7 +81,7 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
     for (const Pin& pin : state.pins) {
       if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
     }
-    const TimeSpan& lost = state.added->lost_history;
+    const TimeSpan& lost = state.lost_history;
     if (lost.Contains(horizon)) horizon = std::min(lost.until, now.ts);
     state.horizon = std::max(state.horizon, horizon);
   }
@@ -89,7 +89,7 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
     state.token_horizon = std::max(state.token_horizon, oldest);
   }
   const Timestamp passed = std::min(state.horizon, state.token_horizon);
-  std::erase_if(state.added->made_up, [&](TimeSpan span) { return span.until <= passed; });
+  std::erase_if(state.made_up, [&](TimeSpan span) { return span.until <= passed; });
 }
 
 }  // namespace varve

@@ -72,8 +72,8 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   const ViewPtr view = views.Load();
   // Release 0.1.0 restored this store, and nothing has been logged since. The old cluster may have
   // run until now, so the lost history is still open, as after a restore by this release (G3).
-  if (TimeSpan& lost = state_.added->lost_history;
-      lost != TimeSpan{} && lost.until == view->applied_ts() && state_.added->reigns.empty()) {
+  if (TimeSpan& lost = state_.lost_history;
+      lost != TimeSpan{} && lost.until == view->applied_ts() && state_.reigns.empty()) {
     lost.until = Timestamp::Max();
   }
   clock_.Resume(*view, state_);
@@ -238,7 +238,7 @@ Instant Sequencer::SealTime() const {
       reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
                              (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
-      reserve_.full() != state_.added->store_full) {
+      reserve_.full() != state_.store_full) {
     const int64_t spacings = std::clamp<int64_t>(nodes_ / tuning_.sequencer.nodes_per_spacing, 1,
                                                  tuning_.sequencer.most_spacings);
     const Duration spacing = std::min(heartbeat, tuning_.record_spacing * spacings);
@@ -264,8 +264,8 @@ void Sequencer::Seal() {
   FollowWallClocks();
   open_.closed = clock_.Next();
   const Instant closed_at = Now();
-  if (state_.added->store_full != reserve_.full()) {
-    state_.added->store_full = reserve_.full();
+  if (state_.store_full != reserve_.full()) {
+    state_.store_full = reserve_.full();
     state_changed_ = true;
     cuts_since_full_ = 0;
     cut_wanted_ |= reserve_.full();
@@ -293,7 +293,7 @@ void Sequencer::FollowWallClocks() {
     loss_ts_ = clock_.Next().ts;
   }
   // A dispute ends with the first batch after another node has joined.
-  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.added->disputed_since &&
+  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.disputed_since &&
       !clock_.IsBehindStore() && followed_at_ >= clocks_heard_at_) {
     return;
   }
@@ -347,7 +347,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   clock_.OnConfirmed(batch.closed.ts, confirmation.began);
   if (part.last && loss_ts_ && batch.closed.ts > *loss_ts_) loss_ts_.reset();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
-  record_wanted_ |= clock_.has_loss() || (!state_.added->disputed_since && clock_.IsBehindStore());
+  record_wanted_ |= clock_.has_loss() || (!state_.disputed_since && clock_.IsBehindStore());
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
   reserve_.SetLastSlot(confirmation.record.position.slot);

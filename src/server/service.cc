@@ -110,7 +110,7 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
   std::string reigns;
-  for (const Reign& reign : view->state->added->reigns) {
+  for (const Reign& reign : view->state->reigns) {
     reigns += fmt::format("{}{:016x}@{}", reigns.empty() ? "" : " ", reign.nonce, reign.after_ts);
   }
   varve.Add("varve_reigns", reigns,
@@ -125,7 +125,7 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
   varve.Add("varve_checkpoints_adopted", node.checkpoints_adopted(), "Pickups", true);
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
-  varve.Add("varve_store", view->state->added->store_full ? "full" : "ok",
+  varve.Add("varve_store", view->state->store_full ? "full" : "ok",
             "Whether the store has room for writes");
   AddPins(*view, varve);
 }

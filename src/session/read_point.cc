@@ -25,7 +25,7 @@ Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touc
                    lag / 1ms, kMaxLag / 1ms);
 }
 
-Status CheckDate(Timestamp date, const AddedState& state) {
+Status CheckDate(Timestamp date, const ClusterState& state) {
   const bool disputed = date >= state.disputed_since.value_or(Timestamp::Max());
   const auto holds_date = [date](TimeSpan span) { return span.Contains(date); };
   if (!disputed && !holds_date(state.doubtful_dates) &&
@@ -43,7 +43,7 @@ Status CheckDate(Timestamp date, const AddedState& state) {
 
 // An age is the distance between two readings of the clock, so it must have run evenly in between.
 Status CheckAge(Timestamp ts, const View& view) {
-  const AddedState& state = view.state->added.fields;
+  const ClusterState& state = *view.state;
   const Timestamp from = std::max(state.ages_from, state.disputed_since.value_or(Timestamp{}));
   if (ts >= from || ts < view.horizon()) return kOk;
   return MakeError(
@@ -123,7 +123,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       }
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAt:
-      if (request.when.is_date) RETURN_IF_ERROR(CheckDate(ts, view.state->added.fields));
+      if (request.when.is_date) RETURN_IF_ERROR(CheckDate(ts, *view.state));
       break;
   }
   if (ts <= view.applied_ts()) {

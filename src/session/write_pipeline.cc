@@ -25,7 +25,7 @@ size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
 
 // A node that lags cannot know: it may be replaying records from when the store was full.
 bool KnowsStoreIsFull(const View& view) {
-  return view.state->added->store_full && view.Lag(Now()) < kMaxLag;
+  return view.state->store_full && view.Lag(Now()) < kMaxLag;
 }
 
 // A write that found no room may have committed before.

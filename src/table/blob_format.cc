@@ -11,7 +11,7 @@ namespace varve {
 namespace {
 
 constexpr std::array<char, kBlobHeaderBytes> kHeader = {'V', 'A', 'R', 'V',
-                                                        'E', 'B', 'L', kFormatVersion};
+                                                        'E', 'B', 'L', kTableVersion};
 
 // Covers the chunk's place, so that sound bytes from anywhere else fail it.
 uint64_t ChunkChecksum(ClusterId cluster, ObjectId id, uint64_t offset, std::string_view chunk) {
@@ -60,7 +60,7 @@ Bytes BlobBuilder::Finish() && {
 Status CheckBlobHeader(ObjectId id, std::string_view blob) {
   if (blob.starts_with(std::string_view(kHeader.data(), kHeader.size()))) return kOk;
   return MakeError(ErrorCode::kCorrupt, "{} is not a blob of format version {}",
-                   ObjectName(ObjectKind::kBlob, id), kFormatVersion);
+                   ObjectName(ObjectKind::kBlob, id), kTableVersion);
 }
 
 Status OpenChunks(ClusterId cluster, ObjectId id, uint64_t offset, std::string_view stored,

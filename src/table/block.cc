@@ -177,9 +177,9 @@ Status CheckSeal(ClusterId cluster, const Piece& piece, std::string_view stored)
     return DamagedBlock(piece, "fails its checksum");
   }
   if (const auto version = static_cast<uint8_t>(stored[kBlockChecksumBytes]);
-      version != kFormatVersion) {
+      version != kTableVersion) {
     return DamagedBlock(piece, fmt::format("has format version {}, and this release reads {}",
-                                           version, kFormatVersion));
+                                           version, kTableVersion));
   }
   return kOk;
 }

@@ -73,7 +73,7 @@ std::string BlockBuilder::Finish(std::string_view tail) const {
   out.reserve(sizeof(BlockHeader) + (2 * head_bytes()) + tail.size());
   out.resize(sizeof(BlockHeader));
   out.append(first.substr(0, prefix_size));
-  const BlockHeader header{.version = kFormatVersion,
+  const BlockHeader header{.version = kTableVersion,
                            .count = count(),
                            .prefix_size = prefix_size,
                            .suffixes_size = suffix_bounds.back(),

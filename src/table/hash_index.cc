@@ -152,7 +152,7 @@ std::string HashIndexBuilder::Finish() const {
   }
 
   const Header header{
-      .version = kFormatVersion, .slots = words.size(), .homes = homes, .blocks = blocks};
+      .version = kTableVersion, .slots = words.size(), .homes = homes, .blocks = blocks};
   for (const uint64_t bound : bounds_) words.emplace_back(bound);
   std::string out(reinterpret_cast<const char*>(&header), sizeof(header));
   out.append(reinterpret_cast<const char*>(words.data()), words.size() * sizeof(Word));

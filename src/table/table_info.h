@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/optional_fields.h"
 #include "base/types.h"
 #include "store/object_id.h"
 
@@ -41,6 +42,7 @@ struct TableInfo {
   std::vector<RowSample> samples;
   // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
   bool due = false;
+  OptionalFields optional_fields;
 };
 
 // Whether all of the table's rows come before the row of `key` that a read at `ts` wants. It is

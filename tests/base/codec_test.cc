@@ -33,6 +33,50 @@ TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
   EXPECT_FALSE(Decode<Sample>(Bytes(std::string(whole.view()) + "x")).ok());
 }
 
+struct Older {
+  int kept = 0;
+  OptionalFields optional_fields;
+};
+
+struct Newer {
+  int kept = 0;
+  OptionalFields optional_fields;
+  int first = 9;
+};
+
+struct Newest {
+  int kept = 0;
+  OptionalFields optional_fields;
+  int first = 9;
+  std::vector<Newer> second;
+};
+
+TEST(Codec, OptionalFieldsFollowTheirLength) {
+  using std::string_view_literals::operator""sv;
+  EXPECT_EQ(Encode(Older{7}).view(), "\7\0"sv);
+  EXPECT_EQ(Encode(Newest{.kept = 7, .first = 2, .second = {{.kept = 3, .first = 4}}}).view(),
+            "\7\5\2\1\3\1\4"sv);
+}
+
+TEST(Codec, OlderReaderSkipsOptionalFieldsThatItDoesNotKnow) {
+  const Bytes list = Encode(std::vector<Newest>{{.kept = 1, .first = 2, .second = {{3}}}, {4}});
+  EXPECT_EQ(Encode(*Decode<std::vector<Older>>(list)), Encode(std::vector<Older>{{1}, {4}}));
+  EXPECT_EQ(Encode(*Decode<std::vector<Newer>>(list)),
+            Encode(std::vector<Newer>{{.kept = 1, .first = 2}, {4}}));
+}
+
+TEST(Codec, NewerReaderGivesMissingOptionalFieldsTheirDefaults) {
+  EXPECT_EQ(Encode(*Decode<std::vector<Newest>>(Encode(std::vector<Older>{{1}, {4}}))),
+            Encode(std::vector<Newest>{{.kept = 1, .first = 9}, {.kept = 4, .first = 9}}));
+}
+
+TEST(Codec, OptionalFieldMustEndWithinTheirLength) {
+  EXPECT_FALSE(Decode<Newer>(Bytes("\7\1\x80\1")).ok());
+  EXPECT_FALSE(Decode<Newer>(Bytes("\7\1\x80")).ok());
+  EXPECT_FALSE(Decode<Older>(Bytes("\7\2\1")).ok());
+  EXPECT_FALSE(Decode<Older>(Bytes("\7")).ok());
+}
+
 TEST(Codec, AddedFieldsTakeBytesOnlyUpToTheLastInUse) {
   struct Fields {
     int first = 0;

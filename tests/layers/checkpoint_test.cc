@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -33,7 +34,25 @@ TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
   ASSERT_TRUE(Save().ok());
 
   EXPECT_EQ(Encode(*Load()), Encode(manifest));
-  const std::string_view expected =
+  const std::string state = absl::BytesToHexString(std::string(Encode(manifest.cut.state).view()));
+  const std::string expected =
+      "0304"                          // Id and nonce.
+      "05ac02000607026e3003683a31" +  // The cut's slot, time and leadership,
+      state +
+      "00"    // and no optional fields, as in each struct below.
+      "c801"  // The closed ticket.
+      "0102"  // One run of two tables.
+      "08095a140161016d0a0b0c010000000000"
+      "080a5a14016e017a0a0b0c010000000000"
+      "000000"            // It is not merging, and no run holds tokens.
+      "010d0e0f10000000"  // One blob.
+      "0000";
+  EXPECT_EQ(test.Hex(name).substr(0, 12), "564152564503");
+  EXPECT_EQ(test.Hex(name).substr(28), expected);
+}
+
+TEST_F(ManifestTest, OfFormatOneLoadsWhole) {
+  const std::string stored =
       "564152564501d6448b516efbd7c8"        // The envelope.
       "0304"                                // Id and nonce.
       "05ac02000607026e3003683a31"          // The cut's slot, time and leadership,
@@ -44,7 +63,8 @@ TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
       "080a5a14016e017a0a0b0c0100000000"
       "0000"             // It is not merging, and no run holds tokens.
       "010d0e0f100000";  // One blob.
-  EXPECT_EQ(test.Hex(name), expected);
+  test.objects().Write(name, Bytes(absl::HexStringToBytes(stored)));
+  EXPECT_EQ(Encode(*Load()), Encode(manifest));
 }
 
 TEST_F(ManifestTest, DamageToAnyByteIsCorrupt) {

@@ -6,6 +6,7 @@
 #include "base/envelope.h"
 #include "base/split_mix.h"
 #include "log/batch.h"
+#include "log/format2.h"
 #include "log/identity.h"
 #include "log/roots.h"
 
@@ -27,7 +28,7 @@ TEST(LogFormat, Batch) {
             "070800630101"
             "00016b010176"
             "07090104026e6f000000"
-            "0001030401");
+            "000103040100");
 }
 
 TEST(LogFormat, Records) {
@@ -35,11 +36,11 @@ TEST(LogFormat, Records) {
       .position = {{1, 2}, {5}}, .confirmed = {4}, .lease = 9us, .body = BatchPart{Bytes("b")}};
   EXPECT_EQ(RecordName(record.position), "log/0000000000000001-0000000000000002/0000000000000005");
   EXPECT_EQ(ParseRecordName(RecordName(record.position)), record.position);
-  EXPECT_EQ(Hex(Encode(record)), "01020504090000016201");
+  EXPECT_EQ(Hex(Encode(record)), "010205040900000162010000");
   record.body = Fence{{{2, 3}, "n", "h:1"}};
-  EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a31");
+  EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a310000");
   record.body = CompressedPart{{Bytes("z")}};
-  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a01");
+  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a010000");
 }
 
 TEST(LogFormat, CompressedRecordIsReadAsThePartItHolds) {
@@ -74,7 +75,8 @@ TEST(LogFormat, FrameThatIsCutShortOrTooLargeIsCorrupt) {
 TEST(LogFormat, RootAndIdentity) {
   EXPECT_EQ(RootName(26), "roots/000000000000001a");
   EXPECT_EQ(Hex(Encode(Root{{}, 1, {{2}, 3}, {5}, {6}, {4}})), "010203050604");
-  EXPECT_EQ(Hex(Seal({}, "cluster", Identity{{1}, "s"})), "564152564501ce968ac2f6ac8ae0010173");
+  EXPECT_EQ(Hex(Seal({}, "cluster", format2::Identity{{1}, "s"}, 1)),
+            "564152564501ce968ac2f6ac8ae0010173");
 }
 
 TEST(LogFormat, RecordDoesNotPassForAnotherSlot) {

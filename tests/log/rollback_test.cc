@@ -4,6 +4,7 @@
 
 #include "base/envelope.h"
 #include "log/bid.h"
+#include "log/format2.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
 #include "log/rollback.h"
@@ -71,7 +72,8 @@ class OutrunListings : public Passthrough {
 class Rollback : public testing::Test {
  protected:
   Rollback() {
-    objects_.Write(std::string(kIdentityName), Seal({}, kIdentityName, Identity{kCluster}));
+    objects_.Write(std::string(kIdentityName),
+                   Seal({}, kIdentityName, format2::Identity{kCluster}, 1));
     Checkpoint(0);
   }
   void TearDown() override { box_.Stop(); }
@@ -259,7 +261,7 @@ TEST_F(VanishedDrive, FailsACreateThatLandedInTheBareMountPoint) {
 
 TEST_F(VanishedDrive, DoesNotHideTheRootsOnceItIsBack) {
   const std::string id(kIdentityName);
-  const Bytes marked = Seal({}, id, Identity{kCluster}, kMarkedVersion);
+  const Bytes marked = Seal({}, id, Identity{kCluster});
   const std::string root = RootName(2, kCluster);
   objects_.Write(root, Seal(kCluster, root, Root{.number = 2}));
   Roots roots(box_.store(), kCluster);

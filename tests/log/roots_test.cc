@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/format2.h"
 #include "log/identity.h"
 #include "sim/world/sandbox.h"
 
@@ -16,7 +17,7 @@ class CollectedRoots : public testing::Test {
  protected:
   void SetIdentity(uint8_t version) {
     box_.objects().Write(std::string(kIdentityName),
-                         Seal({}, kIdentityName, Identity{kCluster}, version));
+                         Seal({}, kIdentityName, format2::Identity{kCluster}, version));
   }
 
   Root PublishUpTo(int64_t number) {
@@ -33,17 +34,17 @@ class CollectedRoots : public testing::Test {
 };
 
 TEST_F(CollectedRoots, LeaveOnlyMilestonesAndWhatFollowsTheLast) {
-  SetIdentity(kMarkedVersion);
+  SetIdentity(2);
   PublishUpTo(515);
   EXPECT_EQ(*box_.Run(ListRoots(box_.store(), kCluster)),
             (std::vector<int64_t>{1, 257, 513, 514, 515}));
 }
 
 TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
-  SetIdentity(kFormatVersion);
+  SetIdentity(1);
   for (const int64_t number : {258, 515}) {
     PublishUpTo(number);
-    EXPECT_TRUE(IsMarked(*box_.objects().Read(RootName(2))));
+    EXPECT_GT(EnvelopeVersion(*box_.objects().Read(RootName(2))), 1);
     EXPECT_FALSE(box_.objects().Read(RootName(3)));
     Roots searcher(box_.store(), kCluster);
     EXPECT_EQ(box_.Run(searcher.Newest())->number, number);
@@ -51,7 +52,7 @@ TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
 }
 
 TEST_F(CollectedRoots, OfAnotherClusterAreNeitherReadNorDeleted) {
-  SetIdentity(kMarkedVersion);
+  SetIdentity(2);
   const std::vector<std::string> strays = {RootName(3), RootName(259, ClusterId{8})};
   for (const std::string& name : strays) box_.objects().Write(name, Bytes("stray"));
   PublishUpTo(258);

@@ -44,7 +44,7 @@ std::optional<Piece> ParseUnitName(ClusterId cluster, std::string_view name) {
 }
 
 std::string ToPages(std::string_view name, std::string_view bytes) {
-  const uint64_t seed = Checksum(name, kFormatVersion);
+  const uint64_t seed = Checksum(name, kTableVersion);
   const uint64_t count = PagesFor(bytes.size());
   std::string pages;
   pages.reserve(count * kPageBytes);
@@ -63,7 +63,7 @@ Span PagesOf(const Piece& unit, Span wanted) {
 }
 
 std::optional<Bytes> FromPages(std::string_view name, std::string_view pages, Span wanted) {
-  const uint64_t seed = Checksum(name, kFormatVersion);
+  const uint64_t seed = Checksum(name, kTableVersion);
   std::string bytes;
   bytes.reserve(wanted.size);
   size_t skip = wanted.offset % kPayloadBytes;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/optional_fields.h"
 #include "cache/pieces/piece.h"
 
 namespace varve {
@@ -55,12 +56,14 @@ struct Question {
 struct PieceRequest {
   uint64_t id = 0;
   Question question;
+  OptionalFields optional_fields;
 };
 
 // A peer gives bytes or nothing. Only the store can say that an object is missing or short (V6).
 struct PieceReply {
   uint64_t id = 0;
   std::optional<Bytes> bytes;
+  OptionalFields optional_fields;
 };
 
 // What one node may have asked of another and not yet been given.

@@ -55,7 +55,7 @@ Task<Status> Salvage::CollectGarbage() {
   }
   if (root.floor == root.cut_slot) co_return collected;
   root.floor = root.cut_slot;
-  CO_ASSIGN_OR_RETURN(const Root standing, co_await node_.roots.Publish(root, kMarkedVersion));
+  CO_ASSIGN_OR_RETURN(const Root standing, co_await node_.roots.Publish(root));
   co_return co_await collect(std::min(root.floor, standing.floor));
 }
 

@@ -27,7 +27,7 @@ class CheckpointWatch {
     const uint64_t progress = *node_.shared.environment.storage.progress;
     const bool progressed = std::exchange(progress_, progress) != progress;
     // No other leader would find more room in a full store.
-    const bool flush_due = view_.generations.size() > 1 && !view_.state->added->store_full;
+    const bool flush_due = view_.generations.size() > 1 && !view_.state->store_full;
     const bool due = flush_due || pickup_due();
     if (std::exchange(committed_, committed) != committed || !due) {
       stuck_here_ = stuck_before_ = {};

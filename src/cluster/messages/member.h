@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/optional_fields.h"
 #include "base/result.h"
 
 namespace varve {
@@ -13,6 +14,7 @@ struct Member {
   std::string client_address;  // HOST:PORT
   std::string peer_address;
   bool may_lead = true;
+  OptionalFields optional_fields;
 };
 
 // Names are 1 to 64 letters, digits, dots, dashes and underscores.

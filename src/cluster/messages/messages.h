@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/optional_fields.h"
 #include "cluster/messages/member.h"
 #include "layers/holds.h"
 #include "log/record.h"
@@ -18,14 +19,18 @@ struct Hello {
   Member member;
   Slot next_slot;
   Epoch epoch;  // That of the sender's log. The leader of any other closes the link (O5).
+  OptionalFields optional_fields;
 };
 
 // The only message on a link from a node that has yet to see that it uses the leader's store (O5).
-struct WantRecord {};
+struct WantRecord {
+  OptionalFields optional_fields;
+};
 
 // The answer: a record that was sent to the store after the question came, and is confirmed.
 struct NewRecord {
   LogPosition position;
+  OptionalFields optional_fields;
 };
 
 // Asks what the leaseholder has confirmed, and reports on the sender.
@@ -41,6 +46,7 @@ struct Probe {
   Timestamp cluster_time;
   // The store does not answer the sender, so it could not take over.
   bool lost_store = false;
+  OptionalFields optional_fields;
 };
 
 // Commands for the leader. A node sends all its undecided ones again on each new link, in order of
@@ -48,18 +54,23 @@ struct Probe {
 struct Forward {
   Epoch epoch;  // Any other epoch drops them (W4).
   std::vector<Proposal> proposals;
+  OptionalFields optional_fields;
 };
 
 // Asks for the records from this slot on, as far back as the leader has them.
 struct Subscribe {
   Slot next_slot;
+  OptionalFields optional_fields;
 };
 
 // The sender's relay has begun to feed it.
-struct Unsubscribe {};
+struct Unsubscribe {
+  OptionalFields optional_fields;
+};
 
 struct RelayFailed {
   std::string address;
+  OptionalFields optional_fields;
 };
 
 using ToLeader =
@@ -69,6 +80,7 @@ using ToLeader =
 struct Push {
   LogPosition position;
   Bytes object;
+  OptionalFields optional_fields;
 };
 
 // A reading of one leader's monotonic clock, rounded down.
@@ -89,6 +101,7 @@ struct ProbeReply {
   bool backed_up = false;
   // The leader's clock counts a freeze, so its lease is proof. Otherwise a Proof follows.
   bool proved = false;
+  OptionalFields optional_fields;
 };
 
 // The leader still led after its reply to this probe, and to the earlier ones on this link (F11).
@@ -96,6 +109,7 @@ struct Proof {
   uint64_t id = 0;
   // A leader that was frozen may have replied before it knew of all that others had confirmed.
   Slot confirmed;
+  OptionalFields optional_fields;
 };
 
 // No node will learn before `end` that any later slot is confirmed (F8).
@@ -104,15 +118,18 @@ struct Lull {
   LeaderTime end;
   // It was announced this long before its end.
   Duration length{};
+  OptionalFields optional_fields;
 };
 
 struct Roster {
   std::vector<Member> members;
+  OptionalFields optional_fields;
 };
 
 // Names the peer that the follower should take records from. Empty for the leader.
 struct UseRelay {
   std::string address;
+  OptionalFields optional_fields;
 };
 
 using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord, Proof>;

@@ -79,15 +79,15 @@ def format_version(path):
 
 
 def test_first_leader_marks_the_store_for_earlier_releases_to_refuse(release, start_cluster):
-    """They refuse any version but 1: a starting node in the newest root, and others in the log."""
+    """They refuse version 3: a starting node in the newest root, and others in the log."""
     store = release / "store"
     before = set(store.glob("log/*/*"))
     node = start_cluster(nodes=1, store=store).nodes[0]
-    wait_until(lambda: format_version(max(store.glob("roots/*"))) == 2, "a marked root")
+    wait_until(lambda: format_version(max(store.glob("roots/*"))) == 3, "a marked root")
     node.kill()
-    assert {format_version(record) for record in set(store.glob("log/*/*")) - before} == {2}
+    assert {format_version(record) for record in set(store.glob("log/*/*")) - before} == {3}
 
 
 def test_new_store_is_marked(tmp_path):
     varve("init", "--store", tmp_path / "store")
-    assert format_version(tmp_path / "store" / "cluster") == 2
+    assert format_version(tmp_path / "store" / "cluster") == 3

@@ -75,7 +75,7 @@ class FullStore : public testing::TestWithParam<Shape> {
     cluster_.CatchUp();
     for (TestNode& node : cluster_.nodes()) {
       if (!node.healthy()) continue;
-      EXPECT_TRUE(node.view()->state->added->store_full);
+      EXPECT_TRUE(node.view()->state->store_full);
       EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kPut, "new", "value"))), "FULL");
       EXPECT_EQ(Outcome(node.Submit(Write(OpKind::kPut, "new", Large('x')))), "FULL");
       EXPECT_EQ(node.Get("new"), kAbsent);
@@ -88,8 +88,7 @@ class FullStore : public testing::TestWithParam<Shape> {
   }
 
   void ExpectRoomWithin(Duration limit) {
-    cluster_.WaitUntil([&] { return !cluster_.leader().view()->state->added->store_full; }, "room",
-                       limit);
+    cluster_.WaitUntil([&] { return !cluster_.leader().view()->state->store_full; }, "room", limit);
     cluster_.CatchUp();
     for (TestNode& node : cluster_.nodes()) node.Put("after", Incompressible());
     RestartAll(cluster_);

@@ -68,7 +68,7 @@ TEST(LargeBlob, IsRepackedOnceAStoreThatWasFullHasRoom) {
   ASSERT_EQ(Outcome(cluster.leader().Submit(std::move(commit))), "OK");
   ASSERT_EQ(store.Names("blobs/").size(), 1);
   cluster.RunFor(5s);
-  const auto full = [&] { return cluster.leader().view()->state->added->store_full; };
+  const auto full = [&] { return cluster.leader().view()->state->store_full; };
   store.SetCapacity(store.UsedBytes() - kMiB);
   cluster.WaitUntil(full, "a full store");
   store.SetCapacity(UINT64_MAX);

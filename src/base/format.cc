@@ -1,0 +1,7 @@
+#include "base/format.h"
+
+namespace varve {
+
+FormatNumber NewestFormat() { return 3; }
+
+}  // namespace varve
