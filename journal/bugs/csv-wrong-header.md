@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused
+Cost: a file of one column is held back for its first 100 lines. Its rules for a second header [lost rows](import-guesses-what-is-data.md), and were replaced.
 
 The independent review of the command-line tools imported a file whose title was the key column's name, and got whole
 lines as keys. Two joined files with their columns in different orders were stored with values swapped. JSON Lines with

@@ -16,8 +16,7 @@ namespace {
 struct Options {
   ClientOptions cluster;
   std::string path = "-";
-  std::string key_column;
-  transfer::Totals totals = transfer::Totals::kStop;
+  transfer::CsvOptions csv;
   std::string prefix;
   bool quiet = false;
 };
@@ -36,16 +35,13 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
 }
 
 Result<transfer::ImportReport> ImportFile(const Options& options) {
-  if (options.key_column.empty()) {
+  if (options.csv.key_column.empty()) {
     transfer::JsonLinesParser parser;
     return ImportRows(options, parser);
   }
-  transfer::CsvParser parser(options.key_column, options.totals);
+  transfer::CsvParser parser(options.csv);
   Result<transfer::ImportReport> report = ImportRows(options, parser);
-  if (parser.header_line() > 1) {
-    PrintLine(stderr, fmt::format("The header was on line {}. What is above it was skipped.",
-                                  parser.header_line()));
-  }
+  for (const std::string& note : parser.Notes()) PrintLine(stderr, note);
   return report;
 }
 
@@ -64,6 +60,14 @@ Status ImportAndReport(const Options& options) {
   return kOk;
 }
 
+void AddChoice(CLI::App& command, const std::string& name, transfer::Choice& choice,
+               const std::string& help) {
+  const auto set = [&choice](const std::string& word) {
+    choice = word == "skip" ? transfer::Choice::kSkip : transfer::Choice::kKeep;
+  };
+  command.add_option_function<std::string>(name, set, help)->check(CLI::IsMember({"skip", "keep"}));
+}
+
 }  // namespace
 
 Action DefineImport(CLI::App& command) {
@@ -71,15 +75,16 @@ Action DefineImport(CLI::App& command) {
   command.add_option("file", options->path, "What to read; by default, standard input")
       ->type_name("FILE");
   AddClientOptions(command, options->cluster);
-  command.add_option("--key", options->key_column, "Read CSV, with the keys in this column")
+  command.add_option("--key", options->csv.key_column, "Read CSV, with the keys in this column")
       ->type_name("COLUMN");
-  const auto set_totals = [options](const std::string& word) {
-    options->totals = word == "skip" ? transfer::Totals::kSkip : transfer::Totals::kKeep;
-  };
   command
-      .add_option_function<std::string>("--totals", set_totals,
-                                        "For a CSV row whose key is Total or Sum")
-      ->check(CLI::IsMember({"skip", "keep"}));
+      .add_option("--header-line", options->csv.header_line,
+                  "The line of the CSV header; by default, the first that names the key column")
+      ->type_name("N");
+  AddChoice(command, "--headers", options->csv.headers, "For a CSV row that may be another header");
+  AddChoice(command, "--totals", options->csv.totals, "For a CSV row whose key is Total or Sum");
+  AddChoice(command, "--decoration", options->csv.decoration,
+            "For a CSV row such as ---- or (3 rows)");
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");
   return [options] { return ImportAndReport(*options); };

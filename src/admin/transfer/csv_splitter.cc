@@ -15,6 +15,11 @@ constexpr size_t kMaxRecordBytes = kMaxValueBytes + kMaxKeyBytes;
 
 }  // namespace
 
+Cells WithoutEmptyEnd(Cells cells) {
+  while (!cells.empty() && cells.back().empty()) cells = cells.first(cells.size() - 1);
+  return cells;
+}
+
 CsvSplitter::CsvSplitter(char delimiter) {
   csv_init(&parser_, CSV_STRICT | CSV_REPALL_NL);
   csv_set_delim(&parser_, delimiter);

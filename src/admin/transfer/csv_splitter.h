@@ -12,6 +12,10 @@
 
 namespace varve::transfer {
 
+using Cells = std::span<const std::string>;
+
+Cells WithoutEmptyEnd(Cells cells);
+
 // Splits lines into records by RFC 4180, and trims the blanks around each cell's text or quotes.
 class CsvSplitter {
  public:
@@ -28,7 +32,7 @@ class CsvSplitter {
   // Whether a quoted cell goes on in the next line.
   bool open() const { return open_; }
   // The last record. A blank line has no cells.
-  std::span<const std::string> cells() const { return {cells_.data(), count_}; }
+  Cells cells() const { return {cells_.data(), count_}; }
   uint64_t first_line() const { return first_line_; }
   char delimiter() const { return static_cast<char>(parser_.delim_char); }
 

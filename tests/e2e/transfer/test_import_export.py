@@ -196,9 +196,9 @@ AS_SAVED = {
     "title": 'Shipments by id, 12" pallets\n"Week 1",,\n\n' + CLEAN,
     "padded, with a capital": SEMICOLONS.replace("id", "ID").replace(";", " ; "),
     "empty last columns": CLEAN.replace("note\n", "note,,\n").replace("lost,", "lost,,,"),
-    "a title that is the key column's name": "ID\nWeek 1\n" + SEMICOLONS,
+    "a title that is the key column's name": "ID\n\n" + SEMICOLONS,
     "that title in a row of cells": "Id,,\n" + CLEAN,
-    "the header again in capitals": CLEAN.replace("\n9", "\nID,Status,Note\n9"),
+    "details of the export, then a gap": "Exported,2027-01-05,\n,,\n" + CLEAN,
     "copied with its code block": f"```csv\n{CLEAN}```\n",
     "two files joined": CLEAN.replace("lost", "found") + "\ufeff" + CLEAN,
 }
@@ -226,10 +226,97 @@ def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra)
     assert list(stored(tool, prefix)) == [*CLEAN_ROWS, *extra]
 
 
+ONLY_DATA = {
+    "a country's code": ("id\nIN\nID\nIE\n", "ID IE IN"),
+    "that code beside a name": ("id,name\nID,Indonesia\nId,Freud\n", "ID Id"),
+    "columns' names in other columns": ("id,country,port,kind\n2,ID,Jakarta,Port\n", "2"),
+    "those names exactly": ("id,language,port,kind\n2,id,Jakarta,port\n", "2"),
+    "a column's name as a key": ("id,name\nname,name\n", "name"),
+    "punctuation beside text": ("id,name\n-,minus\n#f00,red\n7,---\n", "#f00 - 7"),
+}
+
+
+@pytest.mark.parametrize("name", ONLY_DATA)
+def test_a_row_is_not_lost_for_resembling_the_header(tool, prefix, name):
+    data, keys = ONLY_DATA[name]
+    done = tool("import", "--key=id", "--quiet", "--prefix", prefix, data=data)
+    assert (list(stored(tool, prefix)), done.stderr) == (keys.split(), b"")
+
+
+# A file, the line that is in doubt, and the keys that each answer gives.
+IN_DOUBT = {
+    "the only column's name": (
+        "id\nen\nid\n",
+        3,
+        {"--headers=skip": "en", "--headers=keep": "en,id"},
+    ),
+    "the header in capitals": (
+        "id,a\n1,x\nID,A\n",
+        3,
+        {"--headers=skip": "1", "--headers=keep": "1,ID"},
+    ),
+    "the key column's name": ("id,name\nid,Indonesian\n", 2, {"--headers=keep": "id"}),
+    "an underline": ("id\n--\n1\n", 2, {"--decoration=skip": "1", "--decoration=keep": "--,1"}),
+    "a rule in each column": ("id,a\n1,x\n===,───\n", 3, {"--decoration=skip": "1"}),
+    "a comment": ("id,a\n# old, unused\n1,x\n", 2, {"--decoration=skip": "1"}),
+    "a fence that nothing opened": ("id\n1\n```\n", 3, {"--decoration=skip": "1"}),
+    "a Markdown table": ("| id | a |\n|:--|--:|\n| 1 | x |\n", 2, {"--decoration=skip": "1"}),
+    "psql's count": ("id\n1\n2\n(2 rows)\n", 4, {"--decoration=skip": "1,2"}),
+    "MySQL's frame": (
+        "+--+\n|id|\n+--+\n| 1|\n+--+\n1 row in set (0.00 sec)\n",
+        3,
+        {"--decoration=skip": "1"},
+    ),
+    "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
+    "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
+    "a list above a table": (
+        "id\n1\nid;a\n2;x\n",
+        3,
+        {"--header-line=3": "2", "--header-line=1": "1,2;x,id;a"},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", IN_DOUBT)
+def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, name):
+    data, line, answers = IN_DOUBT[name]
+    stopped = tool("import", "--key=id", "--prefix", prefix, data=data, check=False)
+    assert stopped.returncode == 2
+    for answer, keys in answers.items():
+        assert re.search(f"line {line}: .*{answer.partition('=')[0]}", stopped.stderr.decode())
+        tool("import", "--key=id", answer, "--prefix", prefix + answer, data=data)
+        assert list(stored(tool, prefix + answer)) == keys.split(",")
+
+
+def test_whatever_is_skipped_is_reported(tool, prefix):
+    data = "```\nid,a\n1,x\nid,a\n2,y\nid,a\nTotal,2\n```\n"
+    done = tool("import", "--key=id", "--totals=skip", "--quiet", "--prefix", prefix, data=data)
+    assert done.stderr.decode().splitlines() == [
+        "The header was on line 2. What is above it was skipped.",
+        "Skipped as headers: line 4 and 1 more.",
+        "Skipped as totals: line 7.",
+        "Skipped as decoration: line 8.",
+    ]
+
+
+def test_a_header_with_other_columns_cannot_be_skipped(tool, prefix):
+    data = "id,from,to\n1,Hull,York\nid,to,from\n2,York,Hull\n"
+    done = tool("import", "--key=id", "--headers=skip", "--prefix", prefix, data=data, check=False)
+    assert (done.returncode, list(stored(tool, prefix))) == (2, ["1"])
+
+
+@pytest.mark.parametrize("line", [1, 3, 900])
+def test_a_wrong_header_line_is_refused(tool, prefix, line):
+    options = ("--key=id", f"--header-line={line}", "--prefix", prefix)
+    done = tool("import", *options, data="Title\n" + CLEAN, check=False)
+    assert re.search(f"line {line}: .*no column (is )?named 'id'", done.stderr.decode())
+    assert (done.returncode, stored(tool, prefix)) == (2, {})
+
+
 @pytest.mark.parametrize("count", [2, 300])
 def test_a_file_of_one_column_is_a_list_of_keys(tool, prefix, count):
     keys = [f"{number:03}" for number in range(count)]
-    tool("import", "--key=id", "--prefix", prefix, data='Keys\nid\n"a;b"\n' + "\n".join(keys))
+    tool("import", "--key=id", "--prefix", prefix, data='Keys\n\nid\n"a;b"\n' + "\n".join(keys))
     assert stored(tool, prefix) == dict.fromkeys([*keys, "a;b"], "{}")
 
 
@@ -250,16 +337,17 @@ BAD_CSV = [
     ("Title\nref;status\n7;a\n", "line 2: no column is named 'id'.*'ref', 'status'"),
     ("", "line 1: there is no header"),
     ("id,a,a\n", "line 1: two columns are named 'a'"),
-    (CLEAN + "3 rows\n", "line 6: the header on line 1 has 3 columns, and this row has 1"),
+    ("ID,Id\n", "line 1: two columns are named 'id' but for case"),
+    (CLEAN + "10\n", "line 6: the header on line 1 has 3 columns, and this row has 1"),
     (CLEAN + "10,a,b,c\n", "line 6: .* this row has 4"),
     (CLEAN + ",a,b\n", "line 6: the key column 'id' is empty"),
     (CLEAN + '10,a,"b\n11,c,d\n', "line 6: the quote that opens column 3 is never closed"),
     (CLEAN + '10,"a"b,c\n', "line 6: a quote is out of place in column 2"),
     (CLEAN + "Total,,3\n", "line 6: the key 'Total' looks like a row of totals"),
     (CLEAN + "10,a\0,b\n", "line 6: byte 5 is a NUL"),
-    (CLEAN + "id,note,status\n", "line 6: this looks like another header than the one on line 1"),
-    (CLEAN + "Status,ID,note\n", "line 6: this looks like another header"),
-    (CLEAN + "id,state,remark\n", "line 6: this looks like another header"),
+    (CLEAN + "id,note,status\n", "line 6: .* another header than the one on line 1"),
+    (CLEAN + "Status,ID,note\n", "line 6: .* another header"),
+    (CLEAN + "id,state,remark\n", "line 6: .* another header"),
     ("Id\nref;status\n7;a\n", "line 2: this row has several columns, but only line 1 names 'id'"),
     (ROW, "line 1: this looks like JSON Lines, and --key is for CSV"),
     (",id\n0,7\n", "line 2: column 1 holds '0', but has no name"),

@@ -1,0 +1,40 @@
+# `import` dropped rows that resembled the header, and stored decoration as keys
+
+State: fixed
+
+Cost: some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s.
+
+With `--key id`, the lines `id`, `IN`, `ID`, `IE` lost Indonesia, with exit code 0. Under `id,country,port,kind`, the row
+`2,ID,Jakarta,Port` stopped the import, and no option let it through. A Markdown table's `|---|---|` became the key `---`.
+
+**Cause.** [An earlier fix](csv-wrong-header.md) matched each row against the header in any case and any column, and acted on the
+match without a word. Reading the rest of the parser for such guesses found two more, which printed only "What is above it was
+skipped". A file with no header lost every row down to the first cell `ID`. A list of keys was dropped whole if a wider header followed.
+
+**Fix.** Each record now has one of three ends.
+
+| The record | Its end |
+| --- | --- |
+| Empty, a title, an exact copy of a header of several columns, or the fence that closes a code block | Skipped. Standard error names the line, unless it is empty. |
+| Could be data, and could be a header, a total or decoration | Exit code 2, with the line and the option that settles it |
+| Anything else | A row, or an error if it does not fit the header |
+
+The search for the header and the tests of resemblance moved to files of their own. No such test drops a row any more.
+
+| Option | Why not |
+| --- | --- |
+| Line 1 is the header, and all else is data | It has no guess, but joined files would store their header as a row, and swap the values of reordered columns, in silence |
+| Import a row in doubt, and warn | The wrong rows would be committed, and a script reads only the exit code |
+| Stop at every copy of the header too | A row whose every cell is its column's exact name is in no real doubt, and `cat *.csv` is common |
+
+**What cannot be known.** `id,Indonesian` under `id,name` is, byte for byte, both a row and the header of another table, so it
+stops. The same is true of `ID,Indonesia`, and of any other row. The line is drawn at the exact name, so a second header that changes the
+key column's case and renames the others is data. Likewise, in a file of one column, free text such as `Page 2` is a key.
+
+**Other ways to save a file.** Three samples were saved in 131 ways. None lost a row or gained one. Each gave the clean result, the
+cells and columns as typed, or a message with its line. An empty file of JSON Lines prints "Imported 0 rows", since an empty export is sound.
+
+**Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_line_that_may_not_be_data_is_for_the_user_to_settle` and
+`test_whatever_is_skipped_is_reported` in `tests/e2e/transfer/test_import_export.py`. Release 0.2.0 fails 18 of their 20 cases.
+Neither parser had been fuzzed. The target `csv` also writes its input as a table, and demands every row back or an error. The target
+`json_lines` also sends its input through an export and an import.

@@ -1,0 +1,30 @@
+// Recognises CSV records that may not be data. Any of them could be, so none of these is reason
+// enough to drop a record. `cells` has no empty cell at its end.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "admin/transfer/csv_splitter.h"
+
+namespace varve::transfer {
+
+// Opens and closes a code block in Markdown.
+inline constexpr std::string_view kCodeFence = "```";
+
+// Ignores case, and blanks at either end.
+bool SameName(const std::string& one, const std::string& other);
+
+// Whether the record may be the header of another file, joined to one whose columns are `names`.
+// Either it has all of several names, in any order and case, or it holds the key column's name and
+// has a column's name for its key, both exactly.
+bool LooksLikeHeader(Cells cells, Cells names, size_t key_index);
+
+// Whether the key is a word such as "Total", as in a spreadsheet's own sum.
+bool LooksLikeTotals(Cells cells, size_t key_index);
+
+// Whether the record is one that tools draw around a table: a rule, a comment, a code fence,
+// Excel's "sep=;" or an SQL shell's "(3 rows)".
+bool LooksLikeDecoration(Cells cells);
+
+}  // namespace varve::transfer
