@@ -17,7 +17,7 @@ namespace varve {
 namespace {
 
 struct Options {
-  StoreOptions from;
+  StoreOptions from{.only_reads = true};
   StoreOptions store{.create_directory = true};
   RestoreOptions restore;
   bool list = false;

@@ -13,7 +13,7 @@
 namespace varve {
 
 Action DefineVerify(CLI::App& command) {
-  auto options = std::make_shared<StoreOptions>();
+  auto options = std::make_shared<StoreOptions>(StoreOptions{.only_reads = true});
   options->tuning.bulk.concurrency = kToolGetsAtOnce;
   AddStoreOption(command, options->url)->required();
   return [options]() -> Status {

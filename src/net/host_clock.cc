@@ -16,15 +16,15 @@
 namespace varve {
 
 std::optional<std::string> FindHostClock(const std::filesystem::path& class_directory) {
-  // Any other is a network card's, which may be emulated and stop with the machine.
-  constexpr std::array kNames = {"vmclock", "KVM virtual PTP", "hyperv", "ptp_vmw"};
+  // These two drivers ask the host for each reading. Hyper-V's and vmclock add the guest's own
+  // counter to the host's last sample, and a network card may be emulated, so any of those may stop
+  // with the machine.
+  constexpr std::array kNames = {"KVM virtual PTP", "ptp_vmw"};
   std::error_code none;
   for (const auto& device : std::filesystem::directory_iterator(class_directory, none)) {
     std::string name;
     std::getline(std::ifstream(device.path() / "clock_name"), name);
-    if (std::ranges::any_of(kNames, [&](const char* known) { return name.starts_with(known); })) {
-      return device.path().filename();
-    }
+    if (std::ranges::find(kNames, name) != kNames.end()) return device.path().filename();
   }
   return std::nullopt;
 }

@@ -15,6 +15,8 @@ struct StoreOptions {
   bool create_directory = false;
   // A directory that cannot be opened is then kUnavailable, and not a wrong setting.
   bool may_be_unmounted = false;
+  // A directory may then be on a kind of file system that is not fit to write to.
+  bool only_reads = false;
   // Added to every request, to try a distant store on one machine.
   Duration delay{};
   StoreTuning tuning;  // For an S3 store.

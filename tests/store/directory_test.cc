@@ -1,3 +1,4 @@
+#include <linux/magic.h>
 #include <sys/sysmacros.h>
 
 #include "store/backend.h"
@@ -187,15 +188,37 @@ TEST_F(DirectoryStore, RequestsAreDelayedAndCounted) {
   EXPECT_EQ(CounterTotal("store_creates"), creates + 1);
 }
 
-TEST(Mount, NfsMustLookUpMissingFiles) {
-  const std::string mounts =
-      "61 25 0:51 / /a rw,relatime - nfs4 host:/a rw,vers=4.2,hard,local_lock=none\n"
-      "62 25 0:52 / /b rw,relatime shared:7 - nfs4 host:/b rw,vers=4.2,lookupcache=pos,hard\n"
-      "63 25 0:53 / /c rw,relatime - nfs host:/c rw,vers=3,lookupcache=none\n";
-  EXPECT_FALSE(LooksUpMissingFiles(mounts, makedev(0, 51)));
-  EXPECT_TRUE(LooksUpMissingFiles(mounts, makedev(0, 52)));
-  EXPECT_TRUE(LooksUpMissingFiles(mounts, makedev(0, 53)));
-  EXPECT_FALSE(LooksUpMissingFiles(mounts, makedev(0, 5)));
+TEST(Mount, NfsMustAskItsServerAboutMissingFilesAndForListings) {
+  const auto verdict = [](std::string_view options, int minor = 52) {
+    const std::string mounts = fmt::format(
+        "61 25 0:51 / /a rw,relatime - nfs4 host:/a rw,vers=4.2,lookupcache=none\n"
+        "62 25 0:52 / /b rw,relatime shared:7 - nfs4 host:/b rw,vers=4.2,{}\n",
+        options);
+    return Message(JudgeMount("/b/store", NFS_SUPER_MAGIC, makedev(0, minor), mounts));
+  };
+  EXPECT_EQ(verdict("lookupcache=pos,hard"), "OK");
+  EXPECT_EQ(verdict("lookupcache=none"), "OK");
+  EXPECT_THAT(verdict("hard,local_lock=none"), HasSubstr("lookupcache=positive"));
+  EXPECT_THAT(verdict("nocto,lookupcache=pos"), HasSubstr("nocto"));
+  EXPECT_THAT(verdict("lookupcache=none,softreval"), HasSubstr("softreval"));
+  EXPECT_THAT(verdict("lookupcache=pos", /*minor=*/5), HasSubstr("NFS"));
+}
+
+TEST(Mount, OnlyKnownKindsAreAccepted) {
+  const auto verdict = [](uint32_t type) { return Message(JudgeMount("/store", type, 0, "")); };
+  EXPECT_EQ(verdict(XFS_SUPER_MAGIC), "OK");
+  EXPECT_EQ(verdict(BTRFS_SUPER_MAGIC), "OK");
+  EXPECT_EQ(verdict(OVERLAYFS_SUPER_MAGIC), "OK");
+  EXPECT_THAT(verdict(CIFS_SUPER_MAGIC), HasSubstr("SMB"));
+  EXPECT_THAT(verdict(SMB2_SUPER_MAGIC), HasSubstr("SMB"));
+  EXPECT_THAT(verdict(V9FS_MAGIC), HasSubstr("9p"));
+  EXPECT_THAT(verdict(CEPH_SUPER_MAGIC), HasSubstr("CephFS"));
+  EXPECT_THAT(verdict(AFS_FS_MAGIC), HasSubstr("does not know (type 0x6b414653)"));
+}
+
+TEST(Mount, AnyKindMayBeRead) {
+  EXPECT_THAT(Message(OpenStore({.url = "/proc/self"})), HasSubstr("does not know"));
+  EXPECT_EQ(Message(OpenStore({.url = "/proc/self", .only_reads = true})), "OK");
 }
 
 }  // namespace

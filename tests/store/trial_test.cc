@@ -1,5 +1,6 @@
 #include <set>
 
+#include "store/s3/expiry.h"
 #include "tests/store/s3_servers.h"
 
 namespace varve {
@@ -7,8 +8,12 @@ namespace {
 
 using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
 using Request = MockS3::Request;
 using Response = MockS3::Response;
+
+constexpr const char* kExpiration =
+    R"(expiry-date="Fri, 24 May 2013 00:00:00 GMT", rule-id="tidy-up")";
 
 // A bucket whose creates a test can judge.
 class Trial : public testing::Test {
@@ -27,10 +32,15 @@ class Trial : public testing::Test {
     return {200, fmt::format("<ListBucketResult>{}</ListBucketResult>", contents)};
   }
 
+  std::string Verdict() {
+    return Verdict([](const Request&, bool exists) { return Honestly(exists); });
+  }
+
   std::string Verdict(const Judge& judge) {
     const auto answer = [&](const Request& request) {
       const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
       if (request.target.find("list-type") != std::string::npos) return Listing();
+      if (request.target.starts_with("/minio/")) return Response{404};
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
       if (request.method == "POST") {
@@ -49,7 +59,7 @@ class Trial : public testing::Test {
       response.server = name_;
       return response;
     });
-    const Variable unsaid("VARVE_S3_SYNCS", "");
+    const Variable syncs("VARVE_S3_SYNCS", said_to_sync_);
     return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
   }
 
@@ -61,6 +71,7 @@ class Trial : public testing::Test {
   std::map<std::string, std::string> objects_;
   std::string deletes_;
   int head_status_ = 200;  // For an object that exists.
+  std::string said_to_sync_;
   std::string name_ = "AmazonS3";
 };
 
@@ -71,8 +82,7 @@ TEST_F(Trial, RefusesAServerThatIgnoresTheCondition) {
 
 TEST_F(Trial, RefusesAServerThatRemembersThatANameWasMissing) {
   head_status_ = 404;
-  EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
-              HasSubstr("is missing after it has been made"));
+  EXPECT_THAT(Verdict(), HasSubstr("is missing after it has been made"));
 }
 
 TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
@@ -87,18 +97,42 @@ TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
 }
 
 TEST_F(Trial, RefusesServersThatAnswerBeforeTheySync) {
-  for (const std::string name : {"MinIO", "SeaweedFS"}) {
-    name_ = name;
-    EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
-                AllOf(HasSubstr(name), HasSubstr("VARVE_S3_SYNCS=yes")));
+  name_ = "MinIO";
+  EXPECT_THAT(Verdict(), AllOf(HasSubstr("Run MinIO"), HasSubstr("VARVE_S3_SYNCS=yes")));
+}
+
+TEST_F(Trial, RefusesSeaweedFsWhateverItIsSaidToDo) {
+  name_ = "SeaweedFS 30GB 4.18";
+  for (const char* said : {"", "yes"}) {
+    said_to_sync_ = said;
+    EXPECT_THAT(Verdict(), AllOf(HasSubstr("SeaweedFS"), Not(HasSubstr("VARVE_S3_SYNCS"))));
   }
+}
+
+TEST_F(Trial, RefusesABucketThatWouldExpireWhatItCreates) {
+  EXPECT_THAT(Verdict([](const Request&, bool exists) {
+                Response response = Honestly(exists);
+                if (!exists) response.headers["x-amz-expiration"] = kExpiration;
+                return response;
+              }),
+              AllOf(HasSubstr("lifecycle rule"), HasSubstr("tidy-up")));
+}
+
+TEST(ExpirySighting, OutlastsTheTimeBetweenTrialsButNotARemovedRule) {
+  ExpirySighting sighting;
+  const Instant seen;
+  sighting.Note("a", "NotImplemented", seen);
+  EXPECT_TRUE(sighting.Check(seen).ok());
+  sighting.Note("tables/a", kExpiration, seen);
+  sighting.Note("log/b", "", seen + 1s);
+  EXPECT_THAT(Message(sighting.Check(seen + 45s)), HasSubstr("tables/a"));
+  EXPECT_TRUE(sighting.Check(seen + 2min).ok());
 }
 
 TEST_F(Trial, RefusesServersThatItDoesNotKnow) {
   for (const std::string name : {"nginx", ""}) {
     name_ = name;
-    EXPECT_THAT(Verdict([](const Request&, bool exists) { return Honestly(exists); }),
-                AllOf(HasSubstr("Amazon S3"), HasSubstr("VARVE_S3_SYNCS=yes")));
+    EXPECT_THAT(Verdict(), AllOf(HasSubstr("Amazon S3"), HasSubstr("VARVE_S3_SYNCS=yes")));
   }
 }
 

@@ -105,7 +105,7 @@ Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
     return Error{options.may_be_unmounted ? ErrorCode::kUnavailable : ErrorCode::kInvalid,
                  root.error().message};
   }
-  RETURN_IF_ERROR(CheckMount(*root));
+  RETURN_IF_ERROR(CheckMount(*root, options.only_reads));
   return std::make_unique<DirectoryBackend>(*std::move(root));
 }
 

@@ -4,6 +4,7 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -11,7 +12,7 @@
 #include <sstream>
 #include <vector>
 
-#include <absl/strings/match.h>
+#include <absl/algorithm/container.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -58,27 +59,77 @@ bool IsTemporary(const File& directory) {
          status.ok() && stat("/tmp", &temporary) == 0 && temporary.st_dev == status->st_dev;
 }
 
+// Whether every change to such a file system passes through this kernel, and so its caches.
+bool IsLocal(uint32_t type) {
+  constexpr uint32_t kBcachefs = 0xca451a4e;
+  constexpr uint32_t kJfs = 0x3153464a;
+  constexpr uint32_t kZfs = 0x2fc12fc1;
+  constexpr auto kLocal = std::to_array<uint32_t>(
+      {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, kBcachefs, kJfs,
+       kZfs, TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  return absl::c_linear_search(kLocal, type);
+}
+
+std::string Describe(uint32_t type) {
+  switch (type) {
+    case FUSE_SUPER_MAGIC:
+      return "a FUSE mount";
+    case CIFS_SUPER_MAGIC:
+    case SMB2_SUPER_MAGIC:
+      return "an SMB mount";
+    case V9FS_MAGIC:
+      return "a 9p mount";
+    case CEPH_SUPER_MAGIC:
+      return "a CephFS mount";
+    default:
+      return fmt::format("a file system that Varve does not know (type {:#x})", type);
+  }
+}
+
+// The file system's own options, or none if the mount is not listed.
+std::vector<std::string> OptionsOf(std::string_view mountinfo, dev_t device) {
+  const std::string id = fmt::format("{}:{}", major(device), minor(device));
+  for (const auto line : absl::StrSplit(std::string(mountinfo), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() >= 3 && fields[2] == id) return absl::StrSplit(fields.back(), ',');
+  }
+  return {};
+}
+
 }  // namespace
 
-Status CheckMount(const File& directory) {
+Status CheckMount(const File& directory, bool only_reads) {
   struct statfs file_system{};
   if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("examine", directory.path());
-  if (file_system.f_type == FUSE_SUPER_MAGIC) {
-    return MakeError(ErrorCode::kInvalid,
-                     "{} is on a FUSE mount, where two machines may both create one file: use a "
-                     "local file system, NFS or s3://",
-                     directory.path());
-  }
-  if (file_system.f_type != NFS_SUPER_MAGIC) return kOk;
-
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  // Nodes can be writing to NFS through better mounts, and a reader would miss their files.
+  if (only_reads && type != NFS_SUPER_MAGIC) return kOk;
   ASSIGN_OR_RETURN(const struct stat status, directory.Stat());
   std::ostringstream mountinfo;
   mountinfo << std::ifstream("/proc/self/mountinfo").rdbuf();
-  if (LooksUpMissingFiles(mountinfo.str(), status.st_dev)) return kOk;
+  return JudgeMount(directory.path(), type, status.st_dev, mountinfo.view());
+}
+
+Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo) {
+  if (IsLocal(type)) return kOk;
+  if (type != NFS_SUPER_MAGIC) {
+    return MakeError(
+        ErrorCode::kInvalid,
+        "{} is on {}, which may report a new file as missing, or let two machines both "
+        "create one: use a local file system such as ext4 or XFS, NFS or s3://",
+        path, Describe(type));
+  }
+  const auto has = [options = OptionsOf(mountinfo, device)](std::string_view option) {
+    return absl::c_linear_search(options, option);
+  };
+  // The kernel shows "positive" as "pos". With nocto it lists a folder from its cache, and with
+  // softreval it does so when the server is slow.
+  if ((has("lookupcache=pos") || has("lookupcache=none")) && !has("nocto") && !has("softreval"))
+    return kOk;
   return MakeError(ErrorCode::kInvalid,
                    "{} is on an NFS mount that may report a new file as missing: mount it with "
-                   "lookupcache=positive or lookupcache=none",
-                   directory.path());
+                   "lookupcache=positive or lookupcache=none, and without nocto or softreval",
+                   path);
 }
 
 Status CheckJournal(const File& directory) {
@@ -102,18 +153,6 @@ Status CheckJournal(const File& directory) {
   }
   if (LacksBarriers(*device)) return refuse("is mounted with nobarrier", "mount it with `barrier`");
   return kOk;
-}
-
-bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device) {
-  const std::string id = fmt::format("{}:{}", major(device), minor(device));
-  for (const auto line : absl::StrSplit(std::string(mountinfo), '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() < 3 || fields[2] != id) continue;
-    // The kernel shows "positive" as "pos".
-    return absl::StrContains(fields.back(), "lookupcache=pos") ||
-           absl::StrContains(fields.back(), "lookupcache=none");
-  }
-  return false;
 }
 
 }  // namespace varve

@@ -9,17 +9,17 @@
 
 namespace varve {
 
-// Refuses a directory on a FUSE mount (O3), or on an NFS mount that remembers missing files (O1).
-Status CheckMount(const File& directory);
+// Refuses a directory unless its mount is known to show every process's new files at once (O1), and
+// to let only one of them create a name (O3). `only_reads` is StoreOptions'.
+Status CheckMount(const File& directory, bool only_reads);
+
+// The same for a writer, given statfs's f_type, stat's st_dev and the text of /proc/self/mountinfo.
+Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo);
 
 // Refuses a directory on an ext file system with no journal, whose repair after a power cut can
 // destroy files that were synced, or with `nobarrier`, where a sync does not flush the disk.
 // VARVE_ACCEPT_NO_JOURNAL accepts both. A directory in /tmp is not refused, since nothing would
 // make it outlast a power cut.
 Status CheckJournal(const File& directory);
-
-// Whether the text of /proc/self/mountinfo shows that the NFS mount of `device` asks its server
-// about every missing file.
-bool LooksUpMissingFiles(std::string_view mountinfo, dev_t device);
 
 }  // namespace varve

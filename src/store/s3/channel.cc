@@ -19,10 +19,11 @@ constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
-S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning,
-                     Options options)
+S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry,
+                     const StoreTuning& tuning, Options options)
     : settings_(std::move(settings)),
       endpoint_(endpoint),
+      expiry_(expiry),
       tuning_(tuning),
       options_(options),
       window_(options.bounds.least_concurrency.value_or(options.bounds.concurrency),
@@ -72,6 +73,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     failing_ = answer.passing();
     if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
     if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
+    expiry_.Note(request.key, answer.http.expiration, Now());
     if (answer.refusal() > refusal_) refusal_ = answer.refusal();
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.

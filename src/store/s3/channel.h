@@ -7,6 +7,7 @@
 #include "base/future.h"
 #include "flow/store_tuning.h"
 #include "store/s3/answer.h"
+#include "store/s3/expiry.h"
 #include "store/s3/window.h"
 #include "store/store_clock.h"
 
@@ -30,11 +31,14 @@ class S3Channel {
     bool warns_of_locks = false;
   };
 
-  S3Channel(S3Settings settings, Endpoint& endpoint, const StoreTuning& tuning, Options options);
+  S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry,
+            const StoreTuning& tuning, Options options);
   ~S3Channel() { loop_.Stop(); }
 
   Executor& executor() { return loop_; }
   const S3Settings& settings() const { return settings_; }
+  // All of a store's channels share it.
+  const ExpirySighting& expiry() const { return expiry_; }
   // Whether the last attempt to end failed in a way that may pass. Any thread may call.
   bool failing() const { return failing_; }
   const StoreClock& clock() const { return clock_; }
@@ -71,6 +75,7 @@ class S3Channel {
 
   const S3Settings settings_;
   Endpoint& endpoint_;
+  ExpirySighting& expiry_;
   const StoreTuning& tuning_;
   const Options options_;
   Window window_;

@@ -100,6 +100,7 @@ class Transfer {
     response.date = Timestamp{} + std::chrono::seconds(
                                       std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
     response.server = Header("Server");
+    response.expiration = Header("X-Amz-Expiration");
     if (request_.method == "HEAD") {
       response.has_request_id = *Header("X-Amz-Request-Id") != 0;
       response.error_code = Header("X-Minio-Error-Code");

@@ -38,6 +38,7 @@ struct HttpResponse {
   std::string server;           // Its name for itself, if it gives one.
   bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
   std::string error_code;    // MinIO names its error in a header, for want of a body, after a HEAD.
+  std::string expiration;    // When a lifecycle rule will delete the object, if one will.
   int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
 };

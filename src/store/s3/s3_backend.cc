@@ -9,6 +9,7 @@
 
 #include "store/open_store.h"
 #include "store/s3/channel.h"
+#include "store/s3/listing.h"
 #include "store/s3/server_check.h"
 #include "store/s3/upload_turns.h"
 
@@ -128,56 +129,6 @@ Task<Status> PutRecord(S3Channel& channel, std::string name, Bytes bytes, Upload
   co_return created;
 }
 
-// Returns the token of the next page, which is empty after the last.
-Result<std::string> ReadPage(const Bytes& page, const std::string& store_prefix,
-                             std::vector<ObjectInfo>& objects) {
-  pugi::xml_document document;
-  document.load_buffer(page.data(), page.size());
-  const pugi::xml_node result = document.child("ListBucketResult");
-  for (const pugi::xml_node object : result.children("Contents")) {
-    const std::string_view key = object.child_value("Key");
-    // Consoles make an empty object to stand for each folder.
-    if (key.ends_with('/') || !key.starts_with(store_prefix)) continue;
-    objects.push_back(
-        {std::string(key.substr(store_prefix.size())), object.child("Size").text().as_ullong()});
-  }
-  if (!result.child("IsTruncated").text().as_bool()) return "";
-  std::string token = result.child_value("NextContinuationToken");
-  if (token.empty()) return Error{ErrorCode::kUnavailable, "the store cut a listing short"};
-  return token;
-}
-
-Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::string prefix,
-                                                  std::string after) {
-  const S3Settings& settings = channel.settings();
-  S3Request request{.method = "GET",
-                    .query = {{"list-type", "2"}, {"prefix", settings.prefix + prefix}}};
-  // The store is given `after` only if it lies within the prefix. The filter below covers the rest.
-  if (after.starts_with(prefix) && after != prefix) {
-    request.query["start-after"] = settings.prefix + after;
-  }
-  std::vector<ObjectInfo> objects;
-  while (true) {
-    const S3Answer answer = co_await channel.Call(request);
-    if (!answer.ok()) co_return answer.Explain(settings, request);
-    if (settings.prefix.starts_with('/') && answer.server_kind() == ServerKind::kMinio) {
-      co_return MakeError(ErrorCode::kInvalid,
-                          "MinIO lists nothing under a prefix that starts with a slash: give "
-                          "s3://{}{}, which holds the same objects",
-                          settings.bucket, settings.prefix);
-    }
-    CO_ASSIGN_OR_RETURN(const std::string token,
-                        ReadPage(answer.http.body, settings.prefix, objects));
-    if (token.empty()) break;
-    if (std::exchange(request.query["continuation-token"], token) == token) {
-      co_return Error{ErrorCode::kUnavailable, "the store repeats a page of a listing"};
-    }
-  }
-  std::erase_if(objects, [&after](const ObjectInfo& object) { return object.name <= after; });
-  std::ranges::sort(objects, {}, &ObjectInfo::name);
-  co_return objects;
-}
-
 Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
   Status deleted = kOk;
   for (size_t next = 0; next < names.size();) {
@@ -219,21 +170,22 @@ class S3Backend : public Backend {
   S3Backend(const S3Settings& settings, const StoreTuning& tuning)
       : tuning_(tuning),
         endpoint_(std::make_shared<Endpoint>(settings.scheme + "://" + settings.host)),
-        log_(settings, *endpoint_, tuning_,
+        log_(settings, *endpoint_, expiry_, tuning_,
              {.bounds = tuning.log,
               .hedged = true,
               .quick_resends = true,
               .yields = false,
               .warns_of_locks = true}),
-        log_looks_(settings, *endpoint_, tuning_,
+        log_looks_(settings, *endpoint_, expiry_, tuning_,
                    {.bounds = tuning.log, .hedged = true, .quick_resends = true, .yields = false}),
-        client_(settings, *endpoint_, tuning_, {.bounds = tuning.client, .hedged = true}),
-        pieces_(settings, *endpoint_, tuning_,
+        client_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.client, .hedged = true}),
+        pieces_(settings, *endpoint_, expiry_, tuning_,
                 {.bounds = tuning.pieces, .hedged = true, .newest_first = true}),
-        large_pieces_(settings, *endpoint_, tuning_,
+        large_pieces_(settings, *endpoint_, expiry_, tuning_,
                       {.bounds = tuning.large_pieces, .hedged = true}),
-        uploads_(settings, *endpoint_, tuning_, {.bounds = tuning.uploads, .hedged = true}),
-        bulk_(settings, *endpoint_, tuning_, {.bounds = tuning.bulk}) {}
+        uploads_(settings, *endpoint_, expiry_, tuning_,
+                 {.bounds = tuning.uploads, .hedged = true}),
+        bulk_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk}) {}
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     if (lane == Lane::kLog) {
@@ -317,6 +269,7 @@ class S3Backend : public Backend {
 
   const StoreTuning tuning_;
   const std::shared_ptr<Endpoint> endpoint_;
+  ExpirySighting expiry_;
   UploadRate bulk_rate_{tuning_};
   UploadTurns bulk_turns_{bulk_rate_, tuning_};
   S3Channel log_;

@@ -4,7 +4,7 @@
 
 namespace varve {
 
-// Store::CheckServer, for a server of this kind. Call it on the channel's executor.
+// Store::CheckServer, for a server of this kind and its bucket. Call it on the channel's executor.
 Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind);
 
 }  // namespace varve
