@@ -47,6 +47,15 @@ Task<Result<Source>> OpenSource(Store& store) {
   co_return source;
 }
 
+// `ts` is one of the source's timestamps.
+Origin OriginOf(const Source& source, Timestamp ts) {
+  const Manifest& manifest = source.checkpoint->manifest();
+  const Pin& backup = *std::ranges::find(manifest.cut.state.pins, ts, &Pin::ts);
+  return {.backup_store = source.storage.get().cluster,
+          .ts = ts,
+          .source = SourceOf(backup, manifest).value_or(ClusterId{})};
+}
+
 // Rows whose large values are still to be fetched.
 struct StoredRows {
   RowBatch batch;
@@ -170,7 +179,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kCluster, store, ClaimStore(store, identity)));
   OwnedStore owned(store, kIdentityName, identity.id);
-  CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, {source.storage.get().cluster, at}));
+  CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, OriginOf(source, at)));
 
   const OfflineStorage storage(owned, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});

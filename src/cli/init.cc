@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"
+#include "log/confirmed_note.h"
 #include "log/identity.h"
 #include "net/event_loop.h"
 #include "net/signature.h"
@@ -16,6 +17,7 @@ namespace {
 struct InitOptions {
   StoreOptions store{.create_directory = true};
   Settings settings;
+  std::string cache_directory;
   bool if_needed = false;
   bool wait = false;
 };
@@ -34,6 +36,15 @@ Task<Status> Init(Store& store, InitOptions options) {
   // The trial writes, so it must not run in a store that holds something else.
   if (!found.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(found);
   if (found.ok()) co_return co_await CheckUnclaimed(store);
+  // The node would refuse a new cluster, but one with a fresh disk would serve it.
+  if (options.if_needed && ConfirmedNote::IsIn(options.cache_directory)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} is empty, but a node here has served a cluster before, so none was "
+                        "made. Check --store, "
+                        "and that its volume is mounted. To start afresh, delete {}, and the same "
+                        "file of every other node",
+                        options.store.url, ConfirmedNote::PathIn(options.cache_directory));
+  }
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
   const Settings& settings = options.settings;
@@ -57,6 +68,10 @@ Action DefineInit(CLI::App& command) {
   AddSettingOptions(command, options->settings);
   command.add_flag("--if-needed", options->if_needed,
                    "Succeed, and change nothing, if the store already holds a cluster");
+  FromEnvironment(
+      command.add_option("--cache-dir", options->cache_directory,
+                         "With --if-needed, make no cluster if a node has used this directory"))
+      ->type_name("DIR");
   command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
   return [options]() -> Status {
     EventLoop loop;

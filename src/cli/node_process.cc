@@ -95,7 +95,7 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
   // A refusal is a wrong setting, which a service does not try again, only if they never worked.
-  if (!identity.ok() && !ConfirmedNote::HasNote(options_.cache.directory)) {
+  if (!identity.ok() && !ConfirmedNote::IsIn(options_.cache.directory)) {
     co_return BlameSettings(*store_, identity);
   }
   CO_RETURN_IF_ERROR(identity);
@@ -111,6 +111,17 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
   }
   CO_RETURN_IF_ERROR(tried);
   co_return identity;
+}
+
+Task<Status> NodeProcess::CheckNote() {
+  return OutwaitOutage<Done>(*store_, [this] { return note_->Check(*store_); });
+}
+
+// A disk that hangs must not keep the node down, but a note that comes late still stops it.
+Task<> NodeProcess::KeepNote(bool checked) {
+  const Status sound = checked ? kOk : co_await CheckNote();
+  if (!sound.ok()) co_return failure_.Set(sound.error());
+  protocol_.Call([this] { node_->Inform(std::bind_front(&ConfirmedNote::Note, &*note_)); });
 }
 
 Task<Status> NodeProcess::KeepTryingStore() {
@@ -161,15 +172,14 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         return LoadOrigin(*store_, identity.id);
                       }));
   if (!cache.directory.empty()) {
-    ConfirmedNote& note = note_.emplace(cache.directory, identity.id);
-    CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(*store_, [&] { return note.Check(*store_); }));
+    note_.emplace(cache.directory, identity.id, server.origin.value_or(Origin{}).source);
   }
+  const bool note_is_read = note_ && co_await note_->Read();
+  if (note_is_read) CO_RETURN_IF_ERROR(co_await CheckNote());
   CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
-  protocol_.Call([this] {
-    node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_)));
-    if (note_) node_->Inform(std::bind_front(&ConfirmedNote::Note, &*note_));
-  });
+  protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
+  if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
   co_await AwaitReplay(*node_);
 
   until_serving.Cancel();

@@ -48,6 +48,8 @@ class NodeProcess {
 
  private:
   Task<Result<Identity>> CheckStore();
+  Task<Status> CheckNote();
+  Task<> KeepNote(bool checked);
 
   const ServeOptions options_;
   SpareTime spare_time_{{}};

@@ -45,6 +45,10 @@ std::string LastLine(const std::filesystem::path& log_file) {
   return last;
 }
 
+std::string CacheOption(const LocalClusterOptions& options, size_t node) {
+  return "--cache-dir=" + (options.directory / LocalCluster::name(node) / "cache").native();
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<LocalCluster>>> LocalCluster::Start(LocalClusterOptions options) {
@@ -118,7 +122,8 @@ Status LocalCluster::Init() const {
     }
   }
   if (options_.floor) return kOk;
-  std::vector<std::string> arguments = {"init", "--if-needed", "--store=" + store_url()};
+  std::vector<std::string> arguments = {"init", "--if-needed", "--store=" + store_url(),
+                                        CacheOption(options_, 0)};
   std::ranges::copy(options_.init_arguments, std::back_inserter(arguments));
   const std::filesystem::path log = options_.directory / "init.log";
   ASSIGN_OR_RETURN(const auto init,
@@ -134,7 +139,7 @@ Status LocalCluster::Launch(size_t node) {
                                         "--listen=" + addresses_[node].ToString()};
   if (!options_.floor) {
     arguments.push_back("--store=" + store_url());
-    arguments.push_back("--cache-dir=" + (options_.directory / name(node) / "cache").native());
+    arguments.push_back(CacheOption(options_, node));
   }
   std::ranges::copy(options_.serve_arguments, std::back_inserter(arguments));
   ASSIGN_OR_RETURN(processes_[node], ChildProcess::Start(options_.program, arguments,

@@ -22,6 +22,8 @@ struct Identity {
 struct Origin {
   ClusterId backup_store;
   Timestamp ts;
+  // The cluster that was backed up. Zero if an old release made the backup or the restore.
+  ClusterId source;
   OptionalFields optional_fields;
 
   friend bool operator==(const Origin&, const Origin&) = default;

@@ -160,18 +160,14 @@ def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, tmp
     assert node.call("GET", "k") == b"old"
 
 
-def test_old_foreign_or_damaged_note_is_harmless(start_cluster, store):
+def test_old_or_damaged_note_is_harmless(start_cluster, store):
     node = start_cluster(nodes=1, store=store).nodes[0]
-    stranger = start_cluster(nodes=1).nodes[0]
     wait_until_noted(node, store)
     note = node.cache_dir / "confirmed"
     old = note.read_bytes()
-    for _ in range(100):
-        stranger.call("INCR", "k")
     node.call("SET", "k", "v")
-    foreign = stranger.cache_dir / "confirmed"
-    wait_until(lambda: foreign.exists() and int(foreign.read_bytes()[-16:] or b"0", 16) > 100)
-    for content in old, foreign.read_bytes(), old[:-1] + b"!", b"":
+    in_cluster_id = old[:15] + bytes([old[15] ^ 1]) + old[16:]
+    for content in old, in_cluster_id, old[:-1] + b"!", old + b"!", b"":
         node.stop()
         note.write_bytes(content)
         node.start()
