@@ -132,8 +132,8 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   TaskScope scope;
   std::vector<Future<Status>> checks;
   checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
-  checks.push_back(Start(scope, CheckLooks(store, trial.lane, NewName(names))));
   checks.push_back(Start(scope, RunHeats(store, trial, names)));
+  checks.push_back(Start(scope, CheckLooks(store, trial.lane, NewName(names))));
   Status verdict = co_await Worst(std::move(checks));
   const bool lists = trial.lists && verdict.ok();
   if (lists) verdict = co_await CheckAllAreListed(store, names);

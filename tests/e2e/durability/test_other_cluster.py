@@ -8,6 +8,12 @@ from harness import PATIENCE, varve
 
 
 @pytest.fixture
+def store(tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    return tmp_path / "store"
+
+
+@pytest.fixture
 def node(start_cluster, store):
     """It was killed just after its first write, and the store's volume is no longer mounted."""
     node = start_cluster(1, store=store).leader()

@@ -138,7 +138,7 @@ def test_a_leader_ends_once_its_store_has_become_unsafe(
     proxy.answer("PUT", "/probes/", 200)
     assert node.wait_for_exit() == 2
     # If the change comes in the middle of a trial, a lone create may show it before the races do.
-    assert re.search("racing creates|ignores create-if-absent", node.log())
+    assert re.search("racing creates|ignores create-if-absent|missing after it", node.log())
 
 
 @pytest.mark.parametrize(
