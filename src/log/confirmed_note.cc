@@ -18,6 +18,7 @@ constexpr Duration kDiskPatience = 1s;
 // All of one cluster's notes have the same size, so each is written over the last.
 struct Contents {
   ClusterId cluster;
+  OptionalFields optional_fields;
   std::string record_name;
 };
 
