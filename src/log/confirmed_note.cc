@@ -49,9 +49,11 @@ std::optional<Contents> UnsealOldNote(const Bytes& note,
   std::string name(note.view().substr(note.size() - blank.size()));
   if (!ParseRecordName(name)) return std::nullopt;
   for (const ClusterId cluster : candidates) {
-    if (Unseal<std::string>(cluster, kFileName, note).ok()) return Contents{cluster, name};
+    if (Unseal<std::string>(cluster, kFileName, note).ok()) {
+      return Contents{.cluster = cluster, .record_name = name};
+    }
   }
-  return Contents{{}, name};
+  return Contents{.record_name = name};
 }
 
 }  // namespace
@@ -127,7 +129,8 @@ Task<> ConfirmedNote::Note(LogPosition position) {
 
 Future<Status> ConfirmedNote::Write(LogPosition position) {
   const Promise<Status> written;
-  const Bytes note = Seal({}, kFileName, Contents{cluster_, RecordName(position)});
+  const Bytes note =
+      Seal({}, kFileName, Contents{.cluster = cluster_, .record_name = RecordName(position)});
   disk_->Post([written, path = directory_, note, sync = !synced_] {
     written.Set(WriteNote(path, note, sync));
   });
