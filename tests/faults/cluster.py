@@ -6,7 +6,7 @@ import itertools
 import os
 import signal
 from asyncio.subprocess import Process
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -76,7 +76,8 @@ class Cluster:
             threads=2,
         )
         log = self._directory / f"{node}.log"
-        self._running[node] = await spawn(log, *inside(node), *self.clocks.of(node), *command)
+        steered = (*self.clocks.of(node), "env", f"VARVE_PAUSE_POINTS={self._pause_points(node)}")
+        self._running[node] = await spawn(log, *inside(node), *steered, *command)
         await self.insist(node, commands.info())
 
     async def stop(self, nodes: list[str], how: signal.Signals) -> None:
@@ -122,6 +123,14 @@ class Cluster:
             while not os.waitid(os.P_PID, self._running[node].pid, os.WSTOPPED | os.WNOHANG):
                 await asyncio.sleep(0.001)
 
+    @contextlib.contextmanager
+    def parked(self, node: str, point: str) -> Iterator[None]:
+        """Holds the node's tasks at that pause point. Only the builds for tests have any."""
+        flag = self._pause_points(node) / point
+        flag.mkdir(parents=True)
+        yield
+        flag.rmdir()
+
     async def recover(self) -> None:
         """Waits until every node has committed a write and served a LATEST read."""
 
@@ -150,6 +159,9 @@ class Cluster:
         finally:
             client.hang_up()
         return reply
+
+    def _pause_points(self, node: str) -> Path:
+        return self._directory / "pause-points" / node
 
     def _note_deaths(self) -> None:
         for node, process in list(self._running.items()):

@@ -150,7 +150,8 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
     )
     cluster = Cluster(recorder, options.varve, url, options.out, nodes)
     nemesis = Nemesis(cluster, disk, minio, options.seed)
-    nemesis.kinds = [kind for kind in nemesis.kinds if kind.name in (options.only or [kind.name])]
+    if options.only:
+        nemesis.keep_only(options.only)
     if not nemesis.kinds:
         sys.exit(f"no such kind of fault: {options.only}")
     gauges = (record_stalls(recorder), record_slow_disk(recorder, options.out / "synced"))

@@ -86,6 +86,11 @@ class Nemesis:
             power_cut = partial(self._power_cut, disk)
             self.kinds.append(Kind("power-cut", everyone, power_cut, (0, 0), overlaps=False))
 
+    def keep_only(self, names: list[str]) -> None:
+        """`names` may include a fault that is in no deck, since only a planted bug ends it."""
+        parking = Kind("park-and-wipe", self._follower, self._park_and_wipe, (0, 0), overlaps=False)
+        self.kinds = [kind for kind in (*self.kinds, parking) if kind.name in names]
+
     def deal(self) -> Iterator[Kind]:
         while True:
             yield from self._random.sample(self.kinds, len(self.kinds))
@@ -155,11 +160,31 @@ class Nemesis:
         async with self._pause(nodes):
             scans = asyncio.gather(*(client.ask(scan) for client in clients))
             yield
-            for cache in map(self._cluster.cache, self._all()):
-                await asyncio.to_thread(shutil.rmtree, cache, ignore_errors=True)
+            await self._wipe_every_cache()
         await scans
         for client in clients:
             client.hang_up()
+
+    @contextlib.asynccontextmanager
+    async def _park_and_wipe(self, nodes: list[str]) -> AsyncIterator[None]:
+        """The node keeps a checkpoint with cold rows, until a scan fails on a collected table."""
+        ask = partial(self._cluster.insist, nodes[0])
+        scan = commands.page("RECENT", *bounds(COLD), False, False, 1000)
+        while not (seen := await ask(scan)).rows:
+            await asyncio.sleep(0.1)
+        while (await ask(commands.info())).checkpoint_ts < seen.ts:
+            await asyncio.sleep(0.1)
+        client = Client(self._cluster.recorder, nodes)
+        with self._cluster.parked(nodes[0], "pickup.loaded"):
+            while "is missing" not in (await client.ask(scan)).call.message:
+                await asyncio.sleep(0.5)
+                await self._wipe_every_cache()
+            yield
+        client.hang_up()
+
+    async def _wipe_every_cache(self) -> None:
+        for cache in map(self._cluster.cache, self._all()):
+            await asyncio.to_thread(shutil.rmtree, cache, ignore_errors=True)
 
     @contextlib.asynccontextmanager
     async def _stepdown(self, nodes: list[str]) -> AsyncIterator[None]:

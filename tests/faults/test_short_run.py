@@ -1,6 +1,5 @@
 """Short runs of a real cluster. VARVE_TEST_STORE=s3 puts its store in MinIO."""
 
-import gzip
 import os
 import shutil
 import subprocess
@@ -32,22 +31,12 @@ def test_promises_hold_through_every_kind_of_fault(command):
 def test_a_read_that_trips_over_collection_is_caught(command):
     if not CHECK_BUILD.exists():
         lacks("`make build-check`")
-    out = command[-1]
-    # Whether a read meets a deleted table is up to compaction: on a busy machine, in one run of
-    # five. The first run with one is judged.
-    for _ in range(40):
-        shutil.rmtree(out, ignore_errors=True)
-        result = subprocess.run(
-            [*command, "--varve", CHECK_BUILD, "--only", "pause-and-wipe"],
-            env=os.environ | {"VARVE_PLANTED_BUG": "read_trips_over_collection"},
-            stdout=subprocess.PIPE,
-            text=True,
-            timeout=900,
-        )
-        histories = (gzip.decompress(file.read_bytes()) for file in out.glob("*.jsonl.gz"))
-        # So short a run may be void, which says as little as one in which every promise held.
-        has_verdict = result.returncode != 0 and "\nVOID: " not in result.stdout
-        if has_verdict or any(b"is missing" in history for history in histories):
-            break
+    result = subprocess.run(
+        [*command, "--varve", CHECK_BUILD, "--only", "park-and-wipe"],
+        env=os.environ | {"VARVE_PLANTED_BUG": "read_trips_over_collection"},
+        stdout=subprocess.PIPE,
+        text=True,
+        timeout=900,
+    )
     assert "FAILED: errors" in result.stdout, result.stdout
     assert "is missing" in result.stdout

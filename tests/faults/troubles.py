@@ -34,7 +34,14 @@ class Trouble(NamedTuple):
 
 _STOPS = {"kill", "kill-leader", "kill-all", "terminate-leader", "power-cut"}
 _STOPS |= {"wipe-cache", "roll-back-cache"}
-PAUSES = {"pause", "pause-leader", "pause-leader-long", "pause-follower-long", "pause-and-wipe"}
+PAUSES = {
+    "pause",
+    "pause-leader",
+    "pause-leader-long",
+    "pause-follower-long",
+    "pause-and-wipe",
+    "park-and-wipe",
+}
 _CUTS = {"split", "one-way", "cut-off-follower", "cut-off-leader"}
 _STORE_CUTS = {"lose-store", "strand-leader"}
 _CURRENT = Need.LEADER | Need.LOG
