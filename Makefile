@@ -11,53 +11,73 @@
 #
 # Each target first installs the Debian packages that it needs and that are missing.
 
-JOBS ?= $(shell scripts/count-jobs)
-# A cluster test runs several processes, each with several threads.
-CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+JOBS := $(shell scripts/count-jobs)
+TEST_JOBS ?= $(JOBS)
+# A cluster test runs several processes, but they mostly wait, and use about a third of a core.
+CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 FUZZ_SECONDS ?= 60
 PREFIX ?= /usr/local
 
-# Debian's modules belong to Debian's Python.
-PYTEST := /usr/bin/python3 -m pytest -n $(CLUSTER_JOBS)
-# With so small a fan-out, followers relay even in a small cluster.
-AUDIT := tests/audit/run --serve='--fan-out 2'
+# Debian's modules belong to Debian's Python. loadgroup deals the tests out one by one, in order.
+PYTEST := /usr/bin/python3 -m pytest --dist loadgroup --durations 20
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 audit sanitize fuzz lint deb wheel install clean
-.NOTPARALLEL:
+.PHONY: all demo test test-s3 audit audit-directory audit-s3 audit-checker models planted-bugs \
+  sanitize fuzz lint deb wheel install clean
 .SECONDARY:
+# Only .ci/schedule.mk knows which targets can share the machine.
+ifndef SCHEDULED
+.NOTPARALLEL:
+endif
 
 all: build-release
 
 demo: all
 	build/varve demo
 
-test: all ctest-check audit
-	$(PYTEST) $(wildcard tests/e2e tests/faults)
-	$(wildcard model/check)
+test: all ctest-check audit e2e-directory faults-directory models
 
-test-s3: all packages-test
-	VARVE_TEST_STORE=s3 $(PYTEST) $(wildcard tests/e2e tests/faults)
-	$(AUDIT) --store minio
-
-# The checker's tests tamper with the record that the run leaves.
-audit: all packages-test
-	rm -rf build/audit
-	$(AUDIT) --keep build/audit
-	$(PYTEST) tests/audit
+test-s3: e2e-s3 faults-s3 audit-s3
 
 sanitize: $(SANITIZERS:%=sanitize-%)
 
-sanitize-%: ctest-%
-	VARVE_BINARY=build/$*/varve $(PYTEST) tests/e2e
+$(SANITIZERS:%=sanitize-%): sanitize-%: ctest-% e2e-%
 
-fuzz: configure-fuzz
-	cmake --build --preset fuzz --parallel $(JOBS)
+e2e-directory e2e-s3: e2e-%: all packages-test
+	VARVE_TEST_STORE=$* $(PYTEST) -n $(CLUSTER_JOBS) tests/e2e
+
+$(SANITIZERS:%=e2e-%): e2e-%: build-%
+	VARVE_BINARY=build/$*/varve $(PYTEST) -n $(CLUSTER_JOBS) tests/e2e
+
+faults-directory faults-s3: faults-%: all build-check
+	VARVE_TEST_STORE=$* $(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 4 tests/faults
+
+# With so small a fan-out, followers relay even in a small cluster.
+AUDIT := tests/audit/run --serve='--fan-out 2'
+
+audit: audit-checker
+
+audit-directory: all packages-test
+	rm -rf build/audit
+	$(AUDIT) --keep build/audit
+
+audit-s3: all packages-test
+	$(AUDIT) --store minio
+
+# The checker's tests tamper with the record that the run leaves.
+audit-checker: audit-directory
+	$(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 8 tests/audit
+
+models: packages-test
+	model/check
+
+planted-bugs: build-check
+	scripts/planted_bugs.py --jobs $(TEST_JOBS)
+
+fuzz: build-fuzz
 	tests/fuzz/run $(FUZZ_SECONDS)
 
-lint: packages-lint packages-test
-	cmake --preset check -DVARVE_PEERS=ON --log-level=WARNING
-	cmake --build --preset check --target sim/branches.inc
+lint: packages-lint build-lint
 	JOBS=$(JOBS) scripts/lint
 
 deb: all packages-deb
@@ -80,7 +100,7 @@ clean:
 	rm -rf build
 
 ctest-%: build-%
-	ctest --test-dir build/$* --parallel $(JOBS) --output-on-failure --progress --timeout 900
+	ctest --test-dir build/$* --parallel $(TEST_JOBS) --output-on-failure --progress --timeout 900
 
 build-%: configure-%
 	cmake --build --preset $* --parallel $(JOBS)

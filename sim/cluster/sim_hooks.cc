@@ -26,10 +26,7 @@ void SimHooks::Reached(std::string_view name) {
 }
 
 Pause::Pause(std::string point, std::string node, size_t limit)
-    : hooks_(dynamic_cast<SimHooks&>(*Hooks::installed)),
-      point_(std::move(point)),
-      node_(std::move(node)),
-      limit_(limit) {
+    : point_(std::move(point)), node_(std::move(node)), limit_(limit) {
   hooks_.pauses_.push_back(this);
 }
 

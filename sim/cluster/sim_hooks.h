@@ -64,7 +64,7 @@ class Pause {
  private:
   friend class SimHooks;
 
-  SimHooks& hooks_;
+  SimHooks& hooks_ = dynamic_cast<SimHooks&>(*Hooks::installed);
   std::string point_;
   std::string node_;
   size_t limit_;

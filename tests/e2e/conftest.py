@@ -21,6 +21,12 @@ from s3_proxy import running_proxy
 from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
+# These files have tests that take about a minute, which would hold up the end of a parallel run.
+LONGEST = ("test_python_package", "test_late_writes", "test_bench", "test_connections")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.stem not in LONGEST)
 
 
 @pytest.fixture(scope="session")
