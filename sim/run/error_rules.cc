@@ -112,6 +112,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kInvalid, "no age can be counted", kReader, {kTimeInDoubt}},
       {Code::kFull, "", kWriter, {kStoreFull}},
       OrPlace({Code::kCorrupt, "log/", kAny, {kLogGarbled}}),
+      OrPlace({Code::kCorrupt, ".start", kAny, {kLogGarbled}}),
       {Code::kCorrupt, "roots/", kAny, {kLogGarbled}},
       {Code::kCorrupt, "tables/", kReader, {kDataGarbled}},
       {Code::kCorrupt, "blobs/", kReader, {kDataGarbled}},

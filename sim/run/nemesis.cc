@@ -142,7 +142,6 @@ Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
   record.Release();
   co_await Sleep(last_moments);
   // Replacing a record that its leader has not confirmed can cost other nodes a spell of CORRUPT.
-  if (victim.serving() && victim.applied() == *slot) stage_.store().LetReplace(RecordName(*slot));
   scope_.Spawn(Kill(victim, length));
 }
 

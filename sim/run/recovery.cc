@@ -6,8 +6,6 @@
 
 #include "base/limits.h"
 #include "compaction/room.h"
-#include "log/bid.h"
-#include "log/twin.h"
 #include "sim/run/truth.h"
 
 namespace varve::sim {
@@ -73,19 +71,9 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   for (const BlobInfo& blob : manifest.tree.blobs) {
     needed.insert(ObjectName(ObjectKind::kBlob, blob.id));
   }
-  needed.insert(TwinName(RecordName({Epoch{}, {1}})));  // CollectLog says why.
-  std::set<std::string> fenced;
   std::erase_if(names, [&](const std::string& name) {
-    if (needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||
-        !stage.store().Read(name)) {
-      return true;
-    }
-    // CollectLog says why an ended epoch keeps its bids.
-    if (const std::optional<LogPosition> bid = ParseBidName(name)) {
-      return bid->epoch != stage.Leader().view()->leadership->epoch;
-    }
-    // Each epoch keeps its fence.
-    return name.starts_with("log/") && fenced.insert(name.substr(0, name.rfind('/'))).second;
+    return needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||
+           name.starts_with("epochs/") || !stage.store().Read(name);
   });
   return names;
 }

@@ -133,10 +133,10 @@ Task<> Stage::Watch() {
                world().now() <= freeze.to + kLeaseAfterThaw;
       };
       const Instant now = machine.process().Now();
-      if (machine.view()->freshness.lease_until <= now) continue;
+      if (machine.view()->freshness.serving_until <= now) continue;
       if (std::ranges::any_of(history.stopped_clocks, thawing)) continue;
       history.clocks.push_back({world().now(), machine.view()->EstimateTime(now).ts});
-      ++leases;
+      if (machine.view()->freshness.promise.until > now) ++leases;
     }
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());

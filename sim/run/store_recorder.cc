@@ -1,7 +1,9 @@
 #include "sim/run/store_recorder.h"
 
+#include "base/envelope.h"
 #include "log/identity.h"
 #include "log/record.h"
+#include "store/object_id.h"
 
 namespace varve::sim {
 namespace {
@@ -11,6 +13,10 @@ constexpr Duration kTransferSlack = 10ms;
 // A watch reads the store's id this often, and gives a reading this long, on the fastest clock.
 constexpr Duration kWatchInterval = 1s;
 constexpr Duration kWatchPatience = 2970ms;
+
+int64_t NumberIn(std::string_view name) {
+  return static_cast<int64_t>(HexField(name, kEpochPrefix.size()).value_or(0));
+}
 
 }  // namespace
 
@@ -38,7 +44,9 @@ class StoreRecorder::Tap : public Store {
   }
 
   Future<Status> CreateOnce(std::string name, Bytes bytes) override {
-    return recorder_.Follow({node_, name, recorder_.now()}, store_->CreateOnce(name, bytes));
+    Candidacy* candidacy = recorder_.NoteClaim(node_, name, bytes);
+    return recorder_.Follow({node_, name, recorder_.now(), {}, {}, candidacy},
+                            store_->CreateOnce(name, bytes));
   }
 
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
@@ -210,23 +218,48 @@ void StoreRecorder::NoteBytes(const Request& get, const Bytes& bytes) {
   }
 }
 
+Candidacy* StoreRecorder::NoteClaim(const std::string& node, const std::string& name,
+                                    const Bytes& object) {
+  const ClusterId cluster = deployment_.cluster_id();
+  Candidacy& candidacy = history_.candidacies[*Unseal<uint64_t>(cluster, name, object)];
+  candidacy.node = node;
+  candidacy.epoch = NumberIn(name);
+  candidacy.tries.push_back(now());
+  std::tie(candidacy.last_record, candidacy.handed_over) = last_sent_[candidacy.epoch - 1];
+  last_sent_.try_emplace(candidacy.epoch, now(), false);
+  // Of a number that nobody started, the claim that stands is the one that was waited for.
+  const std::string earlier = ClaimName(cluster, candidacy.epoch - 1);
+  if (const std::optional<Bytes> claim = deployment_.store().Read(earlier)) {
+    const auto has_won = [&](const auto& each) {
+      return each.second.epoch == candidacy.epoch - 1 && each.second.won;
+    };
+    if (std::ranges::none_of(history_.candidacies, has_won)) {
+      history_.candidacies[*Unseal<uint64_t>(cluster, earlier, *claim)].won = true;
+    }
+  }
+  return &candidacy;
+}
+
 Candidacy* StoreRecorder::NoteRecord(const std::string& node, const std::string& name,
                                      const Bytes& object) {
-  const std::optional<LogPosition> position = ParseRecordName(name);
-  if (!position) return nullptr;
-  const Result<Record> record = UnsealRecord(deployment_.cluster_id(), *position, object);
-  // Nobody writes in the folder of an epoch whose fence lost.
-  history_.candidacies[position->epoch.nonce].won = true;
-  Candidacy& candidacy = history_.candidacies[record->next().epoch.nonce];
-  candidacy.node = node;
-  candidacy.epoch = record->next().epoch.number;
-  candidacy.lease = std::max(candidacy.lease, record->lease);
+  const ClusterId cluster = deployment_.cluster_id();
+  const std::optional<LogPosition> parsed = ParseRecordName(name);
+  if (!parsed && name != StartName(cluster, NumberIn(name))) return nullptr;
+  const Result<Record> record = parsed ? UnsealRecord(cluster, *parsed, object)
+                                       : UnsealStart(cluster, NumberIn(name), object);
+  const LogPosition* const position = &record->position;
   const LogPosition next = record->next();
-  sent_.try_emplace({next.epoch.nonce, next.slot}, now(), record->handover.has_value());
-  if (record->fence() != nullptr) {
+  Candidacy& candidacy = history_.candidacies[position->epoch.nonce];
+  candidacy.lease = std::max(candidacy.lease, record->lease);
+  const std::pair sent(now(), record->handover.has_value());
+  if (sent_.try_emplace({next.epoch.nonce, next.slot}, sent).second) {
+    last_sent_[candidacy.epoch] = sent;
+  }
+  if (record->start() != nullptr) {
+    for (auto& [nonce, rival] : history_.candidacies) {
+      if (rival.epoch == candidacy.epoch) rival.won = &rival == &candidacy;
+    }
     candidacy.tries.push_back(now());
-    std::tie(candidacy.last_record, candidacy.handed_over) =
-        sent_[{position->epoch.nonce, position->slot}];
   }
   const auto* part = std::get_if<BatchPart>(&record->body);
   if (part == nullptr) return &candidacy;

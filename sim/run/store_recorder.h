@@ -55,6 +55,7 @@ class StoreRecorder {
   bool WasSlow(const Request& request) const;
   bool IsGarbled(const Request& get, const Bytes& bytes) const;
   void NoteBytes(const Request& get, const Bytes& bytes);
+  Candidacy* NoteClaim(const std::string& node, const std::string& name, const Bytes& object);
   // Null unless the object is a record.
   Candidacy* NoteRecord(const std::string& node, const std::string& name, const Bytes& object);
   // Notes a trouble that Close may cut short.
@@ -68,6 +69,8 @@ class StoreRecorder {
   std::map<std::pair<std::string, std::string>, Trouble*> open_;
   // When each record was first sent, and whether it hands over. By the position that follows it.
   std::map<std::pair<uint64_t, Slot>, std::pair<WorldTime, bool>> sent_;
+  // The same for the newest record or claim of each number.
+  std::map<int64_t, std::pair<WorldTime, bool>> last_sent_;
   // The positions of the records that continue a batch.
   std::set<std::pair<uint64_t, Slot>> continued_;
   std::map<std::string, WorldTime> asked_at_;  // By node.

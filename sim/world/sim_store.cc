@@ -43,7 +43,8 @@ class SimStore::Client : public Store {
   }
 
   Future<Result<bool>> Exists(std::string name, Lane /*lane*/) override {
-    return store_.Submit<bool>(store_.Admit(process_, StoreOp::kGet, {name}),
+    LearnDate();
+    return store_.Submit<bool>(store_.Admit(process_, StoreOp::kGet, {name}, /*is_look=*/true),
                                [&store = store_, name](Request&) { return store.Exists(name); });
   }
 
@@ -124,13 +125,13 @@ std::unique_ptr<Store> SimStore::Connect(Process& client) {
 }
 
 SimStore::Request SimStore::Admit(const Process& client, StoreOp op,
-                                  const std::vector<std::string>& names) {
+                                  const std::vector<std::string>& names, bool is_look) {
   ++requests_[static_cast<size_t>(op)];
   if (!client.alive() || cut_off_.contains(client.name())) return {&client, Fate::kFail};
   for (Trap* trap : traps_) {
     const auto name = std::ranges::find_if(
         names, [&](const std::string& each) { return trap->Catches(client, op, each); });
-    if (name == names.end()) continue;
+    if (name == names.end() || (is_look && !trap->filter_.with_looks)) continue;
     trap->caught_.push_back(*name);
     return {&client, trap->fate_, trap->released_.Wait()};
   }
@@ -216,7 +217,7 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
     co_return Error{ErrorCode::kFull, "the simulated store has no room"};
   }
   const auto [object, is_new] = objects_.try_emplace(name, Object{bytes});
-  if (!is_new && object->second.bytes != bytes && replaceable_.erase(name) > 0) {
+  if (!is_new && conditions_.replace_rate > 0 && world_.random().Chance(conditions_.replace_rate)) {
     object->second.bytes = bytes;
   } else if (!is_new) {
     co_await Travel();
@@ -238,7 +239,7 @@ Task<Result<bool>> SimStore::Exists(const std::string& name) {
 
 Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
   const auto found = objects_.find(name);
-  if (found == objects_.end()) {
+  if (found == objects_.end() || unreadable_.contains(name)) {
     co_await Travel();
     co_return MakeError(ErrorCode::kNotFound, "{} is missing from the store", name);
   }
@@ -273,7 +274,8 @@ Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
   std::vector<ObjectInfo> listed;
   for (auto it = objects_.lower_bound(std::max(prefix, after));
        it != objects_.end() && it->first.starts_with(prefix); ++it) {
-    if (it->first > after) listed.push_back({it->first, it->second.bytes.size()});
+    if (it->first > after && !unreadable_.contains(it->first))
+      listed.push_back({it->first, it->second.bytes.size()});
   }
   co_await Travel();
   co_return listed;
@@ -301,6 +303,14 @@ void SimStore::SetCutOff(const std::string& process, bool cut_off) {
     cut_off_.insert(process);
   } else {
     cut_off_.erase(process);
+  }
+}
+
+void SimStore::SetUnreadable(const std::string& name, bool unreadable) {
+  if (unreadable) {
+    unreadable_.insert(name);
+  } else {
+    unreadable_.erase(name);
   }
 }
 

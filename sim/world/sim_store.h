@@ -49,6 +49,8 @@ struct StoreConditions {
   // As on MinIO, each create is answered one request later, which stands for OwnedStore's reading
   // of the id.
   bool may_misplace = false;
+  // The chance that a create replaces an object which has its name, as on a failing drive.
+  double replace_rate = 0;
   // Creates fail with kUnavailable.
   bool full = false;
 };
@@ -60,6 +62,7 @@ struct StoreFilter {
   std::string process;
   size_t limit = SIZE_MAX;  // Only this many requests.
   bool whole_name = false;  // The prefix must be all of it.
+  bool with_looks = true;   // Exists counts as a get.
 };
 
 // An object store that does all that Store's contract allows. An object is unsynced from when it
@@ -117,8 +120,8 @@ class SimStore {
   // were syncing fail.
   void CutPower(double loss = 1);
 
-  // As on a failing drive, the next create of other bytes under this name replaces the object.
-  void LetReplace(std::string name) { replaceable_.insert(std::move(name)); }
+  // As on a failing drive, gets and listings do not find the object, though it exists.
+  void SetUnreadable(const std::string& name, bool unreadable);
 
   // Direct access, with no delay and no fault.
   std::vector<std::string> Names(std::string_view prefix = "") const;
@@ -159,7 +162,8 @@ class SimStore {
     Link* link = nullptr;
   };
 
-  Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names);
+  Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names,
+                bool is_look = false);
   template <typename T, typename Effect>
   Future<Result<T>> Submit(Request request, Effect effect);
   template <typename T, typename Effect>
@@ -183,7 +187,7 @@ class SimStore {
   std::list<Deleted> deleted_;  // Oldest first.
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
-  std::set<std::string> replaceable_;
+  std::set<std::string> unreadable_;
   std::map<std::string, Duration> delays_;
   std::map<std::string, Link> links_;
   uint64_t capacity_ = UINT64_MAX;

@@ -6,7 +6,6 @@
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
 #include "admin/tree_verifier.h"
-#include "base/envelope.h"
 #include "log/batch.h"
 #include "log/identity.h"
 #include "log/listing.h"
@@ -77,8 +76,7 @@ class Verifier {
       }
       const std::string name = RootName(numbers[i], owner);
       const Result<Bytes> object = co_await reads.front();
-      const Result<Root> root =
-          object.ok() ? Unseal<Root>(cluster_, name, *object) : object.error();
+      const Result<Root> root = object.ok() ? UnsealRoot(cluster_, name, *object) : object.error();
       CO_RETURN_IF_ERROR(report_.Note(name, StatusOf(root)));
       newest = root.ok() ? std::optional(*root) : std::nullopt;
     }
@@ -122,7 +120,7 @@ class Verifier {
     co_return co_await trees_.CheckQueuedValues(true);
   }
 
-  // One fence leads to each number, so of two epochs that share one, a replay passes over one (L8).
+  // One candidate wins each number (L8). Of two epochs that shared one, a replay would miss one.
   Task<Status> CheckNoEpochIsForked() {
     CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, "", Lane::kClient));
     for (size_t i = 1; i < epochs.size(); ++i) {
@@ -132,9 +130,9 @@ class Verifier {
       CO_ASSIGN_OR_RETURN(const auto other, co_await LastSoundRecord(store_, cluster_, epochs[i]));
       if (!one || !other) continue;
       const std::string name = RecordName(other->position);
-      report_.damaged[name] = fmt::format(
-          "{} and {} are of two leaders of one epoch: the store let a create replace a fence",
-          RecordName(one->position), name);
+      report_.damaged[name] =
+          fmt::format("{} and {} are of two leaders of one epoch: the store has lost its claim",
+                      RecordName(one->position), name);
     }
     co_return kOk;
   }

@@ -37,7 +37,7 @@ class Node {
   void Stop();
 
   // On the protocol executor, after Start. Until Stop, awaits `note` ten times a second with the
-  // last record applied that is not a fence.
+  // last record applied that is not a start.
   void Inform(std::function<Task<>(LogPosition)> note);
 
   // Any thread may call these.

@@ -53,7 +53,7 @@ bool DrainHasStalled(const Checkpoint& checkpoint);
 // neither it nor any later one can use. A root must already name it, or a later one.
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept);
 // The same, and then CollectLog. Both delete all that they can before they report a failure.
-Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor,
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot last,
                      std::shared_ptr<LogMark> mark);
 
 }  // namespace varve

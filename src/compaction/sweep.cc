@@ -122,12 +122,12 @@ Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept) {
   co_return objects_deleted;
 }
 
-Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot floor,
+Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot last,
                      std::shared_ptr<LogMark> mark) {
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
   const Status swept = co_await Sweep(oldest_kept);
-  CO_RETURN_IF_ERROR(co_await CollectLog(*storage.store, storage.cluster, own, floor, *mark));
+  CO_RETURN_IF_ERROR(co_await CollectLog(*storage.store, own, last, *mark));
   co_return swept;
 }
 

@@ -7,14 +7,17 @@
 namespace varve {
 
 ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
-  const Instant known_at = std::min(view->freshness.vouched_at, view->freshness.proved_at);
+  const auto [since, until] = view->freshness.promise;
+  const Instant proved_at = view->freshness.proved_at;
+  const Instant known_at = until > proved_at ? std::min(since, proved_at) : proved_at;
   if (freezes.empty() || known_at > freezes.back().noticed_at) return view;
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
-  freshness.lease_until = freshness.lull_until = kLongAgo;
+  freshness.promise = {};
+  freshness.serving_until = kLongAgo;
   freshness.clock_unsure = true;
   for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at,
-                          &freshness.witnessed_at, &freshness.timed_at}) {
+                          &freshness.complete_at, &freshness.timed_at}) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
     *moment = std::max(*moment - lost, kLongAgo);

@@ -6,17 +6,8 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
-#include "log/format2.h"
 
 namespace varve {
-namespace {
-
-Result<Batch> DecodeOldBatch(const Bytes& encoded) {
-  ASSIGN_OR_RETURN(const format2::Batch old, Decode<format2::Batch>(encoded));
-  return Upgrade(old);
-}
-
-}  // namespace
 
 bool CanFollow(const Batch& batch, Timestamp closed_before) {
   Timestamp last = closed_before;
@@ -49,7 +40,7 @@ std::vector<RowView> RowsOf(const Batch& batch, Space space) {
 Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
   const auto* part = std::get_if<BatchPart>(&record.body);
   if (part == nullptr) {
-    if (!earlier_parts_.empty()) REACHED("log.fence_discards_parts");
+    if (!earlier_parts_.empty()) REACHED("log.start_discards_parts");
     earlier_parts_ = std::string();
     return std::nullopt;
   }
@@ -59,7 +50,7 @@ Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
     if (!part->last) return std::nullopt;
     encoded_ = Bytes(std::exchange(earlier_parts_, {}));
   }
-  Result<Batch> batch = record.old_batch ? DecodeOldBatch(encoded_) : Decode<Batch>(encoded_);
+  Result<Batch> batch = Decode<Batch>(encoded_);
   if (!batch.ok()) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch",
                      RecordName(record.position));

@@ -32,7 +32,7 @@ struct WriteId {
 };
 
 // The leader's answer to one command. Refusals are logged too, since one may rest on a write that
-// a fence then discards (W2).
+// a seal then leaves out (W2).
 struct Verdict {
   WriteId id;
   std::optional<Error> refusal;

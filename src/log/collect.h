@@ -15,12 +15,8 @@ struct LogMark {
   Duration listing_time{};  // Of the last whole listing.
 };
 
-// Deletes the records at or below `floor`, up to the caller's own epoch, but no fence that ends an
-// epoch (L3). The floor must be in a root, and at most a slot that the caller confirmed or applied.
-// Twins go too, but for the first fence's. Its name has no nonce, so a process that was paused
-// before the delete could hit that of a cluster which has since replaced its own.
-// Bids go only in the caller's own epoch. An earlier epoch's leader may still be frozen, and on
-// thawing needs the bid to learn that its record is contested (L12).
-Task<Status> CollectLog(Store& store, ClusterId cluster, Epoch own, Slot floor, LogMark& mark);
+// Deletes the records up to slot `last`, in the caller's own epoch and earlier ones. A settled root
+// must have its cut there or later (L10).
+Task<Status> CollectLog(Store& store, Epoch own, Slot last, LogMark& mark);
 
 }  // namespace varve

@@ -28,7 +28,7 @@ class ConfirmedNote {
   // Fails with kCorrupt if the note is another cluster's, or the store is behind it. Otherwise the
   // note names this cluster from now on. It may be called again after kUnavailable.
   Task<Status> Check(Store& store);
-  // Takes a confirmed record that is not a fence. Call it only once Check has succeeded.
+  // Takes a confirmed record that is not a start. Call it only once Check has succeeded.
   Task<> Note(LogPosition position);
 
  private:

@@ -8,8 +8,9 @@
 
 namespace varve {
 
-// If the log takes all other room, these crumbs let a candidate write the root that frees it.
-inline constexpr size_t kLastCrumbs = 4;
+// If the log takes all other room, these crumbs let a candidate win an epoch and write the roots
+// that free it. There are enough for two tries.
+inline constexpr size_t kLastCrumbs = 12;
 
 // Objects that only hold room in the store. Nobody reads them, so any node may delete any of them.
 // Pieces hold bytes. Crumbs, of one byte, each hold what a small record takes: a block and an

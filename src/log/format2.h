@@ -5,7 +5,7 @@
 #include "layers/format2.h"
 #include "log/batch.h"
 #include "log/identity.h"
-#include "log/record.h"
+#include "log/roots.h"
 
 namespace varve::format2 {
 
@@ -19,12 +19,19 @@ struct Origin {
   Timestamp ts;
 };
 
-struct Record {
-  LogPosition position;
+struct AddedToRoot {
+  friend bool operator==(const AddedToRoot&, const AddedToRoot&) = default;
+
+  Epoch cut_epoch;
+};
+
+struct Root {
+  Added<AddedToRoot> added;
+  int64_t number = 0;
+  CheckpointRef checkpoint;
+  Slot cut_slot;
   Slot confirmed;
-  Duration lease{};
-  std::optional<std::string> handover;
-  std::variant<BatchPart, Fence, CompressedPart> body;
+  Slot last_collected;
 };
 
 struct Batch {
@@ -41,13 +48,13 @@ inline varve::Origin Upgrade(const Origin& old) {
   return {.backup_store = old.backup_store, .ts = old.ts};
 }
 
-inline varve::Record Upgrade(const Record& old) {
-  return {.position = old.position,
+inline varve::Root Upgrade(const Root& old) {
+  return {.number = old.number,
+          .checkpoint = old.checkpoint,
+          .cut_epoch = old.added->cut_epoch,
+          .cut_slot = old.cut_slot,
           .confirmed = old.confirmed,
-          .lease = old.lease,
-          .handover = old.handover,
-          .body = old.body,
-          .old_batch = true};
+          .settled = true};
 }
 
 inline varve::Batch Upgrade(const Batch& old) {

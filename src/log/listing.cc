@@ -2,23 +2,17 @@
 
 #include <ranges>
 
-#include "log/twin.h"
-
 namespace varve {
 namespace {
 
 // The last records of a directory know the most. A few, in case some are damaged or gone.
-constexpr size_t kWitnesses = 4;
+constexpr size_t kRecordsTried = 4;
 
 }  // namespace
 
 Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after, Lane lane) {
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kLogPrefix), std::move(after), lane));
-  co_return RecordsAmong(objects);
-}
-
-std::vector<EpochRecords> RecordsAmong(const std::vector<ObjectInfo>& objects) {
   std::vector<EpochRecords> epochs;
   for (const ObjectInfo& object : objects) {
     const std::optional<LogPosition> position = ParseRecordName(object.name);
@@ -26,13 +20,14 @@ std::vector<EpochRecords> RecordsAmong(const std::vector<ObjectInfo>& objects) {
     if (epochs.empty() || epochs.back().front().epoch != position->epoch) epochs.emplace_back();
     epochs.back().push_back(*position);
   }
-  return epochs;
+  co_return epochs;
 }
 
 Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId cluster,
                                                     const EpochRecords& records) {
   bool collected = false;
-  for (const LogPosition position : records | std::views::reverse | std::views::take(kWitnesses)) {
+  for (const LogPosition position :
+       records | std::views::reverse | std::views::take(kRecordsTried)) {
     const Result<Bytes> object = co_await store.Get(RecordName(position), {.lane = Lane::kLog});
     collected |= object.Is(ErrorCode::kNotFound);
     if (object.Is(ErrorCode::kNotFound)) continue;
@@ -43,16 +38,6 @@ Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId clus
   }
   if (!collected) co_return std::nullopt;
   co_return Error{ErrorCode::kUnavailable, "the log was collected while it was being listed"};
-}
-
-Task<Result<bool>> HoldsRecord(Store& store, ClusterId cluster, LogPosition position) {
-  const Result<Bytes> object = co_await store.Get(RecordName(position), {.lane = Lane::kLog});
-  if (object.Is(ErrorCode::kNotFound)) co_return false;
-  CO_RETURN_IF_ERROR(object);
-  CO_ASSIGN_OR_RETURN(const Record record, UnsealRecord(cluster, position, *object));
-  if (record.fence() == nullptr) co_return true;
-  CO_ASSIGN_OR_RETURN(const auto twin, co_await ReadTwin(store, cluster, position));
-  co_return twin && twin->fence() == nullptr;
 }
 
 }  // namespace varve

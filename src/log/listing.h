@@ -16,16 +16,10 @@ using EpochRecords = std::vector<LogPosition>;
 
 // The records whose names sort after `after`, by epoch and in order.
 Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after, Lane lane);
-// The same, from a listing that the caller has made.
-std::vector<EpochRecords> RecordsAmong(const std::vector<ObjectInfo>& objects);
 
 // The last of the records that is sound. Unset if the last few are damaged, or are another
 // cluster's, left by a node that outlived its store.
 Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId cluster,
                                                     const EpochRecords& records);
-
-// Whether the store has a leader's record at this position, and not a fence or nothing. Fails with
-// kCorrupt if what it has there is damaged.
-Task<Result<bool>> HoldsRecord(Store& store, ClusterId cluster, LogPosition position);
 
 }  // namespace varve

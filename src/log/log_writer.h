@@ -12,33 +12,30 @@
 
 namespace varve {
 
-// A record that is durable, as are all before it.
+// A record that every later leader will take on, with all before it.
 struct Confirmation {
   Record record;
   Bytes object;  // As stored.
-  // Just before the first attempt to create it. No other node led then.
+  // Just before the first attempt to create it. The record's lease runs from here (F1).
   Instant began;
-  // No other node can commit before this (F1). It replaces the lease that was held, even a longer
-  // one, by the time that `on_confirmed` returns (F2). Unset once the writer has handed over.
-  std::optional<Instant> lease_until;
 };
 
-// Appends to one epoch's directory, with a few creates in flight, and confirms them in order (L1).
+// Appends to one epoch's directory, with a few creates in flight, and confirms them in order. Each
+// record is written and synced, then the gate is looked at, and only then is it confirmed (L3).
 class LogWriter {
  public:
   struct Options {
     size_t record_bytes = 0;
     size_t records_in_flight = 0;
     bool compress = false;
-    // No other node can fence the first slot before this.
-    Instant leased_until = Instant::max();
     // As the election found it.
     StorePace pace;
     // If set, large records are sealed there, and compressed whatever `compress` says.
     Executor* background = nullptr;
-    // If set, it must succeed after the first record is durable, before that is confirmed or a
-    // second is sent. kUnavailable asks for another try (L10).
-    std::function<Task<Status>()> check_fences;
+    // As LookAtGate.
+    std::function<Task<Status>()> look_at_gate;
+    // Runs for each record, in order, once it is durable and no longer counts as in flight.
+    std::function<void(const Confirmation&)> on_stored = [](const Confirmation&) {};
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // If set, a create of this size that found the store full awaits it, and is sent again.
@@ -49,14 +46,16 @@ class LogWriter {
 
   LogWriter(Store& store, ClusterId cluster, LogPosition first, Options options);
 
-  // Whether to append now. If not, wait for the next confirmation.
-  bool has_room() const;
+  // Whether to append now. If not, wait until a record is stored or confirmed.
+  bool HasRoom(Duration lease_setting) const;
   Slot next_slot() const { return next_.slot; }
-  size_t in_flight() const { return in_flight_.size(); }
+  size_t in_flight() const { return unconfirmed_.size() - stored_; }
   // When the oldest unconfirmed record was first sent.
   std::optional<Instant> oldest_attempt() const;
 
-  // Sends an encoded batch, whose records each earn a lease of at least this length.
+  const StorePace& pace() const { return pace_; }
+
+  // Sends an encoded batch, whose records each state this lease.
   void Append(const Bytes& batch, Duration lease);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
   void HandOver(const Bytes& batch, Successor successor);
@@ -69,31 +68,20 @@ class LogWriter {
  private:
   struct Attempt {
     Confirmation confirmation;
-    // To fence this slot, a candidate must read the record before it and wait out its lease (F2).
-    Instant unfenced_until;
-    bool durable = false;
+    bool stored = false;
+    bool passed_gate = false;
   };
 
-  Duration NextLease() const;
-  void WarnIfTooSlow();
   void Split(const Bytes& batch, Duration lease);
-  // An epoch's first record goes alone (L10).
-  size_t most_in_flight() const { return options_.check_fences ? 1 : options_.records_in_flight; }
-  // The end of the lease that the next record earns.
-  Instant EarnedUntil(Instant now, Duration lease) const;
-  // The longest lease that the leader holds, or will as the records in flight are confirmed.
-  Instant LongestHeld() const;
+  bool MaySend() const;
   void SendWaiting();
-  void ConfirmDurable();
+  void PassOnStored();
+  void ConfirmPassed();
   Task<Bytes> Seal(const Record& record) const;
-  Task<Status> Write(Record record, Bytes object, Instant unfenced_until);
-  // One attempt. It sets `has_bid` if a candidate may have bid for the slot.
-  Task<Status> CreateRecord(LogPosition position, Bytes object, bool& has_bid);
-  Task<Status> Timed(Task<Status> create);
-  // Fails with kExists if a later epoch has begun.
-  Task<Status> LookForSuccessor();
-  Task<Status> CheckFirstRecord(std::string name, bool wary);
   Task<> Create(Attempt& attempt);
+  Task<Status> Write(Attempt& attempt);
+  Task<Status> TryToWrite(Attempt& attempt);
+  Task<Status> LookAfter(Future<Done> stored) const;
 
   Store& store_;
   ClusterId cluster_;
@@ -101,20 +89,11 @@ class LogWriter {
   LogPosition next_;
   Slot confirmed_;
   StorePace pace_;
-  StorePace listing_pace_;
-  Duration lease_setting_ = kLongestLease;
-  Instant warned_at_ = kLongAgo;
-  Instant longest_lease_ = kLongAgo;  // As the last record to be sent stated it.
-  Instant held_until_ = kLongAgo;     // The leader relies on no lease beyond this.
-  Instant leased_until_;              // By the records that are confirmed.
-  // Until then, a successor that was elected while the lease had lapsed may not yet have written.
-  Instant wary_until_ = kLongAgo;
-  bool handed_over_ = false;
-  Duration time_for_successor_{};
   bool held_ = false;
   bool deposed_ = false;
   std::deque<Record> waiting_;
-  std::deque<Attempt> in_flight_;
+  std::deque<Attempt> unconfirmed_;
+  size_t stored_ = 0;  // So many of those, from the first on, are durable.
   TaskScope tasks_;
 };
 

@@ -20,8 +20,6 @@ constexpr Duration kStaleAfter = 3s;
 // A request that is this late may have been sent again, to a store that has changed meanwhile.
 constexpr Duration kSuspectDelay = 250ms;
 constexpr Duration kLogCheckInterval = 100ms;
-// A fence holds little but a node's name and address, so it is always shorter than this.
-constexpr size_t kMostFenceBytes = 1 * kKiB;
 // How long a node that must stop waits for its creates to be taken back.
 constexpr Duration kTakeBackPatience = 2s;
 
@@ -125,7 +123,7 @@ class OwnedStore::Claim {
   Task<Status> Examine(Lane lane) {
     const Instant asked_at = Now();
     TaskScope scope;
-    const Future<Result<bool>> behind = Start(scope, IsBehind(lane));
+    const Future<Result<bool>> behind = Start(scope, IsBehind());
     CO_RETURN_IF_ERROR(co_await ReadId(lane));
     if (lost()) co_return kOk;
     CO_ASSIGN_OR_RETURN(const bool rolled_back, co_await behind);
@@ -135,7 +133,7 @@ class OwnedStore::Claim {
     co_return kOk;
   }
 
-  Task<Result<bool>> IsBehind(Lane lane) {
+  Task<Result<bool>> IsBehind() {
     const Instant asked_at = Now();
     const Noted noted = [this] {
       const std::lock_guard lock(mutex_);
@@ -143,30 +141,20 @@ class OwnedStore::Claim {
     }();
     if (noted.newest.slot == Slot{} || asked_at < noted.found_at + kLogCheckInterval)
       co_return false;
-    std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> reads;
-    for (const LogPosition position : {noted.newest, noted.found}) {
-      if (position.slot == Slot{} || (!reads.empty() && position == noted.newest)) continue;
-      reads.emplace_back(position,
-                         store_.Get(RecordName(position), {.lane = lane, .size = kMostFenceBytes}));
+    TaskScope scope;
+    std::vector<Future<Result<bool>>> checks;
+    checks.push_back(Start(scope, HasLost(store_, id_, noted.newest)));
+    if (noted.found.slot != Slot{} && noted.found != noted.newest) {
+      checks.push_back(Start(scope, HasLost(store_, id_, noted.found)));
     }
-    for (const auto& [position, read] : reads) {
-      const Result<Bytes> object = co_await read;
-      if (object.Is(ErrorCode::kUnavailable)) co_return object.error();
-      if (object.ok() ? !IsFence(position, *object) : !object.Is(ErrorCode::kNotFound)) continue;
+    for (const auto& check : checks) {
       // A damaged root shows nothing either way.
-      const Result<bool> lost = co_await HasLost(store_, id_, position);
+      const Result<bool> lost = co_await check;
       if (lost.ok() ? *lost : lost.Is(ErrorCode::kUnavailable)) co_return lost;
     }
     const std::lock_guard lock(mutex_);
     if (asked_at > noted_.found_at) noted_ = {noted_.newest, noted.newest, asked_at};
     co_return false;
-  }
-
-  // A node that took over from a store that had lost a record has put its fence under that name.
-  bool IsFence(LogPosition position, const Bytes& start) const {
-    if (start.size() == kMostFenceBytes) return false;
-    const Result<Record> record = UnsealRecord(id_, position, start);
-    return record.ok() && record->fence() != nullptr;
   }
 
   Task<Status> ReadId(Lane lane) {

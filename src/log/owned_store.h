@@ -23,7 +23,7 @@ class OwnedStore : public Store {
   // `id_name` is kIdentityName or kBackupIdName. It must go on naming `id`.
   OwnedStore(Store& store, std::string_view id_name, ClusterId id);
 
-  // Takes a confirmed record that is not a fence. A store that is rolled back keeps its id, so the
+  // Takes a confirmed record that is not a start. A store that is rolled back keeps its id, so the
   // record is looked for beside it, up to ten times a second.
   void Note(LogPosition position);
 

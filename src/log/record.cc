@@ -4,7 +4,6 @@
 
 #include "base/envelope.h"
 #include "base/hooks.h"
-#include "log/format2.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -17,16 +16,32 @@ constexpr size_t kLeastCompressedBytes = 1 * kKiB;
 // Bounds what a frame can make its reader allocate.
 constexpr size_t kMostCompressedBytes = 4 * kMiB;
 
-std::optional<BatchPart> Expand(const BatchPart& compressed) {
-  const Bytes& frame = compressed.bytes;
-  // The values that mean "unknown" and "not a frame" are over the limit too.
-  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size > kMostCompressedBytes) return std::nullopt;
-  size_t expanded = 0;
-  Bytes bytes = Bytes::Fill(
-      size, [&](char* out) { expanded = ZSTD_decompress(out, size, frame.data(), frame.size()); });
-  if (expanded != size) return std::nullopt;
-  return BatchPart{std::move(bytes), compressed.last};
+std::string EpochObjectName(ClusterId cluster, int64_t number, std::string_view kind) {
+  return fmt::format("{}{:016x}-{:016x}.{}", kEpochPrefix, number, cluster.value, kind);
+}
+
+Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Bytes& object) {
+  ASSIGN_OR_RETURN(Record record, Unseal<Record>(cluster, name, object));
+  const auto [epoch, slot] = record.position;
+  if (EnvelopeVersion(object) < kFirstExtensibleFormat || NameOf(cluster, record) != name ||
+      record.confirmed >= slot || slot == Slot::Max()) {
+    return MakeError(ErrorCode::kCorrupt, "{} does not belong in its slot", name);
+  }
+  const auto is_sound = [](Duration wait) { return wait >= 0s && wait <= kLongestLease; };
+  if (!is_sound(record.lease) || (record.handover && !is_sound(record.handover->time_needed))) {
+    return MakeError(ErrorCode::kCorrupt, "{} has an impossible lease", name);
+  }
+  if (const EpochStart* start = record.start();
+      start != nullptr && (start->leadership.epoch != epoch || record.confirmed != Slot{} ||
+                           start->previous.number < 0 || start->previous.number >= epoch.number)) {
+    return MakeError(ErrorCode::kCorrupt, "{} starts an impossible epoch", name);
+  }
+  if (const auto* compressed = std::get_if<CompressedPart>(&record.body)) {
+    std::optional<BatchPart> part = Expanded(*compressed);
+    if (!part) return MakeError(ErrorCode::kCorrupt, "{} cannot be decompressed", name);
+    record.body = *std::move(part);
+  }
+  return record;
 }
 
 }  // namespace
@@ -36,8 +51,11 @@ size_t Record::bytes() const {
   return sizeof(Record) + (part != nullptr ? part->bytes.size() : 0);
 }
 
-LogPosition Record::next() const {
-  return {fence() != nullptr ? fence()->successor.epoch : position.epoch, position.slot + 1};
+Record VacancyRecord(LogPosition position) {
+  return {.position = position,
+          .confirmed = position.slot - 1,
+          .handover = Successor{},
+          .body = BatchPart{.last = false}};
 }
 
 std::string RecordName(LogPosition position) {
@@ -55,6 +73,23 @@ std::optional<LogPosition> ParseRecordName(std::string_view name) {
   return position;
 }
 
+std::string ClaimName(ClusterId cluster, int64_t number) {
+  return EpochObjectName(cluster, number, "claim");
+}
+
+std::string DoorName(ClusterId cluster, int64_t number) {
+  return EpochObjectName(cluster, number, "door");
+}
+
+std::string StartName(ClusterId cluster, int64_t number) {
+  return EpochObjectName(cluster, number, "start");
+}
+
+std::string NameOf(ClusterId cluster, const Record& record) {
+  return record.start() != nullptr ? StartName(cluster, record.position.epoch.number)
+                                   : RecordName(record.position);
+}
+
 Record Compressed(Record record) {
   const BatchPart part = std::get<BatchPart>(record.body);
   const size_t size = part.bytes.size();
@@ -70,28 +105,28 @@ Record Compressed(Record record) {
   return record;
 }
 
+std::optional<BatchPart> Expanded(const CompressedPart& compressed) {
+  const Bytes& frame = compressed.part.bytes;
+  // The values that mean "unknown" and "not a frame" are over the limit too.
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > kMostCompressedBytes) return std::nullopt;
+  size_t expanded = 0;
+  Bytes bytes = Bytes::Fill(
+      size, [&](char* out) { expanded = ZSTD_decompress(out, size, frame.data(), frame.size()); });
+  if (expanded != size) return std::nullopt;
+  return BatchPart{std::move(bytes), compressed.part.last};
+}
+
 Bytes SealRecord(ClusterId cluster, const Record& record) {
-  return Seal(cluster, RecordName(record.position), record);
+  return Seal(cluster, NameOf(cluster, record), record);
 }
 
 Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes& object) {
-  const std::string name = RecordName(position);
-  ASSIGN_OR_RETURN(Record record, (Unseal<Record, format2::Record>(cluster, name, object)));
-  if (record.position != position || record.confirmed >= position.slot) {
-    return MakeError(ErrorCode::kCorrupt, "{} does not belong in its slot", name);
-  }
-  const Fence* fence = record.fence();
-  if (record.lease < 0s || record.lease > kLongestLease ||
-      (fence != nullptr && (fence->successor.epoch.number <= 0 ||
-                            fence->successor.epoch.number - 1 != position.epoch.number))) {
-    return MakeError(ErrorCode::kCorrupt, "{} has an impossible lease or successor", name);
-  }
-  if (const auto* compressed = std::get_if<CompressedPart>(&record.body)) {
-    std::optional<BatchPart> part = Expand(compressed->part);
-    if (!part) return MakeError(ErrorCode::kCorrupt, "{} cannot be decompressed", name);
-    record.body = *std::move(part);
-  }
-  return record;
+  return UnsealNamed(cluster, RecordName(position), object);
+}
+
+Result<Record> UnsealStart(ClusterId cluster, int64_t number, const Bytes& object) {
+  return UnsealNamed(cluster, StartName(cluster, number), object);
 }
 
 }  // namespace varve

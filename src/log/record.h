@@ -1,4 +1,4 @@
-// The objects of the log.
+// The objects of the log. Each has one writer, which only ever sends the same bytes (L2).
 #pragma once
 
 #include <optional>
@@ -21,15 +21,16 @@ struct LogPosition {
 };
 
 // An encoded Batch, or a piece of one that is too large for a record. Pieces take effect together
-// with the last, and a fence before the last discards them.
+// with the last, and are discarded if their epoch ends before it.
 struct BatchPart {
   Bytes bytes;
   bool last = true;
 };
 
-// Ends an epoch. The log goes on at the next slot, in the successor's directory.
-struct Fence {
-  Leadership successor;
+// The first record of an epoch. It seals `previous`, which ends at the slot before this one.
+struct EpochStart {
+  Leadership leadership;
+  Epoch previous;
 };
 
 // A BatchPart whose bytes are a zstd frame. It is only stored: UnsealRecord gives the part itself.
@@ -46,33 +47,52 @@ struct Successor {
 
 struct Record {
   LogPosition position;
-  // The writer knew that this slot and all before it were durable.
+  // The writer had confirmed this slot and all before it. Unset in a start.
   Slot confirmed;
-  // The writer holds no lease once this long has passed since the record appeared (F2). In a
-  // handover, which ends the lease at once, it is the least time that others leave the successor.
+  // Once this record is confirmed, its writer holds a lease that ends this long after it was first
+  // sent, and no other (F1). Zero unless the writer's clock counts a freeze.
   Duration lease{};
-  // Set in a leader's last record, to the node that should take over. Empty means any.
-  std::optional<std::string> handover;
-  std::variant<BatchPart, Fence, CompressedPart> body;
-  // The batch has the layout of formats 1 and 2.
-  bool old_batch = false;
+  // Set in a leader's last record. It has already given up its lease.
+  std::optional<Successor> handover;
+  std::variant<BatchPart, EpochStart, CompressedPart> body;
   OptionalFields optional_fields;
 
-  const Fence* fence() const { return std::get_if<Fence>(&body); }
+  const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;
-  LogPosition next() const;
+  // Where a reader stands just before this record, and just after it.
+  LogPosition from() const {
+    return {start() != nullptr ? start()->previous : position.epoch, position.slot};
+  }
+  LogPosition next() const { return {position.epoch, position.slot + 1}; }
 };
 
-inline constexpr std::string_view kLogPrefix = "log/";
+// The only record after the start of an epoch that has no leader. It confirms that start, holds no
+// batch, and lets any node take over.
+Record VacancyRecord(LogPosition position);
 
-// Names sort by epoch, then slot.
+inline constexpr std::string_view kLogPrefix = "log/";
+inline constexpr std::string_view kEpochPrefix = "epochs/";
+
+// Of any record but a start. Names sort by epoch, then slot.
 std::string RecordName(LogPosition position);
 std::optional<LogPosition> ParseRecordName(std::string_view name);
 
+// The three objects by which an epoch's number is won. They are never deleted. The id keeps a
+// process of a cluster that the store held before from naming them (O4).
+std::string ClaimName(ClusterId cluster, int64_t number);
+std::string DoorName(ClusterId cluster, int64_t number);
+std::string StartName(ClusterId cluster, int64_t number);
+
+std::string NameOf(ClusterId cluster, const Record& record);
+
 // The record with its part compressed, if that makes it much smaller.
 Record Compressed(Record record);
+// Unset unless the part holds a sound frame.
+std::optional<BatchPart> Expanded(const CompressedPart& compressed);
 
 Bytes SealRecord(ClusterId cluster, const Record& record);
+// These fail with kCorrupt.
 Result<Record> UnsealRecord(ClusterId cluster, LogPosition position, const Bytes& object);
+Result<Record> UnsealStart(ClusterId cluster, int64_t number, const Bytes& object);
 
 }  // namespace varve

@@ -5,8 +5,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/async.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
+#include "log/format2.h"
 #include "log/identity.h"
 #include "store/create.h"
 #include "store/object_id.h"
@@ -81,11 +83,15 @@ Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
   co_return marked;
 }
 
+Result<Root> UnsealRoot(ClusterId cluster, std::string_view name, const Bytes& object) {
+  return Unseal<Root, format2::Root>(cluster, name, object);
+}
+
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number, RootOwner owner) {
   const std::string name = RootName(number, owner);
   CO_ASSIGN_OR_RETURN(const Bytes object,
                       co_await store.Get(name, {.lane = Lane::kLog, .durable = true}));
-  co_return Unseal<Root>(cluster, name, object);
+  co_return UnsealRoot(cluster, name, object);
 }
 
 Task<Status> Roots::LearnOwner() {
@@ -117,13 +123,8 @@ Task<Result<Root>> Roots::Newest() {
       spdlog::warn("the store has lost {}. A later root stands in, but run `varve verify`",
                    NameOf(expected));
     }
-    // The last may have been deleted since it was listed, but then its milestone is there.
-    Result<Root> last = co_await LoadRoot(store_, cluster_, later.back(), owner_);
-    if (last.Is(ErrorCode::kNotFound)) {
-      last = co_await LoadRoot(store_, cluster_, MilestoneOf(later.back()), owner_);
-    }
-    CO_RETURN_IF_ERROR(last);
-    CO_RETURN_IF_ERROR(co_await AdvanceFrom(*last));
+    found_ = std::max(found_, later.back());
+    CO_RETURN_IF_ERROR(co_await Advance());
   }
   if (known_.number == 0) {
     co_return MakeError(
@@ -145,55 +146,67 @@ Task<Result<Root>> Roots::LastListed() {
   co_return known_;
 }
 
-Task<Result<Root>> Roots::AdvanceFrom(Root start) {
+Task<Result<Root>> Roots::Advance() {
   CO_RETURN_IF_ERROR(co_await LearnOwner());
   // Gallop, then bisect. A deleted root looks like one that is yet to be written, and a late create
   // can bring one back. So the search ends only by finding the next milestone missing too (L7).
-  int64_t present = start.number;
+  int64_t present = std::max(found_, known_.number);
   std::optional<int64_t> missing;
-  Result<Root> last = start;
   for (int64_t step = 1;;) {
     const bool ending = missing == present + 1;
     const int64_t number =
         ending ? MilestoneOf(present + 1) : present + (missing ? (*missing - present) / 2 : step);
-    Result<Root> found = co_await LoadRoot(store_, cluster_, number, owner_);
-    answered_at_ = Now();
-    if (found.Is(ErrorCode::kNotFound)) {
-      if (ending) break;
-      missing = number;
-      continue;
+    // The last root is read beside the last look.
+    TaskScope scope;
+    std::optional<Future<Result<Root>>> read;
+    if (ending && present > known_.number) {
+      read = Start(scope, LoadRoot(store_, cluster_, present, owner_));
     }
-    // Damage to a root that a later one replaces does no harm.
-    if (!found.Is(ErrorCode::kCorrupt)) CO_RETURN_IF_ERROR(found);
-    last = std::move(found);
-    // On a slow store the caller may give up, and its next search must not start all over.
-    if (last.ok() && last->number > known_.number) known_ = *last;
-    present = number;
-    if (ending) missing.reset();
-    if (!missing) step = std::max(2 * step, number == MilestoneOf(number) ? kRootsToAMilestone : 0);
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await store_.Exists(NameOf(number), Lane::kLog));
+    answered_at_ = Now();
+    if (exists) {
+      // On a slow store the caller may give up, and its next search must not start all over.
+      present = number;
+      found_ = std::max(found_, present);
+      if (ending) missing.reset();
+      if (!missing)
+        step = std::max(2 * step, number == MilestoneOf(number) ? kRootsToAMilestone : 0);
+    } else if (!ending) {
+      missing = number;
+    } else {
+      if (read) CO_RETURN_IF_ERROR(Learn(present, co_await *read));
+      co_return known_;
+    }
   }
-  CO_RETURN_IF_ERROR(last);
-  if (last->number > known_.number) known_ = *last;
-  co_return known_;
+}
+
+Status Roots::Learn(int64_t number, Result<Root> newest) {
+  if (newest.Is(ErrorCode::kNotFound)) {
+    found_ = 0;
+    return MakeError(ErrorCode::kUnavailable, "{} was found, but cannot be read", NameOf(number));
+  }
+  RETURN_IF_ERROR(newest);
+  if (newest->number > known_.number) known_ = *newest;
+  return kOk;
+}
+
+Task<Status> Roots::Create(Root root) {
+  CO_RETURN_IF_ERROR(co_await LearnOwner());
+  const std::string name = NameOf(root.number);
+  const Status created =
+      co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
+  if (created.Is(ErrorCode::kExists)) REACHED("roots.number_taken");
+  if (created.ok()) found_ = std::max(found_, root.number);
+  co_return created;
 }
 
 Task<Result<Root>> Roots::Publish(Root root) {
-  CO_RETURN_IF_ERROR(co_await LearnOwner());
-  const auto rank = [](const Root& of) { return std::pair(of.checkpoint.id, of.floor); };
-  while (known_.number == 0 || rank(known_) < rank(root)) {
+  while (known_.number == 0 || known_.checkpoint.id < root.checkpoint.id) {
     root.number = known_.number + 1;
-    root.floor = std::max(root.floor, known_.floor);
-    INVARIANT_LE(root.floor, root.cut_slot, "the floor stays below the replay point");
-    const std::string name = NameOf(root.number);
-    const Status created =
-        co_await CreateExactly(store_, name, Seal(cluster_, name, root), Lane::kLog, 10s);
-    if (created.Is(ErrorCode::kExists)) {
-      REACHED("roots.number_taken");
-    } else {
-      CO_RETURN_IF_ERROR(created);
-    }
+    const Status created = co_await Create(root);
+    if (!created.Is(ErrorCode::kExists)) CO_RETURN_IF_ERROR(created);
     // Even a number that was free may be a deleted or lost root's, with others after it.
-    CO_RETURN_IF_ERROR(co_await AdvanceFrom(created.ok() ? root : known_));
+    CO_RETURN_IF_ERROR(co_await Advance());
   }
   co_return known_;
 }

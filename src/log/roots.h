@@ -4,34 +4,28 @@
 #include <string>
 #include <vector>
 
-#include "base/added.h"
-#include "base/envelope.h"
+#include "base/optional_fields.h"
 #include "base/task.h"
 #include "layers/manifest.h"
 #include "store/store.h"
 
 namespace varve {
 
-struct AddedToRoot {
-  // The epoch of the checkpoint's cut. Unset in root 1, in a backup store and by earlier releases.
-  Epoch cut_epoch;
-
-  friend bool operator==(const AddedToRoot&, const AddedToRoot&) = default;
-};
-
 // Where a node starts reading. Roots are written in order of number, from 1. A milestone is never
 // deleted, and any other root only once the next milestone exists (L4). A store that loses old ones
 // has further gaps, which must not hide the newest.
 struct Root {
-  Added<AddedToRoot> added;  // The number, which comes next, is never zero in the store.
   int64_t number = 0;
   CheckpointRef checkpoint;
-  // The checkpoint's cut. Replay starts at the next slot.
+  // The checkpoint's cut. Replay starts at the next slot. The epoch is unset in a backup store, and
+  // by release 0.1.0.
+  Epoch cut_epoch;
   Slot cut_slot;
   // The slot that committed the checkpoint, or a later confirmed one.
   Slot confirmed;
-  // The highest slot that may have been deleted. It never falls, and is at most `cut_slot`.
-  Slot floor;
+  // No root with an older checkpoint can replace this one or follow it, so it allows deletes (L10).
+  bool settled = false;
+  OptionalFields optional_fields;
 };
 
 inline constexpr std::string_view kRootPrefix = "roots/";
@@ -63,6 +57,7 @@ Task<Result<std::vector<int64_t>>> ListRoots(Store& store, RootOwner owner = {},
 // mark.
 Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest);
 
+Result<Root> UnsealRoot(ClusterId cluster, std::string_view name, const Bytes& object);
 // Fails with kNotFound, kUnavailable or kCorrupt.
 Task<Result<Root>> LoadRoot(Store& store, ClusterId cluster, int64_t number, RootOwner owner = {});
 
@@ -78,16 +73,19 @@ class Roots {
   // there is none.
   Task<Result<Root>> Newest();
 
-  // The newest root that comes before a lost one, or root 0. It takes two gets if nothing has
-  // changed. Decide nothing on it that a higher floor would forbid.
-  Task<Result<Root>> Advance() { return AdvanceFrom(known_); }
+  // The newest root that comes before a lost one, or root 0. It takes two round trips if nothing
+  // has changed.
+  Task<Result<Root>> Advance();
 
   // The last root that a listing shows after those found so far, or else the newest. It takes two
   // requests however many have been written, but may miss one that existed when the call began.
   Task<Result<Root>> LastListed();
 
-  // Makes `root` the newest, numbering it and raising its floor as needed, unless a root already
-  // names a later checkpoint, or that one with as high a floor. Returns the root that stands.
+  // Writes `root` under its number. Fails with kExists if another has that.
+  Task<Status> Create(Root root);
+
+  // For a store that has no leader, which uses RootWriter. Makes `root` the newest, unless a root
+  // already names that checkpoint or a later one. Returns the root that stands.
   Task<Result<Root>> Publish(Root root);
 
   // When the store last answered a step of a search. One may take dozens, in a row.
@@ -98,12 +96,12 @@ class Roots {
 
  private:
   Task<Status> LearnOwner();
-  // `start` is a root that the store has held.
-  Task<Result<Root>> AdvanceFrom(Root start);
+  Status Learn(int64_t number, Result<Root> newest);
 
   Store& store_;
   ClusterId cluster_;
   Root known_;
+  int64_t found_ = 0;  // The highest number that the store is known to have held.
   Instant answered_at_ = kLongAgo;
   bool owner_known_ = false;
   RootOwner owner_;

@@ -1,13 +1,14 @@
 #include "log/tailer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "base/async.h"
 #include "base/hooks.h"
-#include "log/fence_check.h"
+#include "log/epochs.h"
 #include "log/listing.h"
-#include "log/twin.h"
+#include "store/find.h"
 
 namespace varve {
 namespace {
@@ -19,8 +20,12 @@ constexpr Duration kPollTime = 3s;
 constexpr size_t kLeastPollBytes = 1 * kMiB;
 // A jump leaves the caches cold, so it must spare this many records.
 constexpr int64_t kLeastJump = 8 * kMaxReadAhead;
+// Or this many epochs.
+constexpr int64_t kLeastEpochsJumped = 32;
 // How often a node that is that far behind sees whether it is gaining on the log.
 constexpr Duration kProgressInterval = 2s;
+
+constexpr Duration kLongestPushGap = 1s;
 
 // How many records to ask for, after a poll that read `records` of `bytes` in all.
 int64_t NextReadAhead(int64_t records, size_t bytes, Duration took) {
@@ -42,13 +47,15 @@ Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_byte
       cache_(cache) {}
 
 void Tailer::Restart(const Root& root, Epoch epoch) {
+  epoch_ = epoch;
   next_ = {epoch, root.cut_slot + 1};
-  reached_ = std::max(reached_, root.confirmed);
+  reached_.slot = std::max({reached_.slot, confirmed_, root.confirmed});
+  while (!ahead_.empty() && ahead_.begin()->second.position.epoch != epoch) TakeFirstAhead();
+  confirmed_ = std::max(root.cut_slot, ahead_.empty() ? Slot{} : ahead_.rbegin()->first);
   // The record that committed the checkpoint is still to be read, and will state the lease.
-  tail_ = {.read_at = Now()};
+  tail_ = {.moved_at = Now(), .last_writer = epoch.number, .last_claim = epoch.number};
   unconfirmed_.clear();
-  fences_.clear();
-  new_fence_.reset();
+  starts_.clear();
   absences_.clear();
   trail_ = {};
   behind_.reset();
@@ -56,18 +63,19 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
 }
 
 void Tailer::Offer(Record record, size_t spare_bytes) {
+  // Its slot says nothing about this epoch's records, some of which may lie beyond its seal.
+  if (record.position.epoch != epoch_) return;
   const Instant now = Now();
-  const Duration gap = std::min(Elapsed(pushes_.last_at, now), record.lease);
+  const Duration gap = std::min(Elapsed(pushes_.last_at, now), kLongestPushGap);
   pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
 
   const Slot slot = record.position.slot;
-  // The store has lost a fence that its leader has gone past.
-  const auto passed = std::ranges::find_if(fences_, [&](const Record& fence) {
-    return fence.position.epoch == record.position.epoch && fence.position.slot <= slot;
+  // Only a store that has lost a claim can show a start that leaves this record out.
+  const auto start = std::ranges::find_if(unconfirmed_, [&](const Unconfirmed& held) {
+    return held.record.start() != nullptr && held.record.position.slot <= slot;
   });
-  if (passed != fences_.end()) GoBackTo(passed->position);
+  if (start != unconfirmed_.end()) GoBackTo(start->record.from());
   confirmed_ = std::max(confirmed_, slot);
-  if (record.position.epoch == next_.epoch) fences_.clear();
   if (record.position == next_ && !failure_) {
     Append(std::move(record));
   } else if (slot > next_.slot && !ahead_.contains(slot)) {
@@ -88,7 +96,7 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
     if (root.cut_slot >= next_.slot + kLeastJump) co_return Found::kCollected;
   }
   const LogPosition first = next_;
-  const Slot reached_then = reached();
+  const Extent reached_then = reached();
   const Instant asked_at = Now();
   // Peers may be on a copy of the store, so they are asked only for records that this one has (O5).
   const bool asks_peers = read_ahead_ == kMaxReadAhead && cache_ != nullptr;
@@ -117,6 +125,10 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
     Result<Record> record = co_await read;
     if (record.ok()) bytes += record->bytes();
     Result<Found> found = co_await Accept(position, std::move(record), asked_at, reached_then);
+    if (const int64_t records = position.slot.value - first.slot.value;
+        records > 0 && found.ok() && *found == Found::kTail) {
+      read_ahead_ = NextReadAhead(records, bytes, Elapsed(asked_at, Now()));
+    }
     if (!found.ok() || *found != Found::kMore) co_return found;
     position.slot = position.slot + 1;
   }
@@ -145,6 +157,11 @@ Record Tailer::TakeFirstAhead() {
   return record;
 }
 
+Tailer::Extent Tailer::reached() const {
+  const Slot sealed = starts_.empty() ? Slot{} : starts_.front().position.slot - 1;
+  return {reached_.epoch, std::max({confirmed_, reached_.slot, sealed})};
+}
+
 bool Tailer::StoreHas(LogPosition position) const {
   return stored_.epoch == position.epoch && stored_.slot >= position.slot;
 }
@@ -158,7 +175,6 @@ Task<Done> Tailer::LookFor(LogPosition position) {
 
 // Only the store can say that a record is missing or damaged.
 Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
-  if (new_fence_ && new_fence_->position == position) co_return *std::exchange(new_fence_, {});
   const std::string name = RecordName(position);
   if (far_behind) {
     if (const std::optional<Bytes> shared = co_await cache_->FindRecord(name)) {
@@ -167,180 +183,184 @@ Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
       if (record.ok()) co_return record;
     }
   }
-  CO_ASSIGN_OR_RETURN(
-      const Bytes object,
-      co_await store_.Get(name, {.lane = Lane::kLog, .durable = position.slot > reached()}));
-  co_return UnsealRecord(cluster_, position, object);
+  // A get alone will do for a record that is known to be there.
+  const bool may_be_unsynced = position.slot > reached().slot;
+  Result<Bytes> object = Error{ErrorCode::kNotFound};
+  if (far_behind || !may_be_unsynced) {
+    object = co_await store_.Get(name, {.lane = Lane::kLog, .durable = may_be_unsynced});
+  }
+  if (object.Is(ErrorCode::kNotFound) && may_be_unsynced)
+    object = co_await FindObject(store_, name);
+  CO_RETURN_IF_ERROR(object);
+  co_return UnsealRecord(cluster_, position, *object);
 }
 
 Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> read,
-                                           Instant asked_at, Slot reached_then) {
-  // A push may have overtaken this read, or a fence ended its directory.
+                                           Instant asked_at, Extent reached_then) {
+  // A push may have overtaken this read, or a start ended its epoch.
   if (position != next_) co_return Found::kMore;
-  std::optional<Record> record;
-  if (!read.Is(ErrorCode::kNotFound)) {
-    CO_ASSIGN_OR_RETURN(record, std::move(read));
+  if (read.Is(ErrorCode::kNotFound)) co_return co_await OnMissing(asked_at, reached_then);
+  CO_RETURN_IF_ERROR(read);
+  Append(*std::move(read));
+  Deliver();
+  co_return Found::kMore;
+}
+
+// A slot is missing because its epoch has ended, or it was collected, lost, or is yet to be
+// written.
+Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_then) {
+  const LogPosition missing = next_;
+  const Epoch from = epoch_;
+  TaskScope scope;
+  const auto search = Start(scope, ReadLaterEpochs(store_, cluster_, from, tail_.last_claim));
+  CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Advance());
+  if (root.cut_epoch.number > missing.epoch.number + kLeastEpochsJumped)
+    co_return Found::kCollected;
+  CO_ASSIGN_OR_RETURN(LaterEpochs later, co_await search);
+  if (next_ != missing || epoch_ != from) co_return Found::kMore;
+
+  tail_.OnLastClaim(later.last_claim, Now());
+  CO_RETURN_IF_ERROR(Follow(std::move(later.starts)));
+  if (next_ != missing) co_return Found::kMore;
+  if (!PLANTED_BUG("collected_slot_taken_for_tail")) {
+    reached_.slot = std::max(reached_.slot, root.confirmed);
   }
 
-  const bool in_doubt = !record || record->fence() != nullptr || position == doubted_;
-  if (in_doubt && !PLANTED_BUG("floor_check_skipped")) {
-    // L5: a collected slot looks unwritten, and a paused candidate may have fenced it.
-    // Nobody acts on an unwritten slot without looking past it (L6), so the cheap search will do.
-    CO_ASSIGN_OR_RETURN(const Root root,
-                        co_await (record ? PreferTwin(*record) : roots_.Advance()));
-    if (position != next_) co_return Found::kMore;
-    if (position.slot <= root.floor) {
-      REACHED(record ? "tailer.fence_below_floor" : "tailer.slot_collected");
+  if (reached_then.Covers(missing) && reached().Covers(missing)) {
+    if (missing.slot <= root.cut_slot) {
+      REACHED("tailer.slot_collected");
       co_return Found::kCollected;
     }
-    reached_ = std::max(reached_, root.confirmed);
+    if (missing.slot <= reached_then.slot) {
+      co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store",
+                          RecordName(missing));
+    }
+    co_return MakeError(ErrorCode::kCorrupt, "epoch {} has begun, but {} is missing from the store",
+                        reached_then.epoch,
+                        later.last_claim < reached_then.epoch
+                            ? ClaimName(cluster_, later.last_claim + 1)
+                            : StartName(cluster_, reached_then.epoch));
   }
+  if (missing.slot > root.cut_slot) {
+    if (!absences_.empty() && absences_.back().slot == missing.slot) absences_.pop_back();
+    absences_.push_back({missing.slot, asked_at});
+    trail_.OnUnwritten(missing.slot, asked_at);
+  }
+  co_return has_gap() ? Found::kMore : Found::kTail;
+}
 
-  if (record) {
-    Append(*std::move(record));
-  } else if (position.slot <= reached_then) {
-    // What led here may have lost its slot, and then the log goes on elsewhere (L12).
-    CO_RETURN_IF_ERROR(co_await Reread());
-    if (position != next_) co_return Found::kMore;
-    co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store",
-                        RecordName(position));
-  } else {
-    if (!absences_.empty() && absences_.back().slot == position.slot) absences_.pop_back();
-    absences_.push_back({position.slot, asked_at});
-    trail_.OnUnwritten(position.slot, asked_at);
+Status Tailer::Follow(std::vector<Record> starts) {
+  if (!starts.empty() && starts.front().position.slot <= confirmed_) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "{} leaves out records that were confirmed: the store has lost them, or was "
+                     "rolled back",
+                     NameOf(cluster_, starts.front()));
+  }
+  const auto is_left_out = [&](const Unconfirmed& held) {
+    const auto [epoch, slot] = held.record.position;
+    const auto later = std::ranges::upper_bound(
+        starts, slot, {}, [](const Record& start) { return start.position.slot; });
+    return epoch != (later == starts.begin() ? epoch_ : later[-1].position.epoch);
+  };
+  if (const auto first = std::ranges::find_if(unconfirmed_, is_left_out);
+      first != unconfirmed_.end()) {
+    REACHED("tailer.record_beyond_seal");
+    GoBackTo(first->record.from());
+  }
+  std::erase_if(starts, [this](const Record& start) { return start.position.slot < next_.slot; });
+  starts_.assign(starts.begin(), starts.end());
+  EnterStartedEpochs();
+  return kOk;
+}
+
+void Tailer::GoBackTo(LogPosition position) {
+  next_ = position;
+  std::erase_if(unconfirmed_, [&](const Unconfirmed& held) {
+    return held.record.position.slot >= position.slot;
+  });
+  starts_.clear();
+  absences_.clear();
+}
+
+Task<Status> Tailer::LookBeyond() {
+  const LogPosition missing = next_;
+  CO_ASSIGN_OR_RETURN(
+      const auto epochs,
+      co_await ListLog(store_, RecordName({missing.epoch, missing.slot - 1}), Lane::kLog));
+  for (const EpochRecords& records : epochs) {
+    if (records.front() == missing) {
+      CO_ASSIGN_OR_RETURN(Record record, co_await ReadListed(missing));
+      if (next_ == missing) Append(std::move(record));
+      break;
+    }
+    CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
+    if (!record) continue;
+    REACHED("tailer.record_beyond_tail");
+    reached_ = {std::max(reached_.epoch, record->position.epoch.number),
+                record->position.epoch == missing.epoch ? std::max(reached_.slot, record->confirmed)
+                                                        : reached_.slot};
+    if (has_gap()) break;
   }
   Deliver();
-  co_return position == next_ && !has_gap() ? Found::kTail : Found::kMore;
+  co_return kOk;
 }
 
-// Replaces `record` by the twin in its slot, if there is one. This node's own fence gets its twin
-// here. Gives the newest root, by whose floor the caller must judge the result (L5).
-Task<Result<Root>> Tailer::PreferTwin(Record& record) {
-  TaskScope scope;
-  const Future<Result<Root>> search = Start(scope, roots_.Newest());
-  // The read comes first, since the drive that let one create through may well let another.
-  CO_ASSIGN_OR_RETURN(auto twin, co_await ReadTwin(store_, cluster_, record.position));
-  if (twin) {
-    record = *std::move(twin);
-  } else if (record.fence() != nullptr && record.next().epoch == own_epoch_) {
-    CO_RETURN_IF_ERROR(co_await Twin(record));
-  }
-  // A collected twin looks absent too. This shorter search ends about when the other does.
-  CO_ASSIGN_OR_RETURN(const Root later, co_await roots_.Advance());
-  CO_ASSIGN_OR_RETURN(const Root newest, co_await search);
-  co_return later.number > newest.number ? later : newest;
+Task<Result<Record>> Tailer::ReadListed(LogPosition position) {
+  Result<Record> record = co_await Read(position, /*far_behind=*/false);
+  if (!record.Is(ErrorCode::kNotFound)) co_return record;
+  co_return MakeError(ErrorCode::kUnavailable, "the store lists {}, but does not give it",
+                      RecordName(position));
 }
 
-Task<Status> Tailer::Twin(Record record) {
-  const Bytes object =
-      SealRecord(cluster_, record.fence() == nullptr ? Compressed(record) : record);
-  co_return co_await CreateTwin(store_, cluster_, record, object);
-}
-
-Task<Status> Tailer::TwinUnconfirmed() {
-  TaskScope scope;
-  std::vector<std::pair<LogPosition, Future<Status>>> creates;
-  creates.reserve(unconfirmed_.size());
-  for (const Unconfirmed& held : unconfirmed_) {
-    creates.emplace_back(held.record.position, Start(scope, Twin(held.record)));
-  }
+Task<Status> Tailer::ForgetVanished() {
   const LogPosition end = next_;
-  for (const auto& [position, create] : creates) {
-    const Status created = co_await create;
-    if (created.ok()) continue;
-    if (!created.Is(ErrorCode::kExists)) co_return created;
+  std::vector<std::pair<LogPosition, Future<Result<bool>>>> looks;
+  looks.reserve(unconfirmed_.size());
+  for (const auto& [record, read_at] : unconfirmed_) {
+    looks.emplace_back(record.from(), store_.Exists(NameOf(cluster_, record), Lane::kLog));
+  }
+  for (const auto& [position, look] : looks) {
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await look);
+    if (exists || position.slot <= confirmed_) continue;
     if (next_ == end) GoBackTo(position);
     break;
   }
   co_return kOk;
 }
 
-Task<Status> Tailer::LookBeyond() {
-  const LogPosition missing = next_;
-  TaskScope scope;
-  const Future<Status> reread = Start(scope, Reread());
-  const Future<Status> fences = Start(scope, varve::CheckFences(store_, cluster_, fences_));
-  CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, RecordName(missing), Lane::kLog));
-  CO_RETURN_IF_ERROR(co_await reread);
-  const Status checked = co_await fences;
-  if (next_ != missing) co_return kOk;
-  if (checked.Is(ErrorCode::kCorrupt)) failure_ = checked.error();
-  CO_RETURN_IF_ERROR(checked);
-  for (const EpochRecords& records : epochs) {
-    CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
-    if (!record) continue;
-    if (record->position.epoch != missing.epoch) {
-      // A later epoch began, so this one has a fence, at this slot or beyond.
-      reached_ = std::max(reached_, missing.slot);
-      break;
-    }
-    REACHED("tailer.record_beyond_tail");
-    confirmed_ = std::max(confirmed_, record->confirmed);
+Slot Tailer::last_batch() const {
+  Slot slot = next_.slot - 1;
+  for (const auto& [record, read_at] : unconfirmed_ | std::views::reverse) {
+    if (record.start() == nullptr && std::get<BatchPart>(record.body).last) break;
+    slot = slot - 1;
   }
+  return slot;
+}
+
+bool Tailer::ConfirmOwn(const Record& start) {
+  if (next_ == start.from()) Append(start);
+  if (next_ != start.next()) return false;
+  confirmed_ = start.position.slot;
   Deliver();
-  co_return kOk;
-}
-
-Task<Status> Tailer::Reread() {
-  std::vector<Record> records;
-  records.reserve(unconfirmed_.size());
-  for (const Unconfirmed& held : unconfirmed_) records.push_back(held.record);
-  CO_ASSIGN_OR_RETURN(const size_t replaced, co_await FirstReplaced(store_, cluster_, records));
-  if (replaced < records.size() && records.back().next() == next_) {
-    GoBackTo(records[replaced].position);
-  }
-  co_return kOk;
-}
-
-// The tail stays, since its lease covers those of the records before it (F2).
-void Tailer::GoBackTo(LogPosition position) {
-  if (position.slot <= confirmed_) return;
-  next_ = doubted_ = position;
-  const auto dropped = [&](const Record& record) { return record.position.slot >= position.slot; };
-  std::erase_if(unconfirmed_, [&](const Unconfirmed& held) { return dropped(held.record); });
-  std::erase_if(fences_, dropped);
-  absences_.clear();
-}
-
-void Tailer::OnOwnFence(const Record& fence, bool is_new) {
-  own_epoch_ = fence.next().epoch;
-  if (next_ == fence.next()) GoBackTo(fence.position);
-  if (is_new && next_ == fence.position) new_fence_ = fence;
-}
-
-Task<Status> Tailer::ConfirmUpTo(LogPosition end) {
-  CO_RETURN_IF_ERROR(co_await LookBeyond());
-  const auto still_ends = [&] { return next_ == end && ends_unconfirmed(); };
-  if (still_ends()) CO_RETURN_IF_ERROR(co_await TwinUnconfirmed());
-  if (!still_ends()) co_return kOk;
-  REACHED("tailer.confirmed_without_fence");
-  confirmed_ = std::max(confirmed_, end.slot - 1);
-  Deliver();
-  co_return kOk;
-}
-
-Task<Status> Tailer::CheckFences() {
-  const LogPosition asked_at = next_;
-  const Status checked = co_await varve::CheckFences(store_, cluster_, fences_);
-  if (checked.Is(ErrorCode::kCorrupt) && next_ == asked_at) failure_ = checked.error();
-  co_return checked;
+  return epoch_ == start.position.epoch;
 }
 
 void Tailer::Append(Record record) {
   next_ = record.next();
-  const Slot slot = record.position.slot;
-  const bool is_fence = record.fence() != nullptr;
-  if (is_fence) {
-    // Another node's fence confirms nothing. The store may yet lose it, and what its writer read.
-    if (next_.epoch == own_epoch_) confirmed_ = std::max(confirmed_, slot);
-    fences_.push_back(record);
-  } else {
-    confirmed_ =
-        std::max(confirmed_, PLANTED_BUG("unconfirmed_record_applied") ? slot : record.confirmed);
-    if (!fences_.empty() && record.confirmed > fences_.back().position.slot) fences_.clear();
-  }
-  tail_ = {Now(), record.lease, record.handover, is_fence};
-  unconfirmed_.push_back({std::move(record), tail_.read_at});
+  const bool trusted = PLANTED_BUG("unconfirmed_record_applied") && record.start() == nullptr;
+  confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
+  const Instant now = Now();
+  tail_.OnRecord(record, now);
+  tail_.lease.OnConfirmed(std::min(confirmed_, record.position.slot));
+  unconfirmed_.push_back({std::move(record), now});
+  EnterStartedEpochs();
+}
+
+void Tailer::EnterStartedEpochs() {
+  if (starts_.empty() || starts_.front().from() != next_) return;
+  Record start = std::move(starts_.front());
+  starts_.pop_front();
+  Append(std::move(start));
 }
 
 void Tailer::Deliver() {
@@ -359,6 +379,7 @@ void Tailer::Deliver() {
       failure_ = delivered.error();
       return;
     }
+    epoch_ = record.position.epoch;
     trail_.OnApplied(record);
     unconfirmed_.pop_front();
   }

@@ -17,7 +17,7 @@ constexpr Duration kLongestRetryPause = 30s;
 
 }  // namespace
 
-Collector::Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor,
+Collector::Collector(RootWriter roots, const Census& census, Reserve& reserve, Executor& executor,
                      Epoch epoch, Duration patience)
     : roots_(roots),
       census_(census),
@@ -41,19 +41,13 @@ void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
 Task<> Collector::RootLoop() {
   for (;;) {
     while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
-    // The log is kept from the root's floor, which stays behind its cut while nodes still hold
-    // older checkpoints. A full store has no room for that much log, so wait for the nodes first.
-    while (reserve_.full() && !Reached(kept_.back())) co_await Sleep(kRetireCheckInterval);
     Retire();
     const Manifest& newest = kept_.back().checkpoint->manifest();
-    const Slot oldest_needed =
-        (reserve_.full() ? newest : kept_.front().checkpoint->manifest()).cut.slot;
-    const Root root{.added = {{.cut_epoch = newest.cut.leadership.epoch}},
-                    .checkpoint = newest.ref,
-                    .cut_slot = newest.cut.slot,
-                    .confirmed = kept_.back().confirmed,
-                    .floor = inherited_retired_ ? oldest_needed : Slot{}};
-    const Result<Root> standing = co_await roots_.Publish(root);
+    const Slot last_needless =
+        inherited_retired_ ? kept_.front().checkpoint->manifest().cut.slot : Slot{};
+    const CheckpointId id = newest.ref.id;
+    const Result<Root> standing = co_await roots_.Publish(newest, kept_.back().confirmed);
+    if (standing.Is(ErrorCode::kExists)) co_return;
     if (!standing.ok()) {
       if (standing.Is(ErrorCode::kFull)) {
         co_await reserve_.MakeRoom(0);
@@ -65,10 +59,9 @@ Task<> Collector::RootLoop() {
       continue;
     }
     PAUSE_POINT("checkpoint.root_written");
-    rooted_ = root.checkpoint.id;
+    rooted_ = id;
     milestone_ = MilestoneOf(standing->number + 1) - kRootsToAMilestone;
-    // A successor's floor may be past this epoch's fence.
-    floor_ = std::min(root.floor, standing->floor);
+    last_needless_ = last_needless;
     root_written_.Notify();
   }
 }
@@ -81,7 +74,9 @@ Task<> Collector::SweepLoop() {
   const auto mark = std::make_shared<LogMark>();
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
-    const std::pair goal(kept_.front().checkpoint->id(), floor_);
+    // The log usually stays for one more root, so that fewer nodes must jump over it.
+    if (reserve_.full()) last_needless_ = kept_.front().checkpoint->manifest().cut.slot;
+    const std::pair goal(kept_.front().checkpoint->id(), last_needless_);
     if (swept == goal && Now() < retry_at) {
       co_await root_written_.WaitUntil(
           std::min(retry_at, kept_.size() > 1 ? Now() + kRetireCheckInterval : Instant::max()));
@@ -89,9 +84,8 @@ Task<> Collector::SweepLoop() {
     }
     const int64_t milestone = milestone_;
     const Status done = co_await RunOn(
-        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, floor = floor_, mark] {
-          return Collect(oldest, epoch, floor, mark);
-        });
+        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last = last_needless_,
+                    mark] { return Collect(oldest, epoch, last, mark); });
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);

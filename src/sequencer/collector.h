@@ -5,7 +5,7 @@
 
 #include "base/async.h"
 #include "layers/checkpoint.h"
-#include "log/roots.h"
+#include "log/root_writer.h"
 #include "sequencer/census.h"
 #include "sequencer/reserve.h"
 
@@ -17,8 +17,8 @@ namespace varve {
 class Collector {
  public:
   // Sweeps run on `executor`.
-  Collector(Roots& roots, const Census& census, Reserve& reserve, Executor& executor, Epoch epoch,
-            Duration patience);
+  Collector(RootWriter roots, const Census& census, Reserve& reserve, Executor& executor,
+            Epoch epoch, Duration patience);
 
   // Takes each committed checkpoint in turn, and a confirmed slot at or after the one that
   // committed it.
@@ -40,7 +40,7 @@ class Collector {
   // Forgets the checkpoints that no node needs any more, but none that the newest root needs.
   void Retire();
 
-  Roots& roots_;
+  RootWriter roots_;
   const Census& census_;
   Reserve& reserve_;
   Executor& executor_;
@@ -48,7 +48,7 @@ class Collector {
   Duration patience_;
   std::deque<Committed> kept_;
   std::optional<CheckpointId> rooted_;
-  Slot floor_;
+  Slot last_needless_;  // Of the log.
   // The newest that is known to be durable, and the newest that was when the last sweep began.
   int64_t milestone_ = 1;
   int64_t swept_milestone_ = 1;

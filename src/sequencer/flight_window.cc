@@ -26,7 +26,7 @@ FlightWindow::Flight FlightWindow::OnSent(size_t bytes) {
   return {bytes, flying_bytes_, window_bytes_, last_was_late_};
 }
 
-void FlightWindow::OnConfirmed(const Flight& flight, Duration took) {
+void FlightWindow::OnStored(const Flight& flight, Duration took) {
   flying_bytes_ -= flight.bytes;
   // What the smallest window cannot avoid is distance. So if the store itself slows down, the
   // window shrinks only until it has learned that. It takes two batches, since one may have

@@ -5,7 +5,7 @@
 namespace varve {
 
 // How many bytes of batches the leader may have on their way to the store. On a narrow link, full
-// records would queue behind each other until the lease lapsed, and pass for a slow store (F12).
+// records would queue behind each other until another node stood, or pass for a slow store.
 // So the window starts small, doubles with each round trip in which batches queue only briefly, and
 // shrinks when they queue for long in two round trips running. Once it is wide open, only the
 // LogWriter's limits apply.
@@ -30,7 +30,7 @@ class FlightWindow {
   }
 
   Flight OnSent(size_t bytes);
-  void OnConfirmed(const Flight& flight, Duration took);
+  void OnStored(const Flight& flight, Duration took);
 
  private:
   const size_t batches_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
@@ -20,6 +22,7 @@ Counter refusals("refusals", "Commands that this node has refused as leader");
 constexpr Duration kLongestHeartbeat = 500ms;
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
+constexpr Duration kWarningInterval = 10s;
 constexpr Duration kClockCheckInterval = 250ms;
 // While the store is full, garbage is looked for this often.
 constexpr Duration kFullHorizonInterval = 2s;
@@ -32,7 +35,7 @@ constexpr size_t kRecordBytesPerBucket = 48;
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
                      const Census& census, Reserve& reserve, const Tuning& tuning,
-                     LogPosition first, Instant leased_until, StorePace pace, Handlers handlers)
+                     LogPosition first, StorePace pace, Handlers handlers)
     : store_(*storage.store),
       views_(views),
       census_(census),
@@ -57,18 +60,13 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
            .compress = tuning.compress_records,
-           .leased_until = leased_until,
            .pace = pace,
            .background = &background,
-           .check_fences = handlers_.check_fences,
+           .look_at_gate = handlers_.look_at_gate,
+           .on_stored = [this](const Confirmation& stored) { OnStored(stored); },
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
-           .on_deposed =
-               [this](const Error& error) {
-                 ending_ =
-                     error.code == ErrorCode::kExists ? "another node took over" : error.message;
-                 Wake();
-               }}) {
+           .on_deposed = [this](const Error& why) { OnDeposed(why); }}) {
   const ViewPtr view = views.Load();
   // Release 0.1.0 restored this store, and nothing has been logged since. The old cluster may have
   // run until now, so the lost history is still open, as after a restore by this release (G3).
@@ -85,7 +83,7 @@ Task<std::string> Sequencer::Run() {
   while (!ending_) {
     const Instant admit_time = Admit();
     const Instant seal_time = SealTime();
-    // After a lapse a record takes two creates, and a slow store may take 1 s over each request.
+    // A slow store may take 1 s over each request.
     const Duration patience =
         state_.settings.lease + kStallPatience + (StorePace::RequestsInACreate(store_) - 1) * 2s;
     const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
@@ -102,8 +100,34 @@ Task<std::string> Sequencer::Run() {
   co_return *ending_;
 }
 
+void Sequencer::OnDeposed(const Error& why) {
+  // A successor that is quick closes the gate before the handover has been confirmed.
+  ending_ = sealed_last_ && why.code == ErrorCode::kExists ? "it handed over" : why.message;
+  Wake();
+}
+
+// A leader that is too far from the store serves nobody, so that complaints move the lead (F5).
+Duration Sequencer::ServingTime() const {
+  const Duration create = writer_.pace().least();
+  const Duration setting = state_.settings.lease;
+  return StorePace::IsTooSlow(store_, create, setting) ? 0s : LongestStandstill(setting, create);
+}
+
+void Sequencer::WarnIfTooSlow() {
+  if (ServingTime() > 0s || Now() < warned_at_ + kWarningInterval) return;
+  warned_at_ = Now();
+  const Duration create = writer_.pace().least();
+  spdlog::warn(
+      "the store takes {} ms over a request, which is too long for a lease of {}, so this leader "
+      "does not answer its followers. If it is as slow for all nodes, send this one `CONFIG SET "
+      "lease {}`",
+      create / StorePace::RequestsInACreate(store_) / 1ms, FormatDuration(state_.settings.lease),
+      FormatDuration(
+          std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(4 * create), kLongestLease)));
+}
+
 void Sequencer::Propose(Proposal proposal) {
-  if (successor_) return;  // Its origin will see the fence, and send it to the next leader.
+  if (successor_) return;  // Its origin will send it to the next leader.
   if (std::holds_alternative<Commit>(proposal.command)) {
     admission_.Add(std::move(proposal));
   } else if (proposal.steady_deadline < clock_.Read().steady()) {
@@ -223,7 +247,7 @@ void Sequencer::AddVerdict(Verdict verdict) {
 }
 
 Instant Sequencer::SealTime() const {
-  if (sealed_last_ || !writer_.has_room()) return Instant::max();
+  if (sealed_last_ || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
   // The successor may confirm records as soon as it has read the handover.
   if (successor_ && writer_.held() && !PLANTED_BUG("handover_within_lull")) {
     REACHED("sequencer.handover_waits_for_lull");
@@ -282,7 +306,8 @@ void Sequencer::Seal() {
     handlers_.on_handover();
     writer_.HandOver(encoded, *successor_);
   } else {
-    writer_.Append(encoded, state_.settings.lease);
+    WarnIfTooSlow();
+    writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s);
   }
 }
 
@@ -340,8 +365,16 @@ bool Sequencer::IsWorthCutting(const View& view) const {
          GarbageBytes(tree, state_) > GarbageBytes(tree, last.state);
 }
 
+void Sequencer::OnStored(const Confirmation& stored) {
+  create_time_ += (Elapsed(stored.began, Now()) - create_time_) / 8;
+  if (std::get<BatchPart>(stored.record.body).last) {
+    const Sent& sent = in_flight_[stored_batches_++];
+    window_.OnStored(sent.flight, Elapsed(sent.closed_at, Now()));
+  }
+  Wake();
+}
+
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
-  create_time_ += (Elapsed(confirmation.began, Now()) - create_time_) / 8;
   const auto& [batch, closed_at, flight] = in_flight_.front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   clock_.OnConfirmed(batch.closed.ts, confirmation.began);
@@ -354,7 +387,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   if (part.last) {
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
     cuts_in_flight_ -= batch.cut ? 1 : 0;
-    window_.OnConfirmed(flight, Elapsed(closed_at, Now()));
+    --stored_batches_;
     in_flight_.pop_front();
   }
   if (confirmation.record.handover) ending_ = "it handed over";

@@ -20,7 +20,7 @@
 namespace varve {
 
 // Puts one epoch's commands in order: it has each judged, gathers the verdicts into batches, marks
-// cuts, and keeps the lease alive with empty batches.
+// cuts, and shows with empty batches that the leader is alive.
 class Sequencer {
  public:
   struct Handlers {
@@ -30,17 +30,23 @@ class Sequencer {
     // Must stop all use of the lease.
     std::function<void()> on_handover;
     // As for LogWriter.
-    std::function<Task<Status>()> check_fences;
+    std::function<Task<Status>()> look_at_gate;
+    // Whether reads would rely on a lease, so that records must state one (F11).
+    std::function<bool()> takes_leases;
   };
 
-  // The newest View must have applied the fence just before `first`, whose lease lasts until
-  // `leased_until`. `pace` is what the election found.
+  // The newest View must have applied the start just before `first`. `pace` is what the election
+  // found.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
             const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
-            Instant leased_until, StorePace pace, Handlers handlers);
+            StorePace pace, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();
+
+  void OnDeposed(const Error& why);
+  // For how long a look that finds the gate open shows that this leader is in touch with the store.
+  Duration ServingTime() const;
 
   // Its verdict will be in the log, unless the epoch ends first.
   void Propose(Proposal proposal);
@@ -81,12 +87,14 @@ class Sequencer {
   void AddVerdict(Verdict verdict);
   Instant SealTime() const;
   void Seal();
+  void WarnIfTooSlow();
   void FollowWallClocks();
   double LogShareUsed(const Cut& since) const;
   // How often the horizons move.
   Duration horizon_interval() const;
   void MarkCut(const View& view);
   bool IsWorthCutting(const View& view) const;
+  void OnStored(const Confirmation& stored);
   void OnConfirmed(const Confirmation& confirmation);
 
   const Store& store_;
@@ -112,8 +120,10 @@ class Sequencer {
   Batch open_;
   size_t open_bytes_ = 0;
   std::deque<Sent> in_flight_;
+  size_t stored_batches_ = 0;  // Of those, from the first on.
   size_t in_flight_bytes_ = 0;
   Instant sealed_at_ = kLongAgo;
+  Instant warned_at_ = kLongAgo;
   int64_t nodes_ = 1;
   Duration create_time_{};  // A moving average.
   Instant followed_at_ = kLongAgo;

@@ -64,14 +64,14 @@ struct Currency {
 Currency Assess(const View& view, Instant arrived, Instant now, bool counts_freezes) {
   const Freshness& freshness = view.freshness;
   const bool proved = arrived < freshness.proved_at;
-  const bool witnessed = arrived < freshness.witnessed_at;
+  const bool complete = arrived < freshness.complete_at;
   const bool in_touch = view.Lag(now) <= kMaxLag;
   if (counts_freezes || PLANTED_BUG("frozen_clock_trusted")) {
-    return {.latest = proved || now < freshness.lease_until || arrived < freshness.lull_until,
-            .recent = in_touch && (witnessed || Elapsed(freshness.witnessed_at, now) <= kMaxLag),
+    return {.latest = proved || arrived < freshness.promise.until,
+            .recent = in_touch && (complete || Elapsed(freshness.complete_at, now) <= kMaxLag),
             .timed = true};
   }
-  return {.latest = proved, .recent = in_touch && witnessed, .timed = arrived < freshness.timed_at};
+  return {.latest = proved, .recent = in_touch && complete, .timed = arrived < freshness.timed_at};
 }
 
 // Counts on from the later of two readings: what a leader last told, and the newest batch. The

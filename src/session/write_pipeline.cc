@@ -54,7 +54,7 @@ Result<Receipt> Explained(Result<Receipt> verdict, bool abandoned) {
 Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
   // A leader hears itself, though on a slow store its own word is always as old as a create.
   const auto is_heard = [](const View& view, Instant now) {
-    return now < view.freshness.lease_until || view.Unvouched(now) <= kLeaderSilence;
+    return now < view.freshness.serving_until || view.Unvouched(now) <= kLeaderSilence;
   };
   while (!is_heard(*gateway.TakeView(), Now()) && Now() < deadline) co_await Sleep(5ms);
 }

@@ -16,7 +16,7 @@ namespace varve {
 
 // Requests in one lane never wait behind those in another.
 enum class Lane : uint8_t {
-  kLog,     // Records, fences and roots: the lease depends on them.
+  kLog,     // Records, claims and roots: the lead depends on them.
   kClient,  // A client is waiting.
   kBulk,    // Checkpoints, compaction and collection. Writes are paced to spare the log.
   // Part of kBulk, whose creates give way to the rest when writes are held back.

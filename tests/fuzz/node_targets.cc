@@ -32,7 +32,8 @@ class Rig : public sim::Deployment {
 
   // Ends epoch 0, in the peer's favour.
   void ElectPeer() {
-    Store({.position = {{}, Slot{1}}, .body = Fence{{kPeersEpoch, "peer", outside().name()}}});
+    Store({.position = {kPeersEpoch, Slot{1}},
+           .body = EpochStart{{kPeersEpoch, "peer", outside().name()}}});
   }
 
   // The same, as a checkpoint says it, so that a node follows the peer before it has any record.
@@ -47,11 +48,12 @@ class Rig : public sim::Deployment {
   }
 
   void Store(const Record& record) {
-    store().Write(RecordName(record.position), SealRecord(cluster_id(), record));
+    store().Write(ClaimName(cluster_id(), record.position.epoch.number), {});
+    store().Write(NameOf(cluster_id(), record), SealRecord(cluster_id(), record));
   }
 
   bool Leads() {
-    return world().RunUntil([&] { return node_.serving() && node_.view()->leading; }, 200ms);
+    return world().RunUntil([&] { return node_.serving() && node_.view()->leading; }, 1200ms);
   }
 
   void Take(std::unique_ptr<Link> link) {
@@ -251,8 +253,13 @@ bool RunLog(const std::string& input) {
   LogPosition position{kPeersEpoch, Slot{2}};
   for (const std::string& body : Split(input)) {
     const std::optional<Record> record = Closed(body);
-    rig.store().Write(RecordName(position), SealAsIs(rig.cluster_id(), RecordName(position),
-                                                     record ? Text(*record) : body));
+    std::string name = RecordName(position);
+    if (record && record->start() != nullptr) {
+      position.epoch = {position.epoch.number + 1, record->position.epoch.nonce};
+      rig.store().Write(ClaimName(rig.cluster_id(), position.epoch.number), {});
+      name = StartName(rig.cluster_id(), position.epoch.number);
+    }
+    rig.store().Write(name, SealAsIs(rig.cluster_id(), name, record ? Text(*record) : body));
     position.slot = position.slot + 1;
   }
   rig.node().Start();
@@ -261,8 +268,9 @@ bool RunLog(const std::string& input) {
 }
 
 Inputs LogSeeds() {
-  const Record fence{.position = {kPeersEpoch, Slot{4}}, .body = Fence{{{2, 1}, "other"}}};
-  return {Join(SampleLog()), Join({Join(SampleLog()), Text(fence)}),
+  const Record start{.position = {{2, 1}, Slot{4}},
+                     .body = EpochStart{{{2, 1}, "other"}, kPeersEpoch}};
+  return {Join(SampleLog()), Join({Join(SampleLog()), Text(start)}),
           Join({Join(SampleLog()), Text(CompressedRecord())})};
 }
 

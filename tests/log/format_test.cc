@@ -36,11 +36,12 @@ TEST(LogFormat, Records) {
       .position = {{1, 2}, {5}}, .confirmed = {4}, .lease = 9us, .body = BatchPart{Bytes("b")}};
   EXPECT_EQ(RecordName(record.position), "log/0000000000000001-0000000000000002/0000000000000005");
   EXPECT_EQ(ParseRecordName(RecordName(record.position)), record.position);
-  EXPECT_EQ(Hex(Encode(record)), "010205040900000162010000");
-  record.body = Fence{{{2, 3}, "n", "h:1"}};
-  EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a310000");
+  EXPECT_EQ(Hex(Encode(record)), "0102050409000001620100");
+  record.body = EpochStart{{{2, 3}, "n", "h:1"}, {1, 2}};
+  EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a31010200");
+  EXPECT_EQ(NameOf({7}, record), "epochs/0000000000000001-0000000000000007.start");
   record.body = CompressedPart{{Bytes("z")}};
-  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a010000");
+  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a0100");
 }
 
 TEST(LogFormat, CompressedRecordIsReadAsThePartItHolds) {
@@ -74,7 +75,8 @@ TEST(LogFormat, FrameThatIsCutShortOrTooLargeIsCorrupt) {
 
 TEST(LogFormat, RootAndIdentity) {
   EXPECT_EQ(RootName(26), "roots/000000000000001a");
-  EXPECT_EQ(Hex(Encode(Root{{}, 1, {{2}, 3}, {5}, {6}, {4}})), "010203050604");
+  EXPECT_EQ(Hex(Encode(Root{1, {{2}, 3}, {7, 8}, {5}, {6}, true})), "010203070805060100");
+  EXPECT_EQ(Hex(Encode(format2::Root{{}, 1, {{2}, 3}, {5}, {6}, {4}})), "010203050604");
   EXPECT_EQ(Hex(Seal({}, "cluster", format2::Identity{{1}, "s"}, 1)),
             "564152564501ce968ac2f6ac8ae0010173");
 }

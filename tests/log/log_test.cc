@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "log/collect.h"
+#include "log/epochs.h"
 #include "log/log_writer.h"
 #include "log/tailer.h"
-#include "log/twin.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {
@@ -24,15 +24,16 @@ class LogTest : public testing::Test {
   Root Publish(const Root& root) { return *box_.Run(roots_.Publish(root)); }
 
   void Write(const Record& record) {
-    box_.objects().Write(RecordName(record.position), SealRecord(kCluster, record));
+    box_.objects().Write(NameOf(kCluster, record), SealRecord(kCluster, record));
   }
   void Write(Epoch epoch, int64_t slot, int64_t confirmed) {
     Write({.position = {epoch, {slot}}, .confirmed = {confirmed}});
   }
-  Record WriteFence(int64_t slot) {
-    Record fence{.position = {kOld, {slot}}, .confirmed = {slot - 1}, .body = Fence{{kNew}}};
-    Write(fence);
-    return fence;
+  Record WriteStart(int64_t slot, Epoch epoch = kNew, Epoch previous = kOld) {
+    Record start{.position = {epoch, {slot}}, .body = EpochStart{{epoch}, previous}};
+    box_.objects().Write(ClaimName(kCluster, epoch.number), {});
+    Write(start);
+    return start;
   }
 
   Result<Found> ReadToEnd() {
@@ -65,25 +66,28 @@ TEST_F(LogTest, RecordIsDeliveredOnlyOnceALaterOneConfirmsIt) {
 TEST_F(LogTest, PollThatWasGivenUpIsFollowedByOneThatReadsASingleRecord) {
   for (int slot = 1; slot < 20; ++slot) Write(kOld, slot, 0);
   ASSERT_EQ(*box_.Run(tailer_.Poll()), Found::kMore);
-  const SimStore::Trap slow(box_.objects(), {StoreOp::kGet, "log/"}, Fate::kHold);
+  const SimStore::Trap slow(
+      box_.objects(), {.op = StoreOp::kGet, .prefix = "log/", .with_looks = false}, Fate::kHold);
   for (const size_t reads_so_far : {2, 3, 4}) {
     EXPECT_FALSE(box_.Run(Within(Now() + 10s, tailer_.Poll())).ok());
     EXPECT_EQ(slow.caught().size(), reads_so_far);
   }
 }
 
-TEST_F(LogTest, OwnFenceConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
+TEST_F(LogTest, OwnStartConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
   Write(kOld, 1, 0);
-  tailer_.OnOwnFence(WriteFence(2));
+  const Record start = WriteStart(2);
+  Write(kOld, 2, 0);
   Write(kOld, 3, 0);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_TRUE(tailer_.ConfirmOwn(start));
   EXPECT_THAT(delivered_, ElementsAre(1, 2));
   EXPECT_EQ(tailer_.next(), (LogPosition{kNew, {3}}));
 }
 
-TEST_F(LogTest, FenceOfAnotherNodeWaitsForItsWinnersFirstRecord) {
+TEST_F(LogTest, StartOfAnotherNodeWaitsForItsWinnersFirstRecord) {
   Write(kOld, 1, 0);
-  WriteFence(2);
+  WriteStart(2);
   Write(kOld, 3, 0);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_THAT(delivered_, IsEmpty());
@@ -96,51 +100,71 @@ TEST_F(LogTest, FenceOfAnotherNodeWaitsForItsWinnersFirstRecord) {
 TEST_F(LogTest, CandidateGoesBackToARecordThatAPowerCutHasTaken) {
   Write(kOld, 1, 0);
   Write(kOld, 2, 0);
-  WriteFence(3);
+  WriteStart(3);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
-  for (const int64_t slot : {2, 3}) box_.objects().Remove(RecordName({kOld, {slot}}));
-  ASSERT_TRUE(box_.Run(tailer_.LookBeyond()).ok());
+  box_.objects().Remove(RecordName({kOld, {2}}));
+  box_.objects().Remove(StartName(kCluster, kNew.number));
+  ASSERT_TRUE(box_.Run(tailer_.ForgetVanished()).ok());
   EXPECT_EQ(tailer_.next(), (LogPosition{kOld, {2}}));
-  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).ok());
   EXPECT_THAT(delivered_, IsEmpty());
 }
 
-TEST_F(LogTest, PushInTheSlotOfALostFenceDoesNotConfirmTheFence) {
-  WriteFence(1);
+TEST_F(LogTest, StartsThatALaterOnePassesOverAreForgotten) {
+  constexpr Epoch kThird{3, 30};
+  constexpr Epoch kFourth{4, 40};
+  Write(kOld, 1, 0);
+  Write(kOld, 2, 0);
+  WriteStart(3);
+  WriteStart(4, kThird, kNew);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  WriteStart(2, kFourth, kOld);
+  Write(kFourth, 3, 2);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_THAT(delivered_, ElementsAre(1, 2));
+  EXPECT_EQ(tailer_.next(), (LogPosition{kFourth, {4}}));
+}
+
+TEST_F(LogTest, PushOfALaterEpochConfirmsNoRecordBeyondTheSeal) {
+  Write(kOld, 1, 0);
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  tailer_.Offer({.position = {kNew, {2}}, .confirmed = {1}});
+  EXPECT_THAT(delivered_, IsEmpty());
+}
+
+TEST_F(LogTest, PushInTheSlotOfALostStartDoesNotConfirmTheStart) {
+  WriteStart(1);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   tailer_.Offer({.position = {kOld, {1}}});
   EXPECT_THAT(delivered_, ElementsAre(1));
   EXPECT_EQ(tailer_.next(), (LogPosition{kOld, {2}}));
 }
 
-TEST_F(LogTest, FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt) {
-  WriteFence(1);
+TEST_F(LogTest, StartIsCorruptOnlyIfARecordBeyondItWasConfirmed) {
+  WriteStart(1);
+  Write(kOld, 1, 0);
   Write(kOld, 2, 0);
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
-  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).ok());
   Write(kOld, 3, 1);
-  EXPECT_TRUE(box_.Run(tailer_.CheckFences()).Is(ErrorCode::kCorrupt));
+  tailer_.Restart(Publish({}), kOld);
   EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
 }
 
-TEST_F(LogTest, FenceInACollectedSlotIsDiscarded) {
-  Publish({.checkpoint = {{1}}, .cut_slot = {5}, .confirmed = {6}, .floor = {5}});
-  WriteFence(1);
+TEST_F(LogTest, CollectedSlotIsNotTakenForTheTail) {
+  Publish({.checkpoint = {{1}}, .cut_slot = {5}, .confirmed = {6}});
   EXPECT_EQ(*ReadToEnd(), Found::kCollected);
   EXPECT_THAT(delivered_, IsEmpty());
 }
 
-TEST_F(LogTest, FenceIsDiscardedIfItsTwinIsCollectedWhileItIsAskedFor) {
-  const std::string twin = TwinName(RecordName(WriteFence(1).position));
-  box_.objects().Write(twin, SealRecord(kCluster, {.position = {kOld, {1}}}));
-  SimStore::Trap look(box_.objects(), {StoreOp::kGet, twin}, Fate::kHold);
-  TaskScope scope;
-  Future<Result<Found>> found = Start(scope, tailer_.Poll());
-  box_.RunFor(1s);
-  Publish({.checkpoint = {{1}}, .cut_slot = {5}, .confirmed = {6}, .floor = {5}});
-  box_.objects().Remove(twin);
-  look.Release();
-  EXPECT_EQ(*box_.Run(std::move(found)), Found::kCollected);
+TEST_F(LogTest, UnreadableRecordOrStartIsNotTakenForTheTail) {
+  Write(kOld, 1, 0);
+  WriteStart(2);
+  for (const std::string& name : {RecordName({kOld, {1}}), StartName(kCluster, kNew.number)}) {
+    box_.objects().SetUnreadable(name, true);
+    EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kUnavailable)) << name;
+    box_.objects().SetUnreadable(name, false);
+  }
+  EXPECT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_EQ(tailer_.fresh_at(), kLongAgo);
 }
 
 TEST_F(LogTest, LostRecordIsNotTakenForTheTail) {
@@ -160,16 +184,16 @@ TEST_F(LogTest, LogThatStandsStillProvesNoFreshness) {
   EXPECT_EQ(tailer_.fresh_at(), began);
 }
 
-TEST_F(LogTest, NewestRootIsFoundInFewGetsAndItsFloorNeverFalls) {
+TEST_F(LogTest, NewestRootIsFoundInFewGetsAndItsCutNeverFalls) {
   for (int64_t id = 1; id <= 1000; ++id) {
-    Publish({.checkpoint = {{id}}, .cut_slot = {id}, .floor = {id == 500 ? id : 0}});
+    Publish({.checkpoint = {{id}}, .cut_slot = {id}});
   }
   EXPECT_EQ(Publish({.checkpoint = {{3}}, .cut_slot = {3}}).checkpoint.id, CheckpointId{1000});
   const uint64_t gets_before = box_.objects().requests(StoreOp::kGet);
   Roots newcomer(box_.store(), kCluster);
   const Root newest = *box_.Run(newcomer.Newest());
   EXPECT_EQ(newest.number, 1001);
-  EXPECT_EQ(newest.floor, Slot{500});
+  EXPECT_EQ(newest.cut_slot, Slot{1000});
   EXPECT_LE(box_.objects().requests(StoreOp::kGet) - gets_before, 20U);
 }
 
@@ -189,7 +213,7 @@ TEST_F(LogTest, StrayFilesHideNoRecordBeyondALostOne) {
   EXPECT_TRUE(ReadToEnd().Is(ErrorCode::kCorrupt));
 }
 
-TEST_F(LogTest, RecordInThePlaceOfAFenceIsNeverDelivered) {
+TEST_F(LogTest, RecordInThePlaceOfALostStartIsNeverDelivered) {
   Write(kOld, 1, 0);
   Write(kOld, 2, 1);
   Write(kNew, 3, 2);
@@ -206,79 +230,65 @@ TEST_F(LogTest, RecordOfAnotherClusterIsNoLaterEpoch) {
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
 }
 
-// The records were in flight together, so none shows that the fence's slot was confirmed.
-TEST_F(LogTest, CollectionKeepsTheHighestRecordAboveAFenceThatBeganNoEpoch) {
-  Write({.position = {kOld, {1}}, .body = Fence{{Epoch{2, 21}}}});
-  Write(kOld, 2, 0);
-  Write(kOld, 3, 0);
-  LogMark mark;
-  for (int i = 0; i < 2; ++i) {
-    ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
-    EXPECT_THAT(box_.objects().Names("log/"),
-                ElementsAre(RecordName({kOld, {1}}), RecordName({kOld, {3}})));
-  }
-}
-
-TEST_F(LogTest, CollectionKeepsOnlyTheFenceAndWhatIsAboveTheFloor) {
+TEST_F(LogTest, CollectionKeepsOnlyWhatIsAboveItsLastSlot) {
   Write(kOld, 1, 0);
-  WriteFence(2);
+  WriteStart(2);
   Write(kOld, 3, 0);
   Write(kNew, 3, 2);
   Write(kNew, 4, 3);
   LogMark mark;
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
-  EXPECT_THAT(box_.objects().Names("log/"),
-              ElementsAre(RecordName({kOld, {2}}), RecordName({kNew, {4}})));
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {3}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kNew, {4}})));
 }
 
 TEST_F(LogTest, CollectionOfItsOwnEpochGoesOnIfTheWholeLogCannotBeListed) {
   Write(kOld, 1, 0);
-  WriteFence(2);
+  WriteStart(2);
   for (const int64_t slot : {3, 4}) Write(kNew, slot, slot - 1);
   LogMark mark;
   const SimStore::Trap too_slow(box_.objects(), {.op = StoreOp::kList, .limit = 1}, Fate::kFail);
-  EXPECT_FALSE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  EXPECT_FALSE(box_.Run(CollectLog(box_.store(), kNew, {3}, mark)).ok());
   EXPECT_FALSE(box_.objects().Read(RecordName({kNew, {3}})));
-  EXPECT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  EXPECT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {3}, mark)).ok());
   EXPECT_FALSE(box_.objects().Read(RecordName({kOld, {1}})));
 }
 
 TEST_F(LogTest, CollectionListsTheWholeLogForAFifthOfTheTimeIfThatIsSlow) {
-  WriteFence(2);
+  WriteStart(2);
   for (const int64_t slot : {3, 4}) Write(kNew, slot, slot - 1);
   LogMark mark;
   box_.objects().conditions().list_delay = 2s;
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {3}, mark)).ok());
   box_.objects().conditions().list_delay = 0s;
   Write(kOld, 3, 0);  // A late create, which only a whole listing finds.
   box_.RunFor(7s);
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
-  EXPECT_THAT(box_.objects().Names("log/"),
-              ElementsAre(RecordName({kOld, {2}}), RecordName({kOld, {3}})));
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {4}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {3}})));
   box_.RunFor(2s);
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {4}, mark)).ok());
-  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {2}})));
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {4}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), IsEmpty());
 }
 
 TEST_F(LogTest, CollectionSoonListsTheWholeLogAgainAfterOneListingThatStalled) {
-  WriteFence(2);
+  WriteStart(2);
   LogMark mark;
   box_.objects().conditions().list_delay = 50s;
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {}, mark)).ok());
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {}, mark)).ok());
   box_.objects().conditions().list_delay = 0s;
   Write(kOld, 1, 0);
   box_.RunFor(15s);
-  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kCluster, kNew, {3}, mark)).ok());
-  EXPECT_THAT(box_.objects().Names("log/"), ElementsAre(RecordName({kOld, {2}})));
+  ASSERT_TRUE(box_.Run(CollectLog(box_.store(), kNew, {3}, mark)).ok());
+  EXPECT_THAT(box_.objects().Names("log/"), IsEmpty());
 }
 
-TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {
+TEST_F(LogTest, WriterConfirmsInOrderAndReadersWaitForItsLongestLease) {
   std::vector<Record> confirmed;
   LogWriter writer(
       box_.store(), kCluster, {kOld, {1}},
-      {.record_bytes = kMiB, .records_in_flight = 2, .on_confirmed = [&](const Confirmation& next) {
-         confirmed.push_back(next.record);
-       }});
+      {.record_bytes = kMiB,
+       .records_in_flight = 2,
+       .look_at_gate = [&] { return LookAtGate(box_.store(), kCluster, kOld); },
+       .on_confirmed = [&](const Confirmation& next) { confirmed.push_back(next.record); }});
   SimStore::Trap first(box_.objects(), {.op = StoreOp::kCreate, .limit = 1}, Fate::kHold);
   writer.Append(Bytes("a"), 10s);
   writer.Append(Bytes("b"), 1s);
@@ -288,7 +298,12 @@ TEST_F(LogTest, WriterConfirmsInOrderAndStatesItsLongestLease) {
   box_.RunFor(1s);
   ASSERT_EQ(confirmed.size(), 2U);
   EXPECT_EQ(confirmed[1].confirmed, Slot{0});
-  EXPECT_GT(confirmed[1].lease, 9s);
+  ASSERT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_GT(tailer_.tail().lease.over_at(), Now() + 10s);
+  writer.Append(Bytes("c"), 1s);
+  box_.RunFor(100ms);
+  ASSERT_EQ(*ReadToEnd(), Found::kTail);
+  EXPECT_LT(tailer_.tail().lease.over_at(), Now() + 2s);
 }
 
 }  // namespace

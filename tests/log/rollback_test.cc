@@ -3,13 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "base/envelope.h"
-#include "log/bid.h"
 #include "log/format2.h"
 #include "log/identity.h"
 #include "log/owned_store.h"
 #include "log/rollback.h"
 #include "log/roots.h"
-#include "log/twin.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {
@@ -17,6 +15,7 @@ namespace {
 
 constexpr ClusterId kCluster{1};
 constexpr Epoch kOld{1, 10};
+constexpr Epoch kNew{3, 30};
 
 class Passthrough : public Store {
  public:
@@ -52,23 +51,6 @@ class LikeMinio : public Passthrough {
   bool may_misplace() const override { return true; }
 };
 
-// In each listing of the log, all that was there at the start is deleted before it can be shown.
-class OutrunListings : public Passthrough {
- public:
-  OutrunListings(Store& store, std::function<void()> meanwhile)
-      : Passthrough(store), meanwhile_(std::move(meanwhile)) {}
-
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
-                                               Lane lane) override {
-    if (!prefix.starts_with(kLogPrefix)) return Passthrough::List(prefix, after, lane);
-    meanwhile_();
-    return Passthrough::List("nothing/", "", lane);
-  }
-
- private:
-  std::function<void()> meanwhile_;
-};
-
 class Rollback : public testing::Test {
  protected:
   Rollback() {
@@ -80,15 +62,20 @@ class Rollback : public testing::Test {
 
   static std::string Name(int64_t slot) { return RecordName({kOld, {slot}}); }
   void Write(const Record& record) {
-    objects_.Write(RecordName(record.position), SealRecord(kCluster, record));
+    objects_.Write(NameOf(kCluster, record), SealRecord(kCluster, record));
   }
   void Confirm(int64_t slot) {
     Write({.position = {kOld, {slot}}});
     store_.Note({kOld, {slot}});
     box_.RunFor(200ms);
   }
-  void Checkpoint(int64_t cut) {
-    ASSERT_TRUE(box_.Run(roots_.Publish({.checkpoint = {{cut}}, .cut_slot = {cut}})).ok());
+  void SealAt(int64_t slot) {
+    Write({.position = {kNew, {slot}}, .body = EpochStart{{kNew}, kOld}});
+  }
+  void Checkpoint(int64_t cut, Epoch epoch = kOld) {
+    ASSERT_TRUE(
+        box_.Run(roots_.Publish({.checkpoint = {{cut}}, .cut_epoch = epoch, .cut_slot = {cut}}))
+            .ok());
   }
 
   Sandbox box_;
@@ -150,95 +137,43 @@ TEST_F(Rollback, IsNotHiddenByARecordThatWasConfirmedAfterIt) {
 
 TEST_F(Rollback, IsNotSuspectedOfACollectedRecord) {
   Confirm(1);
-  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
-  Checkpoint(5);
+  Checkpoint(3);
   objects_.Remove(Name(1));
+  EXPECT_TRUE(box_.Run(store_.Check()).ok());
+  SealAt(4);
+  Checkpoint(5, kNew);
+  box_.RunFor(200ms);
   EXPECT_TRUE(box_.Run(store_.Check()).ok());
 }
 
-TEST_F(Rollback, IsNotSuspectedOfAListingThatCollectionOutruns) {
-  int64_t number = 1;
-  const auto collect = [&] {
-    const Slot cut{10 * ++number};
-    const Root root{{}, number, {{number}}, cut, cut + 1, cut};
-    objects_.Write(RootName(number), Seal(kCluster, RootName(number), root));
-    for (const std::string& name : objects_.Names(kLogPrefix)) objects_.Remove(name);
-    Write({.position = {kOld, root.confirmed}});
-  };
-  collect();
-  // The record that the first root names is already on its way out.
-  objects_.Remove(Name(21));
-  Write({.position = {kOld, {22}}});
-  OutrunListings store(box_.store(), collect);
-  EXPECT_FALSE(*box_.Run(HasLost(store, kCluster, {kOld, {1}})));
+// Collection can outrun any listing.
+TEST_F(Rollback, IsJudgedWithoutListingTheLog) {
+  const SimStore::Trap listings(objects_, {StoreOp::kList, "log/"}, Fate::kFail);
+  SealAt(2);
+  Checkpoint(9, kNew);
+  EXPECT_FALSE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {1}})));
+  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
 }
-
-// The leader of `epoch` checkpoints and collects during each listing, up to a hundred times.
-class MovingFloor : public Rollback {
- protected:
-  bool HasLostWhileLedBy(Epoch epoch) {
-    const auto collect = [&] {
-      if (++roots_written_ > 100) return;
-      const Slot cut{10 * roots_written_};
-      const Root root{{{epoch}}, roots_written_, {{roots_written_}}, cut, cut + 1, cut};
-      objects_.Write(RootName(root.number), Seal(kCluster, RootName(root.number), root));
-    };
-    collect();
-    OutrunListings store(box_.store(), collect);
-    return *box_.Run(HasLost(store, kCluster, {kOld, {1}}));
-  }
-
-  int64_t roots_written_ = 1;
-};
-
-TEST_F(MovingFloor, DoesNotPutOffTheReportOfARollback) {
-  EXPECT_TRUE(HasLostWhileLedBy({2, 20}));
-  EXPECT_EQ(roots_written_, 3);
-}
-
-TEST_F(MovingFloor, IsNotTakenForARollback) { EXPECT_FALSE(HasLostWhileLedBy(kOld)); }
 
 TEST_F(Rollback, IsNotHiddenByAnotherLeadersCheckpoint) {
-  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
-  Checkpoint(9);
-  for (const int64_t slot : {2, 3}) {
-    EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {slot}})));
+  SealAt(2);
+  Checkpoint(9, kNew);
+  for (const LogPosition lost : {LogPosition{kOld, {2}}, LogPosition{kOld, {3}},
+                                 LogPosition{{2, 21}, {5}}, LogPosition{{3, 31}, {5}}}) {
+    EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, lost))) << RecordName(lost);
   }
-  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {{2, 21}, {5}})));
 }
 
-TEST_F(Rollback, IsNotHiddenByTheTwinOfAFenceInTheLostRecordsSlot) {
-  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
-  objects_.Write(TwinName(Name(2)), *objects_.Read(Name(2)));
-  Checkpoint(9);
-  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
-}
-
-TEST_F(Rollback, IsNotHiddenByABidBeyondTheLostRecordsSlot) {
-  Write({.position = {kOld, {2}}, .body = Fence{{{2, 20}}}});
-  objects_.Write(BidName({kOld, {3}}), Bytes::Copy("."));
-  Checkpoint(9);
-  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
-}
-
-TEST_F(Rollback, IsNotHiddenFromARunningNodeByAFenceInTheLostRecordsSlot) {
+TEST_F(Rollback, IsNotHiddenFromARunningNodeByAStartInTheLostRecordsSlot) {
   Confirm(1);
   objects_.Remove(Name(1));
-  Write({.position = {kOld, {1}}, .body = Fence{{{2, 20}}}});
+  SealAt(1);
   EXPECT_TRUE(box_.Run(store_.Check()).Is(ErrorCode::kCorrupt));
 }
 
-TEST_F(Rollback, IsNotSuspectedOfAFenceThatTheRecordsTwinOutranks) {
+TEST_F(Rollback, IsNotSuspectedOfARecordThatCannotBeRead) {
   Confirm(1);
-  objects_.Write(TwinName(Name(1)), *objects_.Read(Name(1)));
-  Write({.position = {kOld, {1}}, .body = Fence{{{2, 20}}}});
-  EXPECT_TRUE(box_.Run(store_.Check()).ok());
-
-  // The fence stays when the twin is collected.
-  Write({.position = {kOld, {2}}, .body = Fence{{{2, 21}}}});
-  Checkpoint(5);
-  objects_.Remove(TwinName(Name(1)));
-  box_.RunFor(200ms);
+  objects_.SetUnreadable(Name(1), true);
   EXPECT_TRUE(box_.Run(store_.Check()).ok());
 }
 

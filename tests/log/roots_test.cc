@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/envelope.h"
 #include "log/format2.h"
 #include "log/identity.h"
 #include "sim/world/sandbox.h"

@@ -169,7 +169,7 @@ std::vector<TestNode*> TestCluster::HealthyNodes() {
 TestNode& TestCluster::leader() {
   const auto leads = [](const TestNode& node) {
     return node.healthy() && node.view()->leading &&
-           node.view()->freshness.lease_until > node.process().Now();
+           node.view()->freshness.serving_until > node.process().Now();
   };
   WaitUntil([&] { return std::ranges::any_of(nodes_, leads); }, "a leader");
   return *std::ranges::find_if(nodes_, leads);

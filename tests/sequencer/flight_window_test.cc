@@ -11,7 +11,7 @@ namespace {
 void Round(FlightWindow& window, Duration took) {
   std::vector<FlightWindow::Flight> flights(Tuning{}.records_in_flight);
   for (auto& flight : flights) flight = window.OnSent(window.batch_bytes());
-  for (const auto& flight : flights) window.OnConfirmed(flight, took);
+  for (const auto& flight : flights) window.OnStored(flight, took);
 }
 
 TEST(FlightWindow, ShrinksForAQueueButNotForAShortStall) {

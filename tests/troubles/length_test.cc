@@ -13,7 +13,7 @@ WorldTime UnnotedPartOfAHold(int64_t drift_ppm) {
   Process& process = stage.world().AddProcess("node", {.drift_ppm = drift_ppm});
   stage.hooks().SetStalls([](Process&) -> Duration { return 8s; });
   const Executor::Enter enter(process.executor());
-  const Future<Done> hold = stage.hooks().Pause("election.before_fence");
+  const Future<Done> hold = stage.hooks().Pause("election.before_claim");
   EXPECT_TRUE(stage.world().RunUntil([&] { return hold.ready(); }));
   EXPECT_EQ(stage.history.troubles.back().harm, Harm::kTaskHeld);
   return stage.world().now() - stage.history.troubles.back().to;

@@ -63,9 +63,9 @@ NodeContext::NodeContext(NodeShared& shared)
                    [this](const std::vector<Verdict>& verdicts) {
                      forwarder.OnVerdicts(verdicts, replica.applied_slot());
                    },
-               .on_fence =
+               .on_new_epoch =
                    [this] {
-                     forwarder.OnFence();
+                     forwarder.OnNewEpoch();
                      if (role != nullptr) role->OnLogMoved();
                    },
                .on_skip =

@@ -77,11 +77,9 @@ struct NodeContext {
                .on_caller = [this](Member caller) { shared.NoteCaller(std::move(caller)); }}};
   Turns turns;
   Role* role = nullptr;
-  // No other node can end the epoch that this node last tried to begin before this.
-  Instant fence_lease_until = kLongAgo;
   // How quick the store was when this node last stood for election.
   StorePace election_pace;
-  // How long the store took over its last complaint. If too long, this node could hold no lease.
+  // How long the store took over its last complaint. If too long, this node should not lead.
   Duration complaint_time{};
   Instant complaint_timed_at = kLongAgo;
   // It has seen that its store is the one that its cluster's leader writes to (O5).

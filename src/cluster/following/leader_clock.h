@@ -3,11 +3,9 @@
 #include <algorithm>
 
 #include "cluster/messages/messages.h"
+#include "log/lease.h"
 
 namespace varve {
-
-// Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
-inline constexpr int kDriftDivisor = 20;
 
 // What a follower knows of the leader's monotonic clock.
 class LeaderClock {

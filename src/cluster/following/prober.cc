@@ -87,12 +87,6 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   if (sent_at > freezes.noticed_at()) {
     leader_clock_.Learn(reply.sent_at, PLANTED_BUG("lull_runs_from_reply") ? now : sent_at);
   }
-  for (std::deque<Answer>* answers : {&uncredited_, &unproved_}) {
-    MakeRoom(*answers, tuning_.most_uncredited);
-    answers->push_back(
-        {reply.id, PLANTED_BUG("lag_runs_from_reply") ? now : sent_at, reply.confirmed});
-  }
-  if (reply.proved) TakeProof({reply.id, reply.confirmed});
   MakeRoom(marks_, tuning_.most_uncredited);
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
@@ -105,7 +99,14 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   freshness.clock_unsure =
       round_trip_ > kMaxLag || (!reply.proved && Elapsed(freshness.proved_at, now) > kMaxLag);
   round_trips_.Record(now, round_trip_);
-  CreditReplies();
+  const Instant asked_at = PLANTED_BUG("lag_runs_from_reply") ? now : sent_at;
+  MakeRoom(unproved_, tuning_.most_uncredited);
+  unproved_.push_back({reply.id, asked_at, reply.confirmed});
+  if (reply.proved) {
+    OnProved(reply.id);
+  } else {
+    node_.replica.Prove({Proof::Source::kReply, asked_at, reply.confirmed});
+  }
   return round_trip_;
 }
 
@@ -122,20 +123,14 @@ Duration Prober::LeastDelay(ClusterTime said, Instant now) {
   return delay;
 }
 
-void Prober::OnProof(const Proof& proof) {
-  TakeProof(proof);
-  CreditReplies();
-}
-
-void Prober::TakeProof(const Proof& proof) {
+void Prober::OnProved(uint64_t id) {
   std::optional<Answer> newest;
-  for (; !unproved_.empty() && unproved_.front().id <= proof.id; unproved_.pop_front()) {
+  for (; !unproved_.empty() && unproved_.front().id <= id; unproved_.pop_front()) {
     newest = unproved_.front();
   }
   if (!newest) return;
   proved_id_ = newest->id;
-  MakeRoom(proved_, tuning_.most_uncredited);
-  proved_.push_back({newest->id, newest->sent_at, std::max(newest->confirmed, proof.confirmed)});
+  node_.replica.Prove({Proof::Source::kLeader, newest->sent_at, newest->confirmed});
 }
 
 void Prober::CheckForFreeze(LeaderTime passed) {
@@ -153,41 +148,16 @@ void Prober::CheckForFreeze(LeaderTime passed) {
 void Prober::OnLull(const Lull& lull) {
   CheckForFreeze({lull.end.epoch, lull.end.since_start - lull.length});
   if (!node_.shared.freezes.counted()) return;
-  Freshness& freshness = node_.replica.freshness();
+  const Freshness& freshness = node_.replica.view().freshness;
   // A node whose probes go unanswered is cut off, whatever it still hears (F3).
   const Instant end = std::min(leader_clock_.NoLaterThan(lull.end), freshness.vouched_at + kMaxLag);
   if (lull.confirmed > node_.replica.applied_slot() ||
-      end <= std::max(freshness.vouched_at, freshness.lull_until)) {
+      end <= std::max(freshness.vouched_at, freshness.promise.until)) {
     return;
   }
   lull_heard_at_ = Now();
   if (end > lull_heard_at_) REACHED("prober.vouched_ahead");
-  freshness.lull_until = end;
-  node_.replica.Publish();
-}
-
-void Prober::CreditReplies() {
-  const auto take = [applied = node_.replica.applied_slot()](std::deque<Answer>& answers) {
-    Instant sent_at = kLongAgo;
-    for (; !answers.empty() && answers.front().confirmed <= applied; answers.pop_front()) {
-      sent_at = answers.front().sent_at;
-    }
-    return sent_at;
-  };
-  const Instant sent_at = take(uncredited_);
-  const Instant proved_at = take(proved_);
-  if (sent_at == kLongAgo && proved_at == kLongAgo) return;
-  credited_at_ = std::max(credited_at_, sent_at);
-  Vouch(sent_at, proved_at);
-}
-
-void Prober::Vouch(Instant sent_at, Instant proved_at) {
-  Freshness& freshness = node_.replica.freshness();
-  // Views hide a lull from before a freeze only until the node is vouched for again.
-  if (freshness.vouched_at <= node_.shared.freezes.noticed_at()) freshness.lull_until = kLongAgo;
-  freshness.vouched_at = std::max(freshness.vouched_at, sent_at);
-  freshness.fresh_at = std::max(freshness.fresh_at, sent_at);
-  freshness.Prove(proved_at, node_.replica.view().leader_has_written);
+  node_.replica.SetPromise({leader_clock_.asked_at(), end});
   node_.replica.Publish();
 }
 

@@ -2,61 +2,61 @@
 
 #include "base/async.h"
 #include "compaction/jobs.h"
+#include "log/root_writer.h"
 
 namespace varve {
 namespace {
 
 // Collection lists much of the store.
 constexpr Duration kCollectInterval = 5s;
-// For a fence and its folder, or a root.
-constexpr size_t kCrumbsAtOnce = 2;
+// For a claim, a door and a start, or for two roots.
+constexpr size_t kCrumbsAtOnce = 3;
 
 }  // namespace
 
 Task<> Salvage::MakeRoom() {
+  lacked_room_ = true;
   co_await filler_.Release(0);
   co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, kLastCrumbs);
   if (tasks_.empty()) tasks_.Spawn(CollectAndRest());
 }
 
 Task<> Salvage::CollectAndRest() {
-  std::ignore = co_await CollectGarbage();
+  std::ignore = co_await CollectByNewestRoot();
+  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
   co_await Sleep(kCollectInterval);
 }
 
-Task<Status> Salvage::CollectGarbage() {
-  const NodeEnvironment& environment = node_.shared.environment;
+Task<Status> Salvage::CollectByNewestRoot() {
+  const Storage& storage = node_.shared.environment.storage;
   const Slot applied = node_.replica.applied_slot();
-  CO_ASSIGN_OR_RETURN(Root root, co_await node_.roots.Newest());
-  CO_ASSIGN_OR_RETURN(Manifest manifest,
-                      co_await LoadManifest(environment.storage, root.checkpoint));
-  auto checkpoint = std::make_shared<const Checkpoint>(environment.storage, std::move(manifest));
-  // Taken together, since a later checkpoint's floor could be past this epoch's fence (L3).
-  const Epoch epoch = node_.replica.view().leadership->epoch;
-  const CheckpointPtr adopted = node_.replica.view().checkpoint;
+  CO_ASSIGN_OR_RETURN(const Root root, co_await node_.roots.Newest());
+  CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, root.checkpoint));
   // Some node has led meanwhile, and will see to the garbage without hurrying slow nodes.
-  if (root.cut_slot > applied || node_.replica.applied_slot() != applied) co_return kOk;
-  const auto collect = [&](Slot floor) {
-    return RunOn(*environment.flush, [checkpoint, epoch, floor] {
-      return Collect(checkpoint, epoch, floor, std::make_shared<LogMark>());
-    });
-  };
+  const bool led = root.cut_slot > applied || node_.replica.applied_slot() != applied;
+  if (led || !root.settled) co_return kOk;
+  co_return co_await CollectBy(std::make_shared<const Checkpoint>(storage, std::move(manifest)));
+}
 
-  // The rest can go only once a root says so, which may need this room.
-  const Status collected = co_await collect(root.floor);
-  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
-  // In a full store, a leader that dies young leaves its checkpoints with no root.
-  if (adopted->id() > root.checkpoint.id) {
-    checkpoint = adopted;
-    root.checkpoint = checkpoint->manifest().ref;
-    root.cut_slot = checkpoint->manifest().cut.slot;
-    root.added->cut_epoch = checkpoint->manifest().cut.leadership.epoch;
-    root.confirmed = applied;
+Task<Status> Salvage::OnWon() {
+  if (!std::exchange(lacked_room_, false)) co_return kOk;
+  const Storage& storage = node_.shared.environment.storage;
+  const View& view = node_.replica.view();
+  RootWriter writer(*storage.store, storage.cluster, node_.roots, view.leadership->epoch);
+  if (view.checkpoint->id() < view.committed_checkpoint.id) {
+    CO_RETURN_IF_ERROR(co_await node_.replica.LoadCommitted());
   }
-  if (root.floor == root.cut_slot) co_return collected;
-  root.floor = root.cut_slot;
-  CO_ASSIGN_OR_RETURN(const Root standing, co_await node_.roots.Publish(root));
-  co_return co_await collect(std::min(root.floor, standing.floor));
+  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
+  const CheckpointPtr adopted = view.checkpoint;
+  CO_RETURN_IF_ERROR(co_await writer.Publish(adopted->manifest(), node_.replica.applied_slot()));
+  co_return co_await CollectBy(adopted);
+}
+
+Future<Status> Salvage::CollectBy(CheckpointPtr checkpoint) const {
+  return RunOn(*node_.shared.environment.flush, [checkpoint = std::move(checkpoint),
+                                                 epoch = node_.replica.view().leadership->epoch] {
+    return Collect(checkpoint, epoch, checkpoint->manifest().cut.slot, std::make_shared<LogMark>());
+  });
 }
 
 }  // namespace varve

@@ -6,9 +6,9 @@
 
 namespace varve {
 
-// What a candidate deletes when the store has no room for its fence (G4). That is filler, and all
-// that the newest root's checkpoint has made needless, which a leader keeps a while for slow nodes.
-// It also writes a root for a later checkpoint that it has adopted, and collects by that.
+// What a candidate deletes when the store has no room for its campaign (G4). That is filler, and
+// all that the newest root's checkpoint has made needless, which a leader keeps a while for slow
+// nodes.
 class Salvage {
  public:
   explicit Salvage(NodeContext& node)
@@ -17,12 +17,18 @@ class Salvage {
   // Call at the tail of the log. It waits only for the filler, since the node must go on following.
   Task<> MakeRoom();
 
+  // In a full store, leaders that die young collect nothing, and in the end leave no room for a
+  // record. So a winner that lacked room writes a root, and collects by it before it leads.
+  Task<Status> OnWon();
+
  private:
   Task<> CollectAndRest();
-  Task<Status> CollectGarbage();
+  Task<Status> CollectByNewestRoot();
+  Future<Status> CollectBy(CheckpointPtr checkpoint) const;
 
   NodeContext& node_;
   Filler filler_;
+  bool lacked_room_ = false;
   TaskScope tasks_;
 };
 

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "cluster/context/ask.h"
 #include "cluster/messages/messages.h"
-#include "log/listing.h"
 
 namespace varve {
 namespace {
@@ -29,10 +28,10 @@ Task<std::optional<LogPosition>> AskForNewRecord(NodeContext& node, std::string 
 Task<Result<std::optional<bool>>> IsInStore(NodeContext& node, LogPosition position) {
   const Storage& storage = node.shared.environment.storage;
   CO_ASSIGN_OR_RETURN(const bool found,
-                      co_await HoldsRecord(*storage.store, storage.cluster, position));
+                      co_await storage.store->Exists(RecordName(position), Lane::kLog));
   if (found) co_return true;
   CO_ASSIGN_OR_RETURN(const Root root, co_await node.roots.Newest());
-  co_return position.slot <= root.floor ? std::nullopt : std::optional(false);
+  co_return position.slot <= root.cut_slot ? std::nullopt : std::optional(false);
 }
 
 }  // namespace

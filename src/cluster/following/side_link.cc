@@ -16,10 +16,8 @@ constexpr Duration kSpacing = 50ms;
 
 }  // namespace
 
-SideLink::SideLink(NodeContext& node, Prober& prober, std::string address,
-                   std::function<void()> on_behind)
+SideLink::SideLink(NodeContext& node, std::string address, std::function<void()> on_behind)
     : node_(node),
-      prober_(prober),
       address_(std::move(address)),
       epoch_(node.replica.view().leadership->epoch),
       on_behind_(std::move(on_behind)) {
@@ -27,8 +25,10 @@ SideLink::SideLink(NodeContext& node, Prober& prober, std::string address,
 }
 
 Task<> SideLink::Run() {
-  for (const Instant began = Now();;) {
-    if (const Instant due = std::max(began, prober_.credited_at()) + kLateAfter; Now() < due) {
+  for (Instant probed_at = Now();;) {
+    const Instant vouched_at = node_.replica.view().freshness.vouched_at;
+    if (vouched_at > proved_at_) probed_at = std::max(probed_at, vouched_at);
+    if (const Instant due = probed_at + kLateAfter; Now() < due) {
       link_.reset();
       co_await SleepUntil(due);
     } else if (co_await Ask()) {
@@ -63,7 +63,8 @@ Task<bool> SideLink::Ask() {
   if (behind()) on_behind_();
   while (behind()) co_await applied_.Wait();
   REACHED("side_link.vouched");
-  prober_.Vouch(asked_at, asked_at);
+  proved_at_ = asked_at;
+  node_.replica.Prove({Proof::Source::kLeader, asked_at, confirmed_});
   co_return true;
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
-#include "cluster/following/prober.h"
 
 namespace varve {
 
@@ -16,7 +15,7 @@ namespace varve {
 class SideLink {
  public:
   // `on_behind` runs when an answer names records that have not come.
-  SideLink(NodeContext& node, Prober& prober, std::string address, std::function<void()> on_behind);
+  SideLink(NodeContext& node, std::string address, std::function<void()> on_behind);
 
   bool behind() const { return node_.replica.applied_slot() < confirmed_; }
   // Call when records have been applied.
@@ -28,7 +27,6 @@ class SideLink {
   Task<bool> Ask();
 
   NodeContext& node_;
-  Prober& prober_;
   const std::string address_;
   const Epoch epoch_;
   std::function<void()> on_behind_;
@@ -36,6 +34,7 @@ class SideLink {
   Promise<Result<Slot>> answer_;
   std::function<void()> restart_patience_;
   Slot confirmed_;
+  Instant proved_at_ = kLongAgo;  // By this link.
   Signal applied_;
   TaskScope tasks_;
 };

@@ -37,7 +37,7 @@ Task<> Upstream::DialLoop(std::string address) {
     node_.shares_store = true;
     replied_at_ = Now();
   }
-  side_link_.emplace(node_, prober_, address, on_trouble_);
+  side_link_.emplace(node_, address, on_trouble_);
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   bool first_dial = true;
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
@@ -154,14 +154,13 @@ Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
   if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
-  if (const auto* proof = std::get_if<Proof>(&decoded)) prober_.OnProof(*proof);
+  if (const auto* open = std::get_if<GateOpen>(&decoded)) prober_.OnProved(open->id);
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;
 }
 
-void Upstream::CreditReplies() {
-  prober_.CreditReplies();
+void Upstream::OnApplied() {
   if (side_link_) side_link_->OnApplied();
 }
 
@@ -174,7 +173,7 @@ void Upstream::OnPush() {
   const Instant now = Now();
   if (now >= pushed_at_ + kComplaintInterval) pushed_since_ = now;
   pushed_at_ = now;
-  CreditReplies();
+  OnApplied();
   prober_.CreditLink(feed_->newest());
   const Tailer& tailer = node_.replica.tailer();
   if (tailer.has_gap() || tailer.tail().handover) on_trouble_();

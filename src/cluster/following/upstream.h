@@ -22,7 +22,7 @@ class Upstream {
   Upstream(NodeContext& node, std::function<void()> on_trouble);
   ~Upstream();
 
-  // Whether a leaseholder has replied on the current link.
+  // Whether the leader has replied on the current link.
   bool established() const { return established_; }
   // Whether the node at that address has been found to lead on another store.
   bool elsewhere() const { return elsewhere_; }
@@ -35,7 +35,7 @@ class Upstream {
   bool pushed_steadily() const;
 
   // Call when records have been applied from the store.
-  void CreditReplies();
+  void OnApplied();
 
  private:
   Task<> DialLoop(std::string address);

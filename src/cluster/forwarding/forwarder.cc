@@ -101,10 +101,10 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot) {
   gate_.OnRecordApplied();
 }
 
-void Forwarder::OnFence() {
+void Forwarder::OnNewEpoch() {
   Disconnect();
   for (auto& [sequence, pending] : pending_) {
-    if (std::exchange(pending.sent, false)) REACHED("forwarder.fenced_before_verdict");
+    if (std::exchange(pending.sent, false)) REACHED("forwarder.sealed_before_verdict");
   }
 }
 

@@ -16,7 +16,7 @@ Error NoLeaderInTime();
 
 // Carries this node's commands to the leader, which may be this node, and learns their verdicts
 // from the log. No command is applied twice (W4): each has a sequence number, by which a leader
-// ignores repeats, and goes to a new epoch only after the fence that ended the old one.
+// ignores repeats, and goes to a new epoch only once that one's start is confirmed.
 // The gate decides when a command may go.
 class Forwarder {
  public:
@@ -36,7 +36,7 @@ class Forwarder {
   // The record at `slot` has been applied.
   void OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot);
   // An epoch has ended, so a command that has no verdict yet was not applied in it.
-  void OnFence();
+  void OnNewEpoch();
   // This node has jumped over part of the log, which may have held the verdicts of sent commands.
   void OnSkip();
 

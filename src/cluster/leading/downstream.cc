@@ -61,7 +61,6 @@ void Downstream::Push(const Confirmation& confirmation) {
       Send(peer, Encode(ToFollower(NewRecord{position})));
     }
   }
-  SendProofs();
   backlog_.push_back({position.slot, message});
   backlog_bytes_ += message.size() + sizeof(Pushed);
   while (backlog_bytes_ > tuning_.backlog_bytes) {
@@ -82,12 +81,13 @@ void Downstream::AnnounceLull(Instant end) {
 void Downstream::SendProofs() {
   const Instant proved_at = node_.replica.view().freshness.proved_at;
   for (Peer& peer : peers_) {
+    if (peer.awaits_reply) Reply(peer);
     std::optional<uint64_t> id;
     for (auto& queue = peer.unproved; !queue.empty() && queue.front().second < proved_at;
          queue.pop_front()) {
       id = queue.front().first;
     }
-    if (id) Send(peer, Encode(ToFollower(Proof{*id, node_.replica.applied_slot()})));
+    if (id) Send(peer, Encode(ToFollower(GateOpen{*id})));
   }
 }
 
@@ -209,13 +209,13 @@ void Downstream::Reply(Peer& peer) {
   node_.shared.freezes.CheckHostClock();
   const ViewPtr view = node_.shared.views.Load();
   const Instant now = Now();
-  peer.awaits_reply =
-      now >= view->freshness.lease_until && !PLANTED_BUG("probe_answered_without_lease");
+  peer.awaits_reply = now >= view->freshness.serving_until || !view->leader_has_written;
   if (peer.awaits_reply || !peer.report) {
-    REACHED("downstream.probe_waits_for_lease");
+    REACHED("downstream.probe_waits_for_store");
     return;
   }
-  const bool proved = node_.shared.freezes.counted() || PLANTED_BUG("frozen_lease_is_proof");
+  const bool proved = (node_.shared.freezes.counted() && now < view->freshness.promise.until) ||
+                      PLANTED_BUG("probe_proved_without_lease");
   if (!proved) {
     // A later proof covers the one that is forgotten.
     if (peer.unproved.size() > tuning_.probes.most_uncredited) peer.unproved.pop_back();
@@ -381,7 +381,7 @@ std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
 }
 
 Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
-  // A successor must read the whole log before it can fence it, and nobody leads meanwhile.
+  // A successor must read the whole log before it can seal it, and nobody leads meanwhile.
   const auto rank = [this](const Peer& peer) {
     return std::tuple(IsLive(peer), peer.report ? peer.report->applied : Slot{}, peer.heard_at);
   };

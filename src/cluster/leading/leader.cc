@@ -18,8 +18,7 @@ Leader::Leader(NodeContext& node)
                *node.shared.environment.background, [this] { OnLayersChanged(); }),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
-                 {epoch_, node.replica.applied_slot() + 1}, node.fence_lease_until,
-                 node.election_pace,
+                 {epoch_, node.replica.applied_slot() + 1}, node.election_pace,
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
@@ -27,9 +26,12 @@ Leader::Leader(NodeContext& node)
                           node_.replica.SetLeading(false);
                         }
                       },
-                  .check_fences = [this] { return node_.replica.tailer().CheckFences(); }}),
+                  .look_at_gate = [this] { return prover_.Look(); },
+                  .takes_leases = [this] { return node_.shared.freezes.counted(); }}),
       lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
-      collector_(node.roots, downstream_, reserve_, *node.shared.environment.flush, epoch_,
+      collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
+                  node.roots, epoch_},
+                 downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
       checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
                                         .compaction = node.shared.environment.compaction,
@@ -72,18 +74,17 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   if (std::exchange(frozen_at_, frozen_at) < frozen_at) sequencer_.OnFrozen();
   Freshness& freshness = node_.replica.freshness();
   if (sequencer_.hides_lost_time()) {
-    freshness.lease_until = kLongAgo;
+    node_.replica.SetPromise({});
     return;
   }
-  freshness.fresh_at = freshness.vouched_at = confirmation.began;
-  const bool ends_batch = std::get<BatchPart>(confirmation.record.body).last;
-  freshness.Prove(confirmation.began, ends_batch || node_.replica.view().leader_has_written);
   freshness.clock = closed;
   freshness.clock_at = closed_at;
   freshness.clock_slack = freshness.clock_delay = {};
   freshness.clock_unsure = false;
-  // Later records no longer state the lease that this one replaces (F2).
-  if (confirmation.lease_until) freshness.lease_until = *confirmation.lease_until;
+  // It replaces the lease before it, even a longer one (F1).
+  if (node_.replica.view().leading) {
+    node_.replica.SetPromise({confirmation.began, confirmation.began + confirmation.record.lease});
+  }
 }
 
 void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {

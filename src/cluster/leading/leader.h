@@ -17,7 +17,7 @@ namespace varve {
 // followers. Destroying it cancels them all, and leaves nothing for the node to reconcile.
 class Leader : public Role {
  public:
-  // The replica has just applied this node's fence.
+  // The replica has just applied this node's start.
   explicit Leader(NodeContext& node);
   ~Leader() override;
 
@@ -29,7 +29,7 @@ class Leader : public Role {
 
  private:
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
-  // Takes the freshness and the lease that a confirmed record gives.
+  // Takes the time and the lease that a confirmed record gives.
   void Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);

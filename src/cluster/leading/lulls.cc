@@ -44,7 +44,8 @@ Task<> Lulls::Run() {
     }
     const Instant now = Now();
     // Only the lease keeps other nodes from confirming.
-    const Instant next_end = std::min(now + length, node_.replica.view().freshness.lease_until);
+    const Instant next_end =
+        std::min(now + length, node_.shared.views.Load()->freshness.promise.until);
     // When no write would wait for it, the next lull starts before this one ends.
     if (wanted() && (over || sequencer_.idle()) && next_end > now && sequencer_.Hold()) {
       REACHED(over ? "lulls.began" : "lulls.extended");

@@ -4,56 +4,73 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "log/epochs.h"
 
 namespace varve {
 namespace {
 
-Counter lead_checks("lead_checks", "Gets by which this node has made sure that it still leads");
+Counter lead_checks("lead_checks",
+                    "Requests by which this node has made sure, for reads, that it still leads");
 
-// The next record gives the proof meanwhile.
-constexpr Duration kGetPatience = 1s;
+// Looks are spread evenly, so that a read waits little longer than one takes.
+constexpr int kOverlappingLooks = 4;
+// Each proof wakes every serving thread, and costs a message to each follower.
+constexpr Duration kLeastSpacing = 100us;
+constexpr Duration kMostSpacing = 50ms;
+// A look that has not proved anything by then has failed, or is stuck.
+constexpr Duration kLookPatience = 100ms;
 
 }  // namespace
 
-Prover::Prover(NodeContext& node, const Sequencer& sequencer, std::function<void()> on_proof)
-    : node_(node), sequencer_(sequencer), on_proof_(std::move(on_proof)) {
-  tasks_.Spawn(Run());
+Prover::Prover(NodeContext& node, Sequencer& sequencer, std::function<void()> on_proof)
+    : node_(node),
+      sequencer_(sequencer),
+      epoch_(node.replica.view().leadership->epoch),
+      on_proof_(std::move(on_proof)) {
+  tasks_.Spawn(ServeReads());
 }
 
-Task<> Prover::Run() {
+Task<Status> Prover::Look() {
+  const Storage& storage = node_.shared.environment.storage;
+  const Instant sent_at = sent_at_ = Now();
+  const Status open = co_await LookAtGate(*storage.store, storage.cluster, epoch_);
+  if ((open.ok() && !sequencer_.hides_lost_time()) || PLANTED_BUG("closed_gate_taken_for_proof")) {
+    look_time_ = Elapsed(sent_at, Now());
+    node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
+    node_.replica.Prove({Proof::Source::kLeader, sent_at, node_.replica.applied_slot()});
+    on_proof_();
+  }
+  co_return open;
+}
+
+Task<> Prover::ServeReads() {
   ProbeDemand& demand = node_.shared.probe_demand;
-  ViewCell& views = node_.shared.views;
   for (Instant arrived = kLongAgo;;) {
     arrived = std::max(arrived, demand.Take());
-    const uint64_t seen = views.version();
-    const Freshness freshness = views.Load()->freshness;
-    const Instant now = Now();
-    if (arrived == kLongAgo || arrived < freshness.proved_at) {
-      co_await demand.signal().WaitUntil(Instant::max());
-    } else if (now <= arrived) {
-      co_await SleepUntil(arrived + 1ns);
-    } else if (now < freshness.lease_until && sequencer_.idle() && co_await FindNextSlotEmpty() &&
-               !sequencer_.hides_lost_time()) {
-      REACHED("prover.next_slot_empty");
-      node_.replica.freshness().Prove(now, node_.replica.view().leader_has_written);
-      node_.replica.Publish();
-      on_proof_();
+    const Duration spacing =
+        std::clamp(look_time_ / kOverlappingLooks, kLeastSpacing, kMostSpacing);
+    Instant due = arrived < sent_at_ ? sent_at_ + std::max(kLookPatience, 2 * look_time_)
+                                     : std::max(sent_at_ + spacing, arrived + 1ns);
+    if (arrived == kLongAgo || arrived < node_.shared.views.Load()->freshness.proved_at ||
+        looks_for_reads_ >= 2 * kOverlappingLooks) {
+      due = Instant::max();
+    }
+    if (Now() < due) {
+      co_await demand.signal().WaitUntil(due);
     } else {
-      co_await views.Changed(seen);
+      tasks_.Spawn(LookForReads());
     }
   }
 }
 
-// With every record confirmed, a successor's fence can be in no other slot. It is never deleted
-// (L3), so the floor need not be checked as in L5.
-Task<bool> Prover::FindNextSlotEmpty() const {
+Task<> Prover::LookForReads() {
+  REACHED("prover.looked_for_reads");
   lead_checks.Add();
-  const LogPosition next{node_.replica.view().leadership->epoch, node_.replica.applied_slot() + 1};
-  const Result<Bytes> found =
-      co_await node_.shared.environment.storage.store
-          ->Get(RecordName(next), {.lane = Lane::kLog, .size = 1, .dated = true})
-          .OrAt(Now() + kGetPatience, TimedOut());
-  co_return found.Is(ErrorCode::kNotFound) || PLANTED_BUG("fence_taken_for_proof");
+  ++looks_for_reads_;
+  const Status open = co_await Look();
+  --looks_for_reads_;
+  if (open.Is(ErrorCode::kExists)) sequencer_.OnDeposed(open.error());
+  node_.shared.probe_demand.signal().Notify();
 }
 
 }  // namespace varve

@@ -8,21 +8,28 @@
 
 namespace varve {
 
-// Proves, with no clock, that this node still led after a read or a probe arrived (F11). Each
-// confirmed record proves that. While none is on its way, this finds the next slot empty instead,
-// which costs a get that all waiting reads share.
+// Makes all of a leader's looks at its gate. Each that finds it open proves, with no clock, that
+// this node still led when the look was sent (F3). Reads share the looks that follow records, and
+// cause more only if none has been sent since they arrived.
 class Prover {
  public:
-  // `on_proof` runs once the View shows a proof that came from a get.
-  Prover(NodeContext& node, const Sequencer& sequencer, std::function<void()> on_proof);
+  // `on_proof` runs once the View shows a new proof.
+  Prover(NodeContext& node, Sequencer& sequencer, std::function<void()> on_proof);
+
+  // As LookAtGate.
+  Task<Status> Look();
 
  private:
-  Task<> Run();
-  Task<bool> FindNextSlotEmpty() const;
+  Task<> ServeReads();
+  Task<> LookForReads();
 
   NodeContext& node_;
-  const Sequencer& sequencer_;
+  Sequencer& sequencer_;
+  const Epoch epoch_;
   std::function<void()> on_proof_;
+  Instant sent_at_ = kLongAgo;  // Of the newest look.
+  Duration look_time_{};
+  int looks_for_reads_ = 0;  // Under way.
   TaskScope tasks_;
 };
 

@@ -87,7 +87,7 @@ class Succession {
   bool deferring() const { return deferring_; }
 
  private:
-  bool has_lease() const { return Now() < node_.replica.view().freshness.lease_until; }
+  bool is_serving() const { return Now() < node_.replica.view().freshness.serving_until; }
 
   std::vector<Member> Content(const Complaints& complaints) const {
     std::vector<Member> content = downstream_.live_followers();
@@ -106,10 +106,10 @@ class Succession {
     co_return surveys;
   }
 
-  // By how many the complainers outnumber the nodes that are served. A leader whose records are
-  // confirmed too late for a lease does not even serve itself.
+  // By how many the complainers outnumber the nodes that are served. A leader whose way to the
+  // store is too slow does not even serve itself.
   int64_t Excess(const Complaints& complaints) const {
-    return std::ssize(complaints) - std::ssize(Content(complaints)) - (has_lease() ? 1 : 0);
+    return std::ssize(complaints) - std::ssize(Content(complaints)) - (is_serving() ? 1 : 0);
   }
 
   bool AreMany(const Complaints& complaints) const {
@@ -126,8 +126,8 @@ class Succession {
       for (const Member& member : content) candidate.Count(complaint.reach, member.name);
     }
     for (const Member& member : content) {
-      // With no lease nobody is served, and its complaint will say whether it would do better.
-      if (!has_lease() || !downstream_.ChooseSuccessor(member.name).ok()) continue;
+      // If nobody is served, its complaint will say whether it would do better.
+      if (!is_serving() || !downstream_.ChooseSuccessor(member.name).ok()) continue;
       candidates.push_back({.name = member.name, .reached_by = 2});
     }
 

@@ -15,7 +15,7 @@ namespace varve {
 // A node complains after this long without a reply, and then this often.
 inline constexpr Duration kComplaintInterval = 1s;
 
-// To find a handover in the store and fence after it takes fewer requests than this.
+// To find a handover in the store and claim the next epoch takes fewer requests than this.
 inline constexpr int kRequestsToTakeOver = 9;
 
 // Whether a node could dial each of its peers, by name. One that it has yet to try is left out.

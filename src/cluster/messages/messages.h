@@ -33,7 +33,7 @@ struct NewRecord {
   OptionalFields optional_fields;
 };
 
-// Asks what the leaseholder has confirmed, and reports on the sender.
+// Asks what the leader has confirmed, and reports on the sender.
 struct Probe {
   uint64_t id = 0;
   Holds holds;
@@ -89,7 +89,7 @@ struct LeaderTime {
   Duration since_start{};
 };
 
-// Sent only under a lease that was checked after the probe arrived (F3).
+// Sent only by a leader that has lately found its gate open.
 struct ProbeReply {
   uint64_t id = 0;
   Slot confirmed;
@@ -99,16 +99,15 @@ struct ProbeReply {
   LeaderTime sent_at;
   // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
   bool backed_up = false;
-  // The leader's clock counts a freeze, so its lease is proof. Otherwise a Proof follows.
+  // The leader's clock counts a freeze, so its lease is proof. Otherwise a GateOpen follows.
   bool proved = false;
   OptionalFields optional_fields;
 };
 
-// The leader still led after its reply to this probe, and to the earlier ones on this link (F11).
-struct Proof {
+// The leader found its gate open after its reply to this probe, and to the earlier ones on this
+// link, which makes them proofs (F3).
+struct GateOpen {
   uint64_t id = 0;
-  // A leader that was frozen may have replied before it knew of all that others had confirmed.
-  Slot confirmed;
   OptionalFields optional_fields;
 };
 
@@ -132,7 +131,7 @@ struct UseRelay {
   OptionalFields optional_fields;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord, Proof>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord, GateOpen>;
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);

@@ -67,6 +67,7 @@ Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewC
       views_(views),
       roots_(roots),
       handlers_(std::move(handlers)),
+      proofs_(tuning.probes.most_uncredited),
       tailer_(
           *environment.storage.store, environment.storage.cluster, roots, tuning.queue_bytes,
           [this](const Record& record, Instant read_at) { return Apply(record, read_at); },
@@ -90,9 +91,19 @@ CheckpointId Replica::OldestHeld() {
   return adopted_.front().first;
 }
 
+void Replica::Prove(const Proof& proof) {
+  proofs_.Add(proof);
+  if (proofs_.Credit(applied_slot_, view_.leader_has_written, view_.freshness)) Publish();
+}
+
+void Replica::ServeUntil(Instant until) {
+  if (view_.leading) view_.freshness.serving_until = std::max(view_.freshness.serving_until, until);
+}
+
 void Replica::SetLeading(bool leading) {
   view_.leading = leading;
-  view_.freshness.lease_until = kLongAgo;
+  view_.freshness.promise = {};
+  view_.freshness.serving_until = kLongAgo;
   Publish();
 }
 
@@ -107,7 +118,10 @@ void Replica::SetDamage(std::optional<Error> damage) {
   Publish();
 }
 
-void Replica::Publish() { views_.Publish(std::make_shared<const View>(view_)); }
+void Replica::Publish() {
+  proofs_.Credit(applied_slot_, view_.leader_has_written, view_.freshness);
+  views_.Publish(std::make_shared<const View>(view_));
+}
 
 Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
@@ -118,11 +132,11 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   }
   applied_slot_ = record.position.slot;
   view_.damage.reset();
-  if (const Fence* fence = record.fence()) {
-    view_.leadership = std::make_shared<const Leadership>(fence->successor);
+  if (const EpochStart* start = record.start()) {
+    view_.leadership = std::make_shared<const Leadership>(start->leadership);
     view_.leader_has_written = false;
     Publish();
-    handlers_.on_fence();
+    handlers_.on_new_epoch();
   } else if (batch) {
     ApplyBatch(*batch);
     view_.applied_by = read_at;

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "cluster/replica/environment.h"
+#include "cluster/replica/proofs.h"
 #include "flow/tuning.h"
 #include "layers/gap_finder.h"
 #include "layers/view_cell.h"
@@ -25,7 +26,7 @@ class Replica {
     std::function<void(ClusterTime)> on_stamp;
     // The rest run after the View that shows their event has been published.
     std::function<void(const std::vector<Verdict>&)> on_verdicts;
-    std::function<void()> on_fence;
+    std::function<void()> on_new_epoch;
     // Records were passed over by a jump to a checkpoint, so their verdicts will never be seen.
     std::function<void()> on_skip;
     // After a cut or a pickup.
@@ -60,7 +61,12 @@ class Replica {
   // The oldest checkpoint that any reader still holds.
   CheckpointId OldestHeld();
 
-  // Changes appear with the next record, or on Publish.
+  // Publishes a fresher View once the proof's slot has been applied.
+  void Prove(const Proof& proof);
+
+  // These changes appear with the next record, or on Publish.
+  void SetPromise(Freshness::Promise promise) { view_.freshness.promise = promise; }
+  void ServeUntil(Instant until);
   Freshness& freshness() { return view_.freshness; }
   void SetLeading(bool leading);
   void SetDamage(std::optional<Error> damage);
@@ -96,6 +102,7 @@ class Replica {
   Generation* open_generation_ = nullptr;
   Slot applied_slot_;
   BatchAssembler assembler_;
+  Proofs proofs_;
   Tailer tailer_;
   GapFinder gap_finder_;
 

@@ -4,7 +4,7 @@
 namespace varve::sim {
 namespace {
 
-// Getting past a fence takes about eight requests, and starts over if any of them fails.
+// Getting into a new epoch takes several requests, and starts over if any of them fails.
 TEST(FailedReads, DoNotKeepAFollowerFromItsNewLeaderForLong) {
   TestCluster cluster({.nodes = 2});
   TestNode& node = cluster.AddNode({.may_lead = false});
@@ -23,7 +23,10 @@ TEST(FailedReads, AreRepeatedNoFasterThanAFollowerPolls) {
   TestCluster cluster({.nodes = 2});
   TestNode& node = cluster.follower();
   node.Isolate();
-  const SimStore::Trap failing(cluster.store(), {StoreOp::kGet, "log/", node.name()}, Fate::kFail);
+  const SimStore::Trap failing(
+      cluster.store(),
+      {.op = StoreOp::kGet, .prefix = "log/", .process = node.name(), .with_looks = false},
+      Fate::kFail);
   cluster.RunFor(10s);
   EXPECT_GT(failing.caught().size(), 0);
   EXPECT_LT(failing.caught().size(), 250);

@@ -73,13 +73,13 @@ TEST_F(NarrowStore, IsReplayedAtTheSpeedOfTheLink) {
 // The reserve takes half of the link, which leaves about 1,200 rows in a write's 2.9 s.
 TEST_F(NarrowStore, CarriesWhatItCanAndKeepsTheLease) {
   const int64_t epoch = EpochOf(leader_);
-  const uint64_t twins = cluster_.times_reached("log.twin_written");
+  const SimStore::Trap doubts(cluster_.store(), {StoreOp::kCreate, "epochs/"}, Fate::kNormal);
   NarrowAll(2'500'000);
   for (int round = 0; round < 3; ++round) EXPECT_GT(Load(2000).committed, 800);
   for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
   EXPECT_EQ(failed_reads_, 0);
   EXPECT_EQ(EpochOf(leader_), epoch);
-  EXPECT_EQ(cluster_.times_reached("log.twin_written"), twins);
+  EXPECT_THAT(doubts.caught(), testing::IsEmpty());
 }
 
 // The smallest window would need 14 s for each round.
@@ -87,7 +87,8 @@ TEST_F(NarrowStore, IsNotSuspectedOfAStoreThatMovesAwayUnderLoad) {
   Load(1500);
   SetStoreLatency(cluster_, 400ms);
   for (int round = 0; round < 3; ++round) EXPECT_EQ(Load(1500).committed, 1500);
-  EXPECT_LT(Load(1500).took, 1500ms);
+  // The last record is followed by a look at the gate.
+  EXPECT_LT(Load(1500).took, 1500ms + 400ms);
   EXPECT_EQ(failed_reads_, 0);
 }
 

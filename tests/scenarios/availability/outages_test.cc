@@ -173,11 +173,11 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   cluster.Put("k", "v");
   cluster.RunFor(3s);
   std::string prefix = GetParam();
-  if (prefix == "log/") {
-    // With the leader gone, the next slot of the log gets a fence.
-    cluster.leader().Kill();
-    const LogPosition last = *ParseRecordName(cluster.store().Names(prefix).back());
-    prefix = RecordName({last.epoch, last.slot + 1});
+  TestNode& leader = cluster.leader();
+  TestNode& writer = prefix == "roots/" ? leader : cluster.follower();
+  if (prefix != "roots/") {
+    prefix = (prefix == "claim" ? ClaimName : StartName)(cluster.cluster_id(), EpochOf(leader) + 1);
+    std::ignore = leader.SubmitAsync(HandOver{writer.name()});
   }
   SimStore::Trap unsynced(cluster.store(), {StoreOp::kCreate, prefix, "", 1}, Fate::kHoldSync);
   if (GetParam() == "roots/") cluster.Checkpoint();
@@ -185,12 +185,7 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   cluster.RunFor(10ms);
   const std::string& name = unsynced.caught().front();
   const Bytes object = *cluster.store().Read(name);
-  const std::string writer =
-      GetParam() == "roots/" ? cluster.leader().name()
-                             : UnsealRecord(cluster.cluster_id(), *ParseRecordName(name), object)
-                                   ->fence()
-                                   ->successor.name;
-  cluster.node(writer).Kill();
+  writer.Kill();
 
   cluster.Put("k", "acknowledged by a successor");
   cluster.Cycle();
@@ -200,7 +195,7 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   cluster.ExpectMatchesOracle();
 }
 
-INSTANTIATE_TEST_SUITE_P(All, UnsyncedObject, testing::Values("roots/", "log/"));
+INSTANTIATE_TEST_SUITE_P(All, UnsyncedObject, testing::Values("roots/", "claim", "start"));
 
 }  // namespace
 }  // namespace varve::sim

@@ -31,7 +31,9 @@ class ColdStart : public testing::Test {
 };
 
 TEST_F(ColdStart, NodesShareTheRecordsThatTheyReplay) {
-  const SimStore::Trap gets(cluster_.store(), {StoreOp::kGet, "log/"}, Fate::kNormal);
+  const SimStore::Trap gets(cluster_.store(),
+                            {.op = StoreOp::kGet, .prefix = "log/", .with_looks = false},
+                            Fate::kNormal);
   StartAllBut(nullptr);
   EXPECT_LT(gets.caught().size(), kNodes * kRecords / 2);
 }

@@ -1,4 +1,4 @@
-// A leader holds a lease on any store whose requests take less than the lease (F12).
+// A leader serves on any store whose requests take less than the lease.
 #include <gtest/gtest-spi.h>
 
 #include "tests/scenarios/captured_log.h"
@@ -52,6 +52,9 @@ class SlowStore : public testing::TestWithParam<int> {
     cluster_.RunFor(recovery_);
     old.Restart();
     cluster_.RunFor(recovery_);
+    // On the slowest store, a read has time for a proof or for three cold blocks, but not both.
+    for (TestNode& node : cluster_.nodes())
+      ASSERT_EQ(node.Get("k", node.view()->applied_ts()), "v");
     ExpectSteadyService(cluster_);
     EXPECT_EQ(EpochOf(cluster_.leader()), epoch + 1);
   }
@@ -103,9 +106,10 @@ TEST_P(SlowStore, LetsTheNamedSuccessorTakeOver) {
     const std::string outcome = Outcome(cluster_.leader().StepDown(successor));
     // STEPDOWN waits 15 s to see a successor's record, and on the slowest store that is too short.
     const auto took = cluster_.world().now() - began;
-    // They run from the handover's commit, which may wait a quarter of the lease to be sent.
-    const bool timed_out =
-        latency_ >= 950ms && outcome == "UNKNOWN" && took >= 15s && took < 15s + 250ms + latency_;
+    // They run from the handover's commit, which may wait a quarter of the lease to be sent,
+    // and takes two requests.
+    const bool timed_out = latency_ >= 950ms && outcome == "UNKNOWN" && took >= 15s &&
+                           took < 15s + 250ms + 2 * latency_;
     ASSERT_TRUE(outcome == "OK" || timed_out) << outcome;
     cluster_.RunFor(recovery_);
     ASSERT_EQ(cluster_.leader().name(), successor);
@@ -129,20 +133,13 @@ TEST_P(SlowMinio, IsServedByTheFirstSuccessor) { ExpectFirstSuccessorToServe(); 
 
 TEST_P(SlowMinio, IsServedByAnotherNodeIfTheLeaderIsCutOff) { ExpectCutOffLeaderReplaced(); }
 
-// A shorter one runs out before the next record has landed, which then needs a twin and a listing.
-TEST_P(SlowMinio, HasASuccessorWhoseFirstLeaseIsFourCreates) {
+TEST_P(SlowMinio, HasASuccessorThatServesFromItsFirstRecord) {
   SetLatency(cluster_, latency_);
   cluster_.RunFor(recovery_);
-  const std::string log = fmt::format("log/{:016x}-", EpochOf(cluster_.leader()) + 1);
-  const SimStore::Trap first(cluster_.store(), {StoreOp::kCreate, log, "", 1}, Fate::kNormal);
   cluster_.leader().Isolate();
-  WaitUntilCaught(cluster_, first);
-  const std::string name = first.caught().front();
-  cluster_.WaitUntil([&] { return cluster_.store().Read(name).has_value(); }, "the record");
-
-  const Result<Record> record =
-      UnsealRecord(cluster_.cluster_id(), *ParseRecordName(name), *cluster_.store().Read(name));
-  EXPECT_GE(record->lease, 4 * 2 * latency_ * 97 / 100);
+  TestNode& heir = cluster_.leader();
+  const auto lapses = [&] { return heir.view()->freshness.serving_until <= heir.process().Now(); };
+  EXPECT_FALSE(cluster_.world().RunUntil(lapses, recovery_));
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SlowMinio, testing::Values(300, 550, 750, 950));
@@ -196,10 +193,11 @@ TEST(ManyRoots, DoNotKeepAFollowerFromTakingOverOnASlowStore) {
 TEST(ManyRoots, DoNotKeepANodeFromStartingOnASlowStore) {
   TestCluster cluster({.nodes = 1});
   TestNode& node = cluster.leader();
-  cluster.Put("k", "v");
+  const Timestamp written = cluster.Put("k", "v");
   for (int i = 0; i < 200; ++i) cluster.Checkpoint();
   SetLatency(cluster, 950ms);
   node.Restart();
+  EXPECT_EQ(cluster.leader().Get("k", written), "v");
   EXPECT_EQ(cluster.leader().Get("k"), "v");
 }
 

@@ -1,10 +1,9 @@
-// A new leader on a store that is slow, and twice as slow for some requests as for others (F12).
+// A new leader on a store that is slow, and twice as slow for some requests as for others.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
 namespace {
 
-// It begins with a lapsed lease, so each of its first records takes four requests to confirm.
 TEST(UnevenStore, LetsANewLeaderServeFromItsFirstRecord) {
   constexpr int kRuns = 20;
   Duration lapsed{};
@@ -18,11 +17,11 @@ TEST(UnevenStore, LetsANewLeaderServeFromItsFirstRecord) {
     cluster.WaitUntil([&] { return heir.view()->leading && heir.view()->leader_has_written; },
                       "the heir's first record");
     for (int tick = 0; tick < 1500; ++tick, cluster.RunFor(10ms)) {
-      if (heir.view()->freshness.lease_until <= heir.process().Now()) lapsed += 10ms;
+      if (heir.view()->freshness.serving_until <= heir.process().Now()) lapsed += 10ms;
     }
     EXPECT_EQ(EpochOf(heir), epoch + 1);
   }
-  // Followers complain after a second with no reply, and a leader with no lease gives none.
+  // Followers complain after a second with no reply, and a leader that is out of touch gives none.
   EXPECT_LT(lapsed / kRuns / 1ms, 500);
 }
 

@@ -96,7 +96,7 @@ TEST(Freeze, EndsALullForGood) {
   TestCluster cluster(
       {.node = {.tuning = {.lull = 100ms, .probes_for_lulls = 2}, .host_clock = true}});
   TestNode& frozen = cluster.follower();
-  for (int reads = 0; frozen.view()->freshness.lull_until < frozen.process().Now() + 50ms;
+  for (int reads = 0; frozen.view()->freshness.promise.until < frozen.process().Now() + 50ms;
        ++reads) {
     ASSERT_LT(reads, 100);
     frozen.Get("k");

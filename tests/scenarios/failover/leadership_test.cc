@@ -1,5 +1,4 @@
 // Deposed leaders, slow candidates, and elections at bad moments.
-#include "base/envelope.h"
 #include "log/roots.h"
 #include "tests/scenarios/stories.h"
 
@@ -11,13 +10,9 @@ using testing::AnyOf;
 std::vector<Root> AllRoots(TestCluster& cluster) {
   std::vector<Root> roots;
   for (const std::string& name : cluster.store().Names("roots/")) {
-    roots.push_back(*Unseal<Root>(cluster.cluster_id(), name, *cluster.store().Read(name)));
+    roots.push_back(*UnsealRoot(cluster.cluster_id(), name, *cluster.store().Read(name)));
   }
   return roots;
-}
-
-void ExpectNeverLeads(TestCluster& cluster, const TestNode& node) {
-  EXPECT_FALSE(cluster.world().RunUntil([&] { return node.view()->leading; }, 10s));
 }
 
 TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded) {
@@ -48,10 +43,10 @@ TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded
   cluster.ExpectMatchesOracle();
 }
 
-TEST(DeposedLeader, CreatesThatLandAfterTheFenceAndAfterCollectionAreHarmless) {
+TEST(DeposedLeader, CreatesThatLandAfterTheSealAndAfterCollectionAreHarmless) {
   TestCluster cluster;
   TestNode& deposed = cluster.leader();
-  SimStore::Trap after_fence(cluster.store(), Creates("log/", deposed, 2), Fate::kHold);
+  SimStore::Trap after_seal(cluster.store(), Creates("log/", deposed, 2), Fate::kHold);
   SimStore::Trap after_collection(cluster.store(), Creates("log/", deposed), Fate::kHold);
   std::vector<Pending<Result<Receipt>>> writes;
   for (int i = 0; i < 4; ++i, cluster.RunFor(5ms)) {
@@ -61,13 +56,13 @@ TEST(DeposedLeader, CreatesThatLandAfterTheFenceAndAfterCollectionAreHarmless) {
   deposed.Kill();
   cluster.Put("other", "v");
 
-  after_fence.Release();
+  after_seal.Release();
   cluster.RunFor(10ms);
-  ASSERT_TRUE(cluster.store().Read(after_fence.caught().back()));
+  ASSERT_TRUE(cluster.store().Read(after_seal.caught().back()));
   deposed.Restart();
   cluster.ExpectMatchesOracle();
   CollectWithoutStragglers(cluster);
-  ASSERT_FALSE(cluster.store().Read(after_fence.caught().back()));
+  ASSERT_FALSE(cluster.store().Read(after_seal.caught().back()));
 
   after_collection.Release();
   cluster.RunFor(10ms);
@@ -78,30 +73,34 @@ TEST(DeposedLeader, CreatesThatLandAfterTheFenceAndAfterCollectionAreHarmless) {
   EXPECT_FALSE(cluster.store().Read(after_collection.caught().back()));
 }
 
-// A candidate has chosen its slot, but the leader then fills that slot, and it is collected.
+// A candidate has found the end of the log, but the leader then goes on, and that slot is
+// collected.
 class SlowCandidate : public testing::Test {
  protected:
   void SetUp() override {
     candidate_.Isolate();
     bystander_.Freeze();
     leader_.Freeze();
-    WaitUntilCaught(cluster_, fence_);
+    WaitUntilCaught(cluster_, claim_);
+    const std::string last = cluster_.store().Names("log/").back();
     candidate_.Freeze();
     leader_.Thaw();
     cluster_.RunFor(100ms);
     bystander_.Thaw();
     cluster_.Put("k", "v");
     CollectWithoutStragglers(cluster_);
-    ASSERT_FALSE(cluster_.store().Read(fence_.caught().front()));
+    ASSERT_FALSE(cluster_.store().Read(last));
   }
 
   void WakeCandidate() {
-    fence_.Release();
-    cluster_.WaitUntil([&] { return cluster_.store().Read(fence_.caught().front()).has_value(); },
-                       "the fence to land");
+    leader_.Kill();
+    bystander_.Kill();
+    claim_.Release();
     candidate_.Thaw();
-    ExpectNeverLeads(cluster_, candidate_);
-    EXPECT_EQ(cluster_.times_reached("tailer.fence_below_floor"), 1);
+    cluster_.WaitUntil(
+        [&] { return candidate_.view()->leading && candidate_.view()->leader_has_written; },
+        "the candidate to lead");
+    EXPECT_EQ(candidate_.Get("k"), "v");
     cluster_.Heal();
     cluster_.CatchUp();
     cluster_.ExpectMatchesOracle();
@@ -111,24 +110,26 @@ class SlowCandidate : public testing::Test {
   TestNode& leader_ = cluster_.leader();
   TestNode& candidate_ = cluster_.follower(0);
   TestNode& bystander_ = cluster_.follower(1);
-  SimStore::Trap fence_{cluster_.store(), Creates("log/", candidate_), Fate::kHold};
+  SimStore::Trap claim_{cluster_.store(),
+                        Creates(ClaimName(cluster_.cluster_id(), EpochOf(leader_) + 1), candidate_),
+                        Fate::kHold};
 };
 
 TEST_F(SlowCandidate, NeverLeadsFromACollectedSlot) { WakeCandidate(); }
 
-TEST_F(SlowCandidate, FindsTheFloorBeyondRootsThatTheStoreHasLost) {
+TEST_F(SlowCandidate, FindsTheCutBeyondRootsThatTheStoreHasLost) {
   LoseOldRoots(cluster_);
   WakeCandidate();
 }
 
-TEST_F(SlowCandidate, FindsTheFloorUnfallenUnderANewLeaderThatWaitsForASlowNode) {
+TEST_F(SlowCandidate, FindsTheCutUnfallenUnderANewLeaderThatWaitsForASlowNode) {
   const Root before = AllRoots(cluster_).back();
   const ViewPtr slow_reader = leader_.view();
   cluster_.Promote(bystander_);
   cluster_.Cycle();
   ASSERT_GT(AllRoots(cluster_).back().number, before.number);
   WakeCandidate();
-  EXPECT_TRUE(std::ranges::is_sorted(AllRoots(cluster_), {}, &Root::floor));
+  EXPECT_TRUE(std::ranges::is_sorted(AllRoots(cluster_), {}, &Root::cut_slot));
 }
 
 // The parameter is what becomes of the first attempt at a record.
@@ -166,6 +167,7 @@ TEST(Lease, IsNotRenewedByARetry) {
 
   ASSERT_EQ(cluster.times_reached("store.found_own_create"), 1);
   ASSERT_TRUE(old.view()->leading);
+  const SimStore::Trap looks(cluster.store(), {StoreOp::kGet, "epochs/"}, Fate::kHold);
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }
 
@@ -214,10 +216,12 @@ TEST_P(DeathInACheckpoint, AndThenInMidPromotionLosesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(
     All, DeathInACheckpoint,
-    testing::Combine(
-        testing::Values("checkpoint.flushed", "checkpoint.manifest_saved", "pickup.loaded",
-                        "checkpoint.committed", "checkpoint.root_written", "collect.before_sweep"),
-        testing::Values("election.before_fence", "election.fenced", "checkpoint.manifest_saved")));
+    testing::Combine(testing::Values("checkpoint.flushed", "checkpoint.manifest_saved",
+                                     "pickup.loaded", "checkpoint.committed",
+                                     "checkpoint.root_written", "collect.before_sweep"),
+                     testing::Values("election.before_claim", "election.claimed",
+                                     "election.before_door", "election.before_start",
+                                     "election.started", "checkpoint.manifest_saved")));
 
 TEST(Promotion, BeforeAnyCheckpointKeepsEveryWrite) {
   TestCluster cluster({.nodes = 0});
@@ -257,11 +261,11 @@ TEST(Handover, StraightAfterAnotherWaitsForTheNewLeaderToHearFromASuccessor) {
     TestCluster cluster({.nodes = 2});
     TestNode& first = cluster.leader();
     TestNode& second = cluster.follower();
-    Pause fence("election.fenced", second.name());
+    Pause started("election.started", second.name());
     auto there = first.SubmitAsync(HandOver{second.name()});
-    fence.WaitUntilReached();
+    started.WaitUntilReached();
     cluster.Block(first, second);
-    fence.Release();
+    started.Release();
     cluster.WaitUntil([&] { return second.view()->leading; }, "the first handover");
 
     TestClient client = second.Connect();

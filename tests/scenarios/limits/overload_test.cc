@@ -183,7 +183,8 @@ TEST(DistantStore, IsNotOverload) {
   SetStoreLatency(cluster, 400ms);
   const Crowd::Tally tally = crowd.Offer(1000, 6s);
   EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
-  EXPECT_LT(tally.longest, 1s);
+  // Its record is followed by a look at the gate.
+  EXPECT_LT(tally.longest, 1s + 400ms);
 }
 
 }  // namespace

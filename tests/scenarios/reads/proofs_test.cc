@@ -49,7 +49,7 @@ TEST_F(UntrustedClocks, AThawedLeaderServesNothingStale) {
   for (auto& read : reads) EXPECT_THAT(read.get(), AnyOf("new", "LAGGING"));
 }
 
-// The store's clock shows only a longer freeze, so here nothing but the fence can tell.
+// The store's clock shows only a longer freeze, so here nothing but the gate can tell.
 TEST_F(UntrustedClocks, NorDoesOneThatWasFrozenJustLongEnoughToBeReplaced) {
   cluster_.RunFor(3s);
   ASSERT_EQ(leader_.Get("k"), "old");
@@ -177,7 +177,7 @@ TEST_F(UnconfirmedWrite, OnceShownIsMissedByNoLatestRead) {
   Write();
   // It hears from the leader, but not from its relay or the store.
   cluster_.Block(follower_, other);
-  const SimStore::Trap blind(cluster_.store(), {.process = other.name()}, Fate::kHold);
+  SimStore::Trap blind(cluster_.store(), {.process = other.name()}, Fate::kHold);
   leader_.FreezeWithClock();
   other.FreezeWithClock();
   ASSERT_EQ(follower_.Get("k", When::Recent()), "new");
@@ -186,6 +186,10 @@ TEST_F(UnconfirmedWrite, OnceShownIsMissedByNoLatestRead) {
   leader_.Thaw();
   cluster_.RunFor(10ms);
   unanswered_->Release();
+  // The leader has been deposed, so only the store can tell of the next one.
+  cluster_.RunFor(1s);
+  EXPECT_FALSE(read.ready());
+  blind.Release();
   EXPECT_EQ(read.get(), "new");
 }
 
@@ -196,7 +200,7 @@ TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, AnyOf("old", "new")), "LAGGING");
 }
 
-TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsBehindAnEpochsFirstRecord) {
+TEST_F(UnconfirmedWrite, ThatIsAnEpochsFirstRecordLetsRecentBeServed) {
   TestNode& successor = cluster_.AddNode({.trust_clock = false});
   cluster_.Put("k", "v");
   cluster_.CatchUp();
@@ -206,8 +210,7 @@ TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsBehindAnEpochsFirstRecord
   WaitUntilCaught(cluster_, first);
   cluster_.RunFor(20ms);
   successor.Kill();
-  const std::string answer = follower_.Get("k", When::Recent());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "v"), "LAGGING");
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "v");
 }
 
 TEST(HostClockThatFails, IsNoLongerReliedOn) {

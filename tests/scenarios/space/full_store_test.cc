@@ -266,17 +266,15 @@ TEST(StoreFilledByOthers, GetsARootFromACandidateThatNamesTheEpochOfItsCut) {
   ASSERT_EQ(cut.leadership.epoch.number, EpochOf(cluster.leader()));
   cluster.leader().Kill();
   store.SetCapacity(0);
-  SimStore::Trap held(store, roots, Fate::kHold);
-  WaitUntilCaught(cluster, held);
+  cluster.RunFor(1min);
   const SimStore::Trap no_leader(store, {StoreOp::kCreate, "log/"}, Fate::kFail);
   store.SetCapacity(UINT64_MAX);
-  held.Release();
   cluster.RunFor(1s);
 
   const std::string name = store.Names(kRootPrefix).back();
-  const Root root = *Unseal<Root>(cluster.cluster_id(), name, *store.Read(name));
+  const Root root = *UnsealRoot(cluster.cluster_id(), name, *store.Read(name));
   ASSERT_EQ(root.cut_slot, cut.slot);
-  EXPECT_EQ(root.added->cut_epoch, cut.leadership.epoch);
+  EXPECT_EQ(root.cut_epoch, cut.leadership.epoch);
 }
 
 TEST(NearlyFullStore, FreesALittleGarbageForAValueThatDoesNotFit) {

@@ -1,4 +1,4 @@
-// Writes that race each other, a fence, or their own copies.
+// Writes that race each other, a seal, or their own copies.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -96,7 +96,7 @@ TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknow
   EXPECT_FALSE(write.ready());
 
   ASSERT_EQ(Outcome(write.get()), "OK");
-  EXPECT_EQ(a_.Get("k"), "LAGGING");  // It has still not heard, and has been fenced.
+  EXPECT_EQ(a_.Get("k"), "v");  // It has still not heard, but finds its gate closed.
   EXPECT_EQ(b_.Get("k"), "v");
   held.Release();
   cluster_.CatchUp();
@@ -106,7 +106,7 @@ TEST_F(Failover, WriteThatItsOriginReadsFromTheStoreIsLatestEverywhereOnceAcknow
 TEST_F(Failover, ForwardLeftInAPausedLeadersSocketIsAppliedOnceEvenIfItLeadsAgain) {
   a_.Freeze();
   ASSERT_EQ(Outcome(origin_.Submit(Increment("n"))), "OK");
-  ASSERT_EQ(cluster_.times_reached("forwarder.fenced_before_verdict"), 1);
+  ASSERT_EQ(cluster_.times_reached("forwarder.sealed_before_verdict"), 1);
   a_.Thaw();
   cluster_.RunFor(500ms);
   cluster_.Promote(a_);
@@ -150,13 +150,13 @@ TEST_F(Failover, FollowerThatHearsOnlyTheDeposedLeaderServesNothingStale) {
   b_.Put("k", "new");
   ASSERT_TRUE(a_.view()->leading);
   EXPECT_EQ(origin_.Get("k"), "LAGGING");
-  EXPECT_GT(cluster_.times_reached("downstream.probe_waits_for_lease"), 0);
+  EXPECT_GT(cluster_.times_reached("downstream.probe_waits_for_store"), 0);
 }
 
-// The parameter is how many of the two writes' records land before the fence.
-class PipelineAcrossAFence : public Failover, public testing::WithParamInterface<int> {};
+// The parameter is how many of the two writes' records land before the seal.
+class PipelineAcrossASeal : public Failover, public testing::WithParamInterface<int> {};
 
-TEST_P(PipelineAcrossAFence, HasTheOutcomeOfRunningInOrder) {
+TEST_P(PipelineAcrossASeal, HasTheOutcomeOfRunningInOrder) {
   cluster_.Put("k", "first");
   const SimStore::Trap landing(cluster_.store(), Creates("log/", a_, GetParam()), Fate::kHoldReply);
   const SimStore::Trap lost(cluster_.store(), Creates("log/", a_), Fate::kHold);
@@ -170,11 +170,11 @@ TEST_P(PipelineAcrossAFence, HasTheOutcomeOfRunningInOrder) {
 
   EXPECT_EQ(Outcome(inserted.get()), "CONFLICT");
   EXPECT_EQ(Outcome(deleted.get()), "OK");
-  EXPECT_EQ(cluster_.times_reached("forwarder.fenced_before_verdict"), 2 - GetParam());
+  EXPECT_EQ(cluster_.times_reached("forwarder.sealed_before_verdict"), 2 - GetParam());
   EXPECT_EQ(client.Get("k"), kAbsent);
 }
 
-INSTANTIATE_TEST_SUITE_P(All, PipelineAcrossAFence, testing::Values(0, 1, 2));
+INSTANTIATE_TEST_SUITE_P(All, PipelineAcrossASeal, testing::Values(0, 1, 2));
 
 TEST(Writes, WatchOnAnAbsentKeySeesItComeAndGoInAnyLayer) {
   TestCluster cluster;

@@ -1,6 +1,4 @@
-// A lease that was stretched for two slow creates is given up once the store is quick (F2, F12).
-#include <gtest/gtest-spi.h>
-
+// Creates that stall neither move the lead nor hold up a later failover.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -25,12 +23,6 @@ TestNode& Stall(TestCluster& cluster, const std::vector<Duration>& stalls) {
   return leader;
 }
 
-void WaitUntilStretched(TestCluster& cluster, TestNode& leader) {
-  cluster.WaitUntil(
-      [&] { return leader.view()->freshness.lease_until > leader.process().Now() + 10s; },
-      "a stretched lease");
-}
-
 // Kills the leader, and returns how long it takes until another node leads.
 WorldTime Failover(TestCluster& cluster, TestNode& leader) {
   leader.Kill();
@@ -52,44 +44,53 @@ WorldTime FailoverAfter(const std::vector<Duration>& stalls, Duration lease,
   return Failover(cluster, leader);
 }
 
-TEST(StretchedLease, DoesNotFollowOneStall) { EXPECT_LT(FailoverAfter({3s}, 2s), 3s); }
+TEST(StalledCreates, OneDelaysNoFailover) { EXPECT_LT(FailoverAfter({3s}, 2s), 3s); }
 
-TEST(StretchedLease, DoesNotFollowStallsThatOutlastTheSetting) {
+TEST(StalledCreates, TwoThatOutlastTheLeaseDelayNoFailover) {
   EXPECT_LT(FailoverAfter({3s, 1900ms}, 1s), 2s);
 }
 
-TEST(StretchedLease, IsGivenUpOnAStoreThatIsQuickAgain) {
+TEST(StalledCreates, TwoWithinALeaseDelayNoFailover) {
   EXPECT_LT(FailoverAfter({3s, 1900ms}, 2s), 3s);
 }
 
-// A create is two requests there, as on MinIO, so it may take 2 s and still stretch the lease.
-TEST(StretchedLease, SoIsTheDefaultLeaseOnAStoreThatMayMisplace) {
+TEST(StalledCreates, DelayNoFailoverOnAStoreThatMayMisplace) {
   EXPECT_LT(FailoverAfter({3s, 1900ms}, Settings{}.lease, true), 2s);
 }
 
-TEST(StretchedLease, OpenBugHoldsUpAFailoverJustAfterTheStalls) {
+TEST(StalledCreates, DelayNoFailoverJustAfterThem) {
   TestCluster cluster = Leasing(2s);
   TestNode& leader = Stall(cluster, {3s, 1900ms});
-  WaitUntilStretched(cluster, leader);
+  cluster.RunFor(100ms);
   cluster.Heal();
-  const WorldTime failover = Failover(cluster, leader);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failover, 10s), "failover");
+  EXPECT_LT(Failover(cluster, leader), 3s);
+}
+
+TEST(StalledCreates, OfAllNodesReplaceNobody) {
+  TestCluster cluster;
+  const int64_t epoch = EpochOf(cluster.leader());
+  for (const Duration stall : {1200ms, 2000ms, 4000ms}) {
+    SimStore::Trap held(cluster.store(), {StoreOp::kCreate}, Fate::kHold);
+    cluster.RunFor(stall);
+    held.Release();
+    cluster.RunFor(2s);
+  }
+  EXPECT_EQ(EpochOf(cluster.leader()), epoch);
 }
 
 // The parameter is how many records the leader hears of before it loses the store's replies. The
-// next record lands, and may be the one that gives the lease up, or the first to state less.
+// next record lands, and may be the first to state a shorter lease.
 class GivingUpALease : public testing::TestWithParam<int> {};
 
 TEST_P(GivingUpALease, ServesNothingStale) {
-  TestCluster cluster = Leasing(2s);
+  TestCluster cluster = Leasing(20s);
   cluster.Put("k", "old");
-  TestNode& old = Stall(cluster, {3s, 1900ms});
-  WaitUntilStretched(cluster, old);
+  TestNode& old = cluster.leader();
+  const auto shortened = old.SubmitAsync(Configure{{{"lease", 2s}}});
   for (int i = 0; i < GetParam(); ++i) {
-    const Instant vouched_at = old.view()->freshness.vouched_at;
-    cluster.WaitUntil([&] { return old.view()->freshness.vouched_at > vouched_at; }, "a record");
+    const Timestamp applied = old.view()->applied_ts();
+    cluster.WaitUntil([&] { return old.view()->applied_ts() > applied; }, "a record");
   }
-  cluster.Heal();
   const SimStore::Trap lost(cluster.store(), Creates("log/", old), Fate::kHoldReply);
   WaitUntilCaught(cluster, lost);
   cluster.RunFor(10ms);
@@ -98,7 +99,7 @@ TEST_P(GivingUpALease, ServesNothingStale) {
 
   const auto succeeds = [&](TestNode& node) { return &node != &old && node.view()->leading; };
   cluster.WaitUntil([&] { return std::ranges::any_of(cluster.nodes(), succeeds); }, "a successor");
-  EXPECT_LE(old.view()->freshness.lease_until, old.process().Now());
+  EXPECT_LE(old.view()->freshness.promise.until, old.process().Now());
   cluster.Put("k", "new");
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }

@@ -1,4 +1,4 @@
-// A candidate copies a dead leader's last records (L12), though its link to the store is narrow
+// A candidate takes on a dead leader's last records, though its link to the store is narrow
 // or the store is full.
 #include <gtest/gtest-spi.h>
 
@@ -37,18 +37,18 @@ bool FailsOverBehindALargeRecord(uint64_t bytes_per_second, const std::function<
   return next.view()->leading && next.Get("899").size() == 1000;
 }
 
-TEST(LargeTwin, IsCompressedAsItsRecordIs) {
+TEST(LargeLastRecord, ThatCompressesCrossesANarrowLink) {
   EXPECT_TRUE(FailsOverBehindALargeRecord(60'000, [] { return 'v'; }));
 }
 
-TEST(LargeTwin, IsGivenTimeIfItDoesNotCompress) {
+TEST(LargeLastRecord, IsGivenTimeIfItDoesNotCompress) {
   Random random(1);
   const bool led = FailsOverBehindALargeRecord(
       120'000, [&] { return static_cast<char>(random.Between(0, 255)); });
   EXPECT_TRUE(led);
 }
 
-TEST(LargeTwin, OpenBugIsNeverBegunIfOneRecordTakesTenSecondsToRead) {
+TEST(LargeLastRecord, OpenBugIsNeverReadIfThatTakesTenSeconds) {
   Random random(1);
   const auto noise = [&] { return static_cast<char>(random.Between(0, 255)); };
   EXPECT_TRUE(FailsOverBehindALargeRecord(120'000, noise, /*has_read=*/false));
@@ -57,9 +57,9 @@ TEST(LargeTwin, OpenBugIsNeverBegunIfOneRecordTakesTenSecondsToRead) {
 }
 
 // The leader dies behind 3.8 MB that do not compress, and others take all the store's free room.
-class TwinInAFullStore : public testing::Test {
+class LargeLastRecordInAFullStore : public testing::Test {
  protected:
-  TwinInAFullStore() {
+  LargeLastRecordInAFullStore() {
     TestNode& old = cluster.leader();
     Random random(1);
     const Commit commit = ManyRows(3800, [&] { return static_cast<char>(random.Between(0, 255)); });
@@ -76,17 +76,18 @@ class TwinInAFullStore : public testing::Test {
   TestNode& next = cluster.follower();
 };
 
-TEST_F(TwinInAFullStore, TakesItsRoomFromTheReserve) {
+TEST_F(LargeLastRecordInAFullStore, IsTakenOnWithRoomFromTheReserve) {
   cluster.RunFor(5s);
   EXPECT_TRUE(next.view()->leading);
   EXPECT_EQ(next.Get("899").size(), 1000);
 }
 
-TEST_F(TwinInAFullStore, OpenBugHoldsUpTheElectionIfTheReserveIsGoneToo) {
+TEST_F(LargeLastRecordInAFullStore, IsTakenOnThoughTheReserveIsGoneToo) {
   for (const std::string& name : store.Names("reserve/")) store.Remove(name);
   store.SetCapacity(store.UsedBytes() + 100 * kKiB);
-  cluster.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next.view()->leading), "leading");
+  cluster.RunFor(5s);
+  EXPECT_TRUE(next.view()->leading);
+  EXPECT_EQ(next.Get("899").size(), 1000);
   store.SetCapacity(UINT64_MAX);
   EXPECT_EQ(cluster.leader().Get("899").size(), 1000);
 }

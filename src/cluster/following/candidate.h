@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/context/context.h"
+#include "cluster/following/election.h"
+#include "cluster/following/salvage.h"
+#include "log/campaign.h"
+
+namespace varve {
+
+// Runs a follower's campaigns, when Election says so. A node that may not lead runs one only to
+// confirm a dead leader's last records, and leaves the epoch that it wins vacant.
+class Candidate {
+ public:
+  explicit Candidate(NodeContext& node);
+
+  // When to look at the log, at the latest. `request` is how long the store takes over one.
+  Instant Due(Duration request) const;
+  // Takes any step that is due. A look that began at `looked_at` has just found the end of the log.
+  Task<Status> Act(Instant looked_at, Duration request);
+
+  // Whether this node's own start is the last record applied, so that it leads.
+  bool elected() const { return elected_; }
+
+ private:
+  bool Stands() const;
+  Election::Circumstances Circumstances(Duration request) const;
+  Task<Status> GoOn(Campaign& campaign);
+  Task<Status> LeaveVacant(LogPosition position);
+
+  NodeContext& node_;
+  const Storage& storage_;
+  Tailer& tailer_;
+  Election election_;
+  Salvage salvage_;
+  const Duration stagger_;
+  std::optional<Campaign> campaign_;
+  // Where the record that confirms a vacant epoch's start has yet to be written.
+  std::optional<LogPosition> vacancy_;
+  bool elected_ = false;
+};
+
+}  // namespace varve

@@ -1,0 +1,78 @@
+#include "cluster/following/election.h"
+
+#include <algorithm>
+
+#include "cluster/messages/complaints.h"
+#include "log/store_pace.h"
+
+namespace varve {
+namespace {
+
+// However short the lease, a rival has this long for each step of its campaign.
+constexpr Duration kLeastTimeForRival = 1s;
+// Candidates that keep cutting each other short wait twice as long each time, up to this often.
+constexpr int64_t kMostDoublings = 5;
+constexpr int64_t kCampaignsBeforeDoubling = 2;
+
+// Nobody leads or stands, so a claim deposes nobody.
+bool IsVacant(const Tail& tail) {
+  return tail.campaigns() == 0 && (tail.handover || tail.last_writer == 0);
+}
+
+Duration Patience(const Tail& tail, const Election::Circumstances& given) {
+  const Duration to_take_over = std::max({given.lease_setting, kRequestsToTakeOver * given.request,
+                                          tail.handover.value_or(Successor{}).time_needed});
+  if (tail.campaigns() > 0) {
+    const int64_t doublings =
+        std::clamp<int64_t>(tail.campaigns() - kCampaignsBeforeDoubling, 0, kMostDoublings);
+    return std::max(to_take_over, kLeastTimeForRival * (1 << doublings));
+  }
+  if (IsVacant(tail)) return tail.handover && !tail.handover->name.empty() ? to_take_over : 0s;
+  return LongestStandstill(given.lease_setting, given.requests_in_a_create * given.request);
+}
+
+}  // namespace
+
+void Election::OnKnocked(Instant began, Instant now) {
+  knocked_at_ = now;
+  knock_time_ = Elapsed(began, now);
+}
+
+Election::Step Election::Next(const Tail& tail, const Circumstances& given, Instant looked_at,
+                              Instant now) const {
+  if (now < Due(tail, given)) return Step::kWait;
+  if (NeedsKnock(tail)) return Step::kKnock;
+  return looked_at >= KnockSettled(tail, given) ? Step::kClaim : Step::kWait;
+}
+
+Instant Election::Due(const Tail& tail, const Circumstances& given) const {
+  if (NeedsKnock(tail)) return KnockTime(tail, given);
+  return std::max(ClaimTime(tail, given), KnockSettled(tail, given));
+}
+
+bool Election::NeedsKnock(const Tail& tail) const {
+  return !IsVacant(tail) && knocked_at_ <= tail.moved_at;
+}
+
+// Early enough for the knock and the look after it to delay no claim.
+Instant Election::KnockTime(const Tail& tail, const Circumstances& given) const {
+  return ClaimTime(tail, given) - kRequestsToTakeOver * given.request;
+}
+
+Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) const {
+  if (IsVacant(tail)) return kLongAgo;
+  const Duration delay = knock_time_ - given.requests_in_a_create * given.request;
+  return knocked_at_ + std::clamp<Duration>(delay, 0s, given.lease_setting / 4);
+}
+
+Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const {
+  if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
+  const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
+  // A rival waits for the lease too, before it writes its start.
+  const Instant lease_over_at = tail.lease.over_at();
+  const Instant from =
+      tail.campaigns() > 0 ? std::max(tail.moved_at, lease_over_at) : tail.moved_at;
+  return std::max(from + Patience(tail, given), lease_over_at) + deference + given.stagger;
+}
+
+}  // namespace varve

@@ -1,0 +1,34 @@
+#include "cluster/replica/proofs.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace varve {
+
+void Proofs::Add(const Proof& proof) {
+  std::deque<Proof>& queue = waiting_[static_cast<size_t>(proof.source)];
+  // The oldest always stays, or a node whose records come late would never live to use one.
+  if (queue.size() >= std::max<size_t>(most_waiting_, 2)) queue.pop_back();
+  queue.push_back(proof);
+}
+
+bool Proofs::Credit(Slot applied, bool has_first_batch, Freshness& freshness) {
+  using enum Proof::Source;
+  bool changed = false;
+  const auto credit = [&](const Proof& proof) {
+    if (proof.slot > applied) return false;
+    const auto raise = [&](Instant& moment) {
+      changed |= std::exchange(moment, std::max(moment, proof.moment)) < proof.moment;
+    };
+    if (proof.source == kLeader) raise(freshness.proved_at);
+    if (proof.source == kLeader && has_first_batch) raise(freshness.timed_at);
+    if (proof.source != kReply) raise(freshness.complete_at);
+    if (proof.source == kLeader || proof.source == kReply) raise(freshness.vouched_at);
+    if (proof.source != kStore) raise(freshness.fresh_at);
+    return true;
+  };
+  for (std::deque<Proof>& queue : waiting_) std::erase_if(queue, credit);
+  return changed;
+}
+
+}  // namespace varve

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+#include "layers/cluster_state.h"
+
+namespace varve {
+
+// How far a View can be trusted to be current, on this process's monotonic clock. A read may use
+// the View if it has a proof from after the read arrived (F3).
+struct Freshness {
+  // A lease or a lull: a proof that is dated in the future. A freeze after `since` voids it (F10).
+  struct Promise {
+    Instant since = kLongAgo;
+    Instant until = kLongAgo;
+  };
+
+  // The View has every write that was acknowledged before this, by a leader's proof. For LATEST.
+  Instant proved_at = kLongAgo;
+  Promise promise;
+  // The same, by a leader's proof or by the log in the store. For RECENT.
+  Instant complete_at = kLongAgo;
+  // The same, and the View tells of any time that the cluster's clock lost before this (F9).
+  Instant timed_at = kLongAgo;
+
+  // These three serve no read. They decide whether one that lacks a proof waits or is refused.
+
+  // When the View was last current, by the unproved word of a leader.
+  Instant vouched_at = kLongAgo;
+  // The same, or by a log that went on growing. Lag runs from here (F4).
+  Instant fresh_at = kLongAgo;
+  // This node leads, and counts as in touch with the store until then.
+  Instant serving_until = kLongAgo;
+
+  // A leader's clock said `clock` no later than `clock_at`. Unset until one has spoken.
+  std::optional<ClusterTime> clock;
+  Instant clock_at = kLongAgo;
+  Duration clock_slack{};  // Nor earlier than this long before it.
+  // The news had waited at least this long by `clock_at`, as it does through a pause.
+  Duration clock_delay{};
+  // It may have been long before: the news was slow, or the machine may have been frozen (F10).
+  bool clock_unsure = false;
+};
+
+}  // namespace varve

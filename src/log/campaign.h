@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "log/record.h"
+#include "log/roots.h"
+#include "log/store_pace.h"
+#include "log/tailer.h"
+
+namespace varve {
+
+// One attempt to begin an epoch: it claims the next number, which closes the leader's gate, makes
+// sure that it alone has won that number (L8), finds where the log ended (L6), and writes the
+// start.
+class Campaign {
+ public:
+  enum class Outcome : uint8_t {
+    kReadOn,  // The log has moved. Go on once the tailer is at its end again.
+    kLost,
+    kWon,  // The start has been confirmed, and delivered by the tailer.
+  };
+
+  // The name and address are both empty if the epoch is to have no leader.
+  Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
+           std::string peer_address);
+
+  // Call when the tailer has just found the end of the log. After a failure, or if the task is
+  // cancelled, another call goes on from where this one stopped.
+  Task<Result<Outcome>> Run();
+
+  // How quick the store's creates were.
+  const StorePace& pace() const { return pace_; }
+
+ private:
+  enum class Stage : uint8_t { kNew, kClaimSent, kClaimed, kPastDoor, kLost };
+
+  Task<Status> Claim();
+  Task<Status> CheckClaim();
+  // Sets `end_`, unless the log has moved or the number is lost.
+  Task<Status> Seal();
+  // The claims of the numbers between `end`'s epoch and this one.
+  Task<Result<std::vector<Bytes>>> ReadSkippedClaims(LogPosition end);
+  Task<Result<bool>> EndsAt(LogPosition end);
+  Task<Result<Outcome>> Begin(LogPosition end);
+  Task<Status> Create(std::string name, Bytes bytes);
+
+  Store& store_;
+  const ClusterId cluster_;
+  Roots& roots_;
+  Tailer& tailer_;
+  const Epoch epoch_;
+  const Leadership leadership_;
+  Stage stage_ = Stage::kNew;
+  std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
+  Instant lease_over_at_;
+  // Where the store last showed more of the log than the tailer had found.
+  std::optional<LogPosition> disputed_;
+  bool started_ = false;
+  StorePace pace_;
+};
+
+}  // namespace varve

@@ -1,0 +1,95 @@
+#include "log/epochs.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/async.h"
+#include "base/hooks.h"
+#include "store/find.h"
+
+namespace varve {
+namespace {
+
+constexpr int64_t kMostNumbersAtOnce = 32;
+
+// By number. A damaged start matters only if the log leads through it.
+using Starts = std::map<int64_t, Result<Record>>;
+
+Task<Result<std::vector<Record>>> TraceBack(Store& store, ClusterId cluster, Starts starts,
+                                            Epoch from) {
+  std::vector<Record> path;
+  if (starts.empty()) co_return path;
+  CO_ASSIGN_OR_RETURN(path.emplace_back(), starts.rbegin()->second);
+  for (Epoch previous; (previous = path.back().from().epoch) != from;) {
+    const auto read = starts.find(previous.number);
+    // It may have landed just after it was asked for.
+    Result<Record> start =
+        read != starts.end() ? read->second : co_await LoadStart(store, cluster, previous.number);
+    if (!start.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(start);
+    if (!start.ok() || start->position.epoch != previous || previous.number <= from.number ||
+        start->position.slot >= path.back().position.slot) {
+      co_return MakeError(ErrorCode::kCorrupt,
+                          "{} does not follow from epoch {}: the store has lost {}, or was rolled "
+                          "back",
+                          NameOf(cluster, path.back()), from.number,
+                          StartName(cluster, std::max(previous.number, from.number)));
+    }
+    path.push_back(*std::move(start));
+  }
+  if (path.size() < starts.size()) REACHED("epochs.start_passed_over");
+  std::ranges::reverse(path);
+  co_return path;
+}
+
+}  // namespace
+
+Task<Status> LookAtGate(Store& store, ClusterId cluster, Epoch epoch) {
+  CO_ASSIGN_OR_RETURN(const bool closed,
+                      co_await store.Exists(ClaimName(cluster, epoch.number + 1), Lane::kLog));
+  if (!closed) co_return kOk;
+  co_return Error{ErrorCode::kExists, "another node took over"};
+}
+
+Task<Status> Knock(Store& store, ClusterId cluster) {
+  const Status answer = co_await store.Create(DoorName(cluster, 0), DoorBytes(), Lane::kLog);
+  co_return answer.Is(ErrorCode::kExists) || answer.Is(ErrorCode::kFull) ? kOk : answer;
+}
+
+Task<Result<Record>> LoadStart(Store& store, ClusterId cluster, int64_t number) {
+  CO_ASSIGN_OR_RETURN(const Bytes object, co_await FindObject(store, StartName(cluster, number)));
+  co_return UnsealStart(cluster, number, object);
+}
+
+// Numbers are claimed in order, so the first that has no claim ends the search.
+Task<Result<LaterEpochs>> ReadLaterEpochs(Store& store, ClusterId cluster, Epoch from,
+                                          int64_t claimed) {
+  TaskScope scope;
+  std::vector<Future<Result<Record>>> reads;  // Of the starts after `from`, in order.
+  int64_t last = from.number;
+  int64_t expected = std::clamp<int64_t>(claimed - last, 0, kMostNumbersAtOnce);
+  for (bool more = true; more;
+       expected = std::clamp<int64_t>(2 * expected, 1, kMostNumbersAtOnce)) {
+    while (from.number + std::ssize(reads) < last + expected) {
+      reads.push_back(Start(scope, LoadStart(store, cluster, from.number + std::ssize(reads) + 1)));
+    }
+    std::vector<Future<Result<bool>>> claims;
+    for (int64_t number = last + 1; number <= last + expected + 1; ++number) {
+      claims.push_back(store.Exists(ClaimName(cluster, number), Lane::kLog));
+    }
+    for (const auto& claim : claims) {
+      CO_ASSIGN_OR_RETURN(more, co_await claim);
+      if (!more) break;
+      ++last;
+    }
+  }
+
+  Starts starts;
+  for (int64_t number = from.number + 1; number <= last; ++number) {
+    Result<Record> start = co_await reads[number - from.number - 1];
+    if (!start.Is(ErrorCode::kNotFound)) starts.emplace(number, std::move(start));
+  }
+  CO_ASSIGN_OR_RETURN(auto path, co_await TraceBack(store, cluster, std::move(starts), from));
+  co_return LaterEpochs{last, std::move(path)};
+}
+
+}  // namespace varve

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "log/lease.h"
+#include "log/record.h"
+
+namespace varve {
+
+// What a reader has seen at the end of the log. Elections are timed by it.
+struct Tail {
+  void OnRecord(const Record& record, Instant now) {
+    moved_at = now;
+    lease.OnRecord(record, now);
+    last_claim = std::max(last_claim, record.position.epoch.number);
+    if (record.start() != nullptr) return;
+    last_writer = record.position.epoch.number;
+    handover = record.handover;
+  }
+
+  // The number may fall, if a power cut has taken a claim that was never synced.
+  void OnLastClaim(int64_t number, Instant now) {
+    if (number > std::exchange(last_claim, number)) moved_at = now;
+  }
+
+  // How many numbers have been claimed since a leader last wrote.
+  int64_t campaigns() const { return last_claim - last_writer; }
+
+  // When a record, claim or start was last seen for the first time.
+  Instant moved_at = kLongAgo;
+  // The numbers of epochs.
+  int64_t last_writer = 0;
+  int64_t last_claim = 0;
+  std::optional<Successor> handover;
+  Lease lease;
+};
+
+}  // namespace varve
