@@ -12,7 +12,8 @@ constexpr Duration kLiveWithin = 1s;
 
 // Other checks judge these against the state of the cluster.
 bool IsVerdict(const Operation& operation) {
-  if (operation.Is(ErrorCode::kConflict) || operation.Is(ErrorCode::kInvalid)) {
+  if (operation.Is(ErrorCode::kConflict) || operation.Is(ErrorCode::kInvalid) ||
+      operation.Is(ErrorCode::kLate)) {
     return operation.As<CommitCall>() != nullptr;
   }
   return operation.Is(ErrorCode::kFuture) || operation.Is(ErrorCode::kTooOld) ||

@@ -19,6 +19,20 @@ void CheckOutcome(History& history, const Write& write) {
                  "a token serves one write");
 }
 
+void CheckDeadline(History& history, const Truth& truth, const Write& write) {
+  const Timestamp deadline = write.commit.not_after.value_or(Timestamp::Max());
+  history.Expect(write.committed <= deadline, *write.copies.front(),
+                 "a write commits by its deadline");
+  for (const Operation* copy : write.copies) {
+    if (!copy->Is(ErrorCode::kLate)) continue;
+    const Timestamp judged_by = truth.UpperBound(copy->answered);
+    history.Expect(judged_by > deadline, *copy, "a write is late only after its deadline");
+    const bool remembered = write.committed && judged_by - kTokenLifetime < deadline;
+    history.Expect(!remembered && write.token_owner == nullptr, *copy,
+                   "tokens come before deadlines");
+  }
+}
+
 void CheckCommit(History& history, const Truth& truth, const Write& write, Timestamp ts) {
   const Operation& first = *write.copies.front();
   history.Expect(ts > truth.NewestAnswer(first.sent), first,
@@ -80,6 +94,7 @@ void CheckWrites(History& history, const Truth& truth) {
   std::set<Timestamp> used;
   for (const Write& write : history.writes) {
     CheckOutcome(history, write);
+    CheckDeadline(history, truth, write);
     if (!write.committed) continue;
     history.Expect(used.insert(*write.committed).second, *write.copies.front(),
                    "each commit has its own timestamp");

@@ -39,6 +39,8 @@ Timestamp Requests::PastTime() {
   return World::kGenesis;
 }
 
+Timestamp Requests::AnyDeadline() { return PastTime() + random_.Spread(10ms, 2 * kTokenLifetime); }
+
 When Requests::AnyWhen() {
   const std::vector<HorizonSighting>& horizons = stage_.history.horizons;
   const Timestamp horizon = horizons.empty() ? Timestamp{1} : horizons.back().horizon;
@@ -118,6 +120,7 @@ Commit Requests::AnyCommit() {
     }
   }
   if (random_.Chance(0.1)) commit.read_at = PastTime();
+  if (random_.Chance(0.15)) commit.not_after = AnyDeadline();
   return commit;
 }
 

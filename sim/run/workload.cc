@@ -91,7 +91,9 @@ Task<> Workload::ReadThenWrite(Client& client) {
 Task<> Workload::WriteWithToken(Client& client) {
   Commit commit = requests_.AnyCommit();
   commit.token = fmt::format("token-{}", stage_.history.writes.size());
+  if (random_.Chance(0.5)) commit.not_after = requests_.AnyDeadline();
   Write& write = client.Prepare(commit);
+  if (commit.not_after && random_.Chance(0.3)) scope_.Spawn(DeliverLate(write));
   const Instant end = Now() + kTokenPromise;
   bool acknowledged = false;
   for (size_t copies = random_.Between(1, 4); copies > 0 && Now() < end; --copies) {
@@ -104,6 +106,13 @@ Task<> Workload::WriteWithToken(Client& client) {
   Write& impostor = client.Prepare(commit);
   impostor.token_owner = &write;
   co_await Try(client, CommitCall{&impostor});
+}
+
+Task<> Workload::DeliverLate(Write& write) {
+  const auto left = std::chrono::floor<Duration>(stage_.plan.duration - stage_.world().now());
+  co_await Sleep(random_.Between(0s, std::max(left, Duration{})));
+  proxy_.MoveTo(stage_.AnyMachine());
+  std::ignore = proxy_.Send(CommitCall{&write});
 }
 
 Task<> Workload::Pipeline(Client& client) {

@@ -26,6 +26,8 @@ class Workload {
   Task<const Operation*> Await(Client& client, Future<const Operation*> answer);
   Future<Done> Think() { return Sleep(random_.Between(0s, stage_.plan.think)); }
   Task<> ScanAt(Client& client, When when);
+  // Sends a copy at any later time of the run, as a proxy might.
+  Task<> DeliverLate(Write& write);
 
   Task<> Read(Client& client);
   Task<> Scan(Client& client);
@@ -44,6 +46,7 @@ class Workload {
   Requests requests_;
   Flood flood_{stage_, requests_};
   std::deque<Client> clients_;
+  Client proxy_{stage_};
   TaskScope scope_;
 };
 

@@ -45,6 +45,10 @@ inline constexpr Duration kInspectionInterval = 1s;
 inline constexpr Duration kTokenLifetime = kResendWindow + kDeliveryTime + kPortTime +
                                            kBacklogTime + 2 * (kInspectionInterval + kLongPause) +
                                            kTransferTimeout;
+// A token lives as long past its write's NOTAFTER. So a write applies once, however long its copies
+// are held up, if their deadlines are no further apart than this.
+inline constexpr Duration kDeadlineSpread = 200s;
+static_assert(kDeadlineSpread < kTokenLifetime);
 
 // Within this, the cluster's clock counts as showing the date.
 inline constexpr Duration kClockTolerance = 1s;

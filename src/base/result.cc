@@ -30,6 +30,8 @@ std::string_view ErrorWord(ErrorCode code) {
       return "NOPIN";
     case ErrorCode::kFull:
       return "FULL";
+    case ErrorCode::kLate:
+      return "LATE";
     case ErrorCode::kInvalid:
     case ErrorCode::kExists:
       break;

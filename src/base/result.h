@@ -30,7 +30,8 @@ enum class ErrorCode : uint8_t {
   kNotFound,     // The store has no such object. Never means that a key is absent.
   kExists,       // The store already has an object of that name.
   kFull,         // The store has no room.
-  kLast = kFull,
+  kLate,         // The write's deadline had passed. Not applied.
+  kLast = kLate,
 };
 
 // The first word of the error reply that a client sees.

@@ -11,15 +11,23 @@ namespace {
 bool WorthRetrying(ErrorCode code) {
   return code == ErrorCode::kLagging || code == ErrorCode::kNoLeader ||
          code == ErrorCode::kOverloaded || code == ErrorCode::kUnknown ||
-         code == ErrorCode::kUnavailable || code == ErrorCode::kFull;
+         code == ErrorCode::kUnavailable || code == ErrorCode::kFull || code == ErrorCode::kLate;
 }
 
 constexpr Duration kLongestCountedTry = kReplyTimeout + 3s;
+// A write that took longer says only that this process was stopped.
+constexpr Duration kLongestWriteTime = 10min;
 
 // How long a healthy node may be silent over a request, while it fetches large values.
 Duration FetchTime(const Request& request) {
   const bool fetches = request.front() == "RANGE" || request.front() == "GETAT";
   return fetches ? TransferTime(kMaxReadBytes) : Duration();
+}
+
+// For the failure of a request that cannot have written anything.
+Error NotApplied(Error error) {
+  if (error.code == ErrorCode::kUnknown) error.code = ErrorCode::kUnavailable;
+  return error;
 }
 
 }  // namespace
@@ -54,10 +62,39 @@ Future<Result<Bytes>> Client::TryOnce(const Request& request, const Tries& tries
   Future<Result<Bytes>> reply = connection().Call(request, tries.timeout);
   if (tries.head) connection().Preview(*tries.head);
   connection().AllowWork(FetchTime(request));
-  if (tries.write && tries.doubtful_since) {
-    connection().ResetAt(*tries.doubtful_since + kResendWindow + kDeliveryTime);
-  }
   return reply;
+}
+
+Task<Result<Bytes>> Client::SendCopy(Request& write, Tries& tries) {
+  Connection& node = connection();
+  if (!clock_.IsFresh(Now())) {
+    const Result<Info> info = co_await FetchInfo(node);
+    if (!info.ok()) co_return NotApplied(info.error());
+    clock_ = ClockReading::Of(*info, Now());
+  }
+  const Instant began = Now();
+  const Instant end = began + tries.timeout + 2 * write_time_;
+  Timestamp deadline = clock_.ReachedBy(end);
+  std::optional<Doubt>& doubt = tries.doubt;
+  // Whichever copy commits, its token must outlive the deadlines of all the others.
+  if (doubt) {
+    deadline = std::clamp(deadline, doubt->last_deadline, doubt->first_deadline + kDeadlineSpread);
+  }
+  write.back() = fmt::to_string(deadline.value);
+
+  Result<Bytes> reply = co_await node.Call(write, tries.timeout);
+  if (reply.Is(ErrorCode::kUnknown)) {
+    if (deadline == Timestamp{}) co_return NotApplied(reply.error());
+    if (!doubt) doubt = {.since = began, .until = end, .first_deadline = deadline};
+    doubt->until = std::max(doubt->until, end);
+    doubt->last_deadline = deadline;
+  }
+  if (reply.ok() || reply.Is(ErrorCode::kLate)) {
+    write_time_ = std::min(Elapsed(began, Now()), kLongestWriteTime);
+  }
+  // The reading may be from a node that lags, or from before a step of the cluster's clock.
+  if (!reply.ok()) clock_ = {};
+  co_return reply;
 }
 
 Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
@@ -67,19 +104,19 @@ Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
     const size_t tried = current_;
     const Instant began = Now();
     const auto counted = [began] { return std::min(Elapsed(began, Now()), kLongestCountedTry); };
-    Result<Bytes> reply = co_await TryOnce(request, tries);
-    if (reply.Is(ErrorCode::kUnknown) && !tries.doubtful_since) tries.doubtful_since = began;
+    Result<Bytes> reply = Bytes();
+    if (tries.write) {
+      reply = co_await SendCopy(request, tries);
+    } else {
+      reply = co_await TryOnce(request, tries);
+    }
     if (reply.ok() || !WorthRetrying(reply.error().code)) co_return reply;
     if (spent + counted() > kPatience) co_return reply;
     if (reply.Is(ErrorCode::kOverloaded) && tries.shrink) tries.shrink(request);
     const size_t next = co_await nodes_->After(tried);
     if (current_ == tried) current_ = next;
     co_await backoff.Wait();
-    // Last of all, since the process may have been stopped during any wait. A later copy could
-    // outlast the token, and commit a second time.
-    if (tries.write && tries.doubtful_since && Now() > *tries.doubtful_since + kResendWindow) {
-      co_return reply;
-    }
+    if (tries.doubt && Now() > tries.doubt->since + kResendWindow) co_return reply;
     spent += counted();
   }
 }
@@ -108,6 +145,7 @@ std::string NewToken() {
 
 Task<Result<Timestamp>> Client::Commit(Request ops) {
   ops.insert(ops.begin(), {"COMMIT", "TOKEN", NewToken()});
+  ops.insert(ops.end(), {"NOTAFTER", ""});
   size_t bytes = 0;
   for (const std::string& word : ops) bytes += word.size();
   // A node takes longer over a large write, and sending it again would only start that anew.
@@ -115,8 +153,10 @@ Task<Result<Timestamp>> Client::Commit(Request ops) {
                                                static_cast<int64_t>(kMaxValueBytes);
   Tries tries{.timeout = timeout, .write = true};
   const Result<Bytes> reply = co_await Retry(std::move(ops), tries);
-  if (!reply.ok() && tries.doubtful_since) {
-    co_return MakeError(ErrorCode::kUnknown, "the write may or may not commit; its last try got {}",
+  if (!reply.ok() && tries.doubt) {
+    co_await SleepUntil(tries.doubt->until);
+    co_return MakeError(ErrorCode::kUnknown,
+                        "the write may or may not have committed; its last try got {}",
                         reply.error());
   }
   CO_RETURN_IF_ERROR(reply);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/clock_reading.h"
 #include "client/connection.h"
 #include "client/info.h"
 #include "client/node_list.h"
@@ -55,29 +56,42 @@ class Client {
   Task<Result<int64_t>> CallForInteger(Request request);
 
   // Applies COMMIT's `ops` at most once, under a fresh token, retrying as Call does. Any error but
-  // kUnknown means that nothing was applied.
+  // kUnknown means that nothing was applied. Each copy has a NOTAFTER, and kUnknown is returned
+  // only once those have passed, so the write never commits after the call has ended.
   Task<Result<Timestamp>> Commit(Request ops);
 
  private:
+  // The copies of a write that may have taken effect without saying so.
+  struct Doubt {
+    Instant since;
+    Instant until;  // By then their deadlines have passed.
+    Timestamp first_deadline;
+    Timestamp last_deadline;
+  };
+
   // How one request is retried, and what became of it.
   struct Tries {
     Duration timeout = kReplyTimeout;
     bool write = false;
     std::optional<Promise<Bytes>> head;
     Shrink shrink;
-    // When the first try began that may have taken effect without saying so.
-    std::optional<Instant> doubtful_since;
+    std::optional<Doubt> doubt;
   };
 
   Client(std::shared_ptr<NodeList> nodes, size_t current)
       : nodes_(std::move(nodes)), current_(current) {}
 
   Future<Result<Bytes>> TryOnce(const Request& request, const Tries& tries);
+  // Sends a write, after setting its last word to this copy's deadline.
+  Task<Result<Bytes>> SendCopy(Request& write, Tries& tries);
   Task<Result<Bytes>> Retry(Request request, Tries& tries);
 
   std::shared_ptr<NodeList> nodes_;
   std::map<size_t, Connection> connections_;  // By node.
   size_t current_ = 0;
+  ClockReading clock_;
+  // How long the last write took to be judged. On a narrow link, deadlines must allow for that.
+  Duration write_time_{};
 };
 
 }  // namespace varve::client

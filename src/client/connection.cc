@@ -92,8 +92,7 @@ void Connection::OnOpen() {
   stream_->ResetOnClose();
 }
 
-// One slow poll for the connection costs far less than a timer for each request. A loop runs its
-// timers before it sends, so after a stop this comes first.
+// One slow poll for the connection costs far less than a timer for each request.
 Task<> Connection::Watch() {
   while (!waiting_.empty()) {
     co_await Sleep(refusal_ ? 0s : std::min<Duration>(waiting_.front().timeout / 4, 500ms));
@@ -105,9 +104,6 @@ Status Connection::CheckProgress() {
   if (refusal_) return *refusal_;
   if (waiting_.empty()) return kOk;
   const Instant now = Now();
-  if (std::ranges::any_of(waiting_, [now](const Waiting& each) { return now >= each.deadline; })) {
-    return Error{ErrorCode::kUnavailable, "a write was not answered while its token lasted"};
-  }
   const Waiting& first = waiting_.front();
   const bool sending = open_ && !held_;
   if (int in_kernel = 0; sending && arrived_bytes_ < first.end &&

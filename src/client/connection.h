@@ -54,9 +54,6 @@ class Connection : private Stream::Handler {
   // Lets the node be silent over the latest request for this much longer, as long as it answers on
   // another connection.
   void AllowWork(Duration time) { waiting_.back().work_time = time; }
-  // Resets the connection if the latest request is unanswered at `deadline`. Even if the process is
-  // stopped meanwhile, no more of it is sent after that.
-  void ResetAt(Instant deadline) { waiting_.back().deadline = deadline; }
 
   // Starts to bring what Send and the replies touch into the processor's cache.
   void Prefetch() const;
@@ -71,7 +68,6 @@ class Connection : private Stream::Handler {
     uint64_t end;  // Of its bytes, among all that were queued.
     std::optional<Promise<Bytes>> head;
     Duration work_time{};
-    Instant deadline = Instant::max();
   };
 
   void Dial();

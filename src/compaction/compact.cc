@@ -17,7 +17,7 @@ Counter written_bytes("compaction_written_bytes", "Bytes of tables that compacti
 constexpr std::array kSpaces = {Space::kRows, Space::kTokens};
 
 auto IsExpired(const ClusterState& state) {
-  return [&state](const TableInfo& table) { return table.newest_ts <= state.token_horizon; };
+  return [&state](const TableInfo& table) { return TokensHaveExpired(table, state.token_horizon); };
 }
 
 // One pass over the due tables ends before the next begins.

@@ -79,7 +79,7 @@ double GarbageBytes(const Tree& tree, const ClusterState& state) {
   }
   for (const Run& run : tree.token_runs) {
     for (const TableInfo& table : run.tables) {
-      if (table.newest_ts <= state.token_horizon) bytes += static_cast<double>(table.size);
+      if (TokensHaveExpired(table, state.token_horizon)) bytes += static_cast<double>(table.size);
     }
   }
   return bytes;

@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "layers/cluster_state.h"
 #include "layers/space.h"
+#include "log/token_use.h"
 #include "table/row.h"
 
 namespace varve {
@@ -16,12 +17,14 @@ class RowFilter {
   RowFilter() = default;
   // `older_beneath` says whether the tree may have older rows of these keys outside the merge.
   RowFilter(Space space, const ClusterState& state, bool older_beneath)
-      : horizon_(space == Space::kRows ? state.horizon : state.token_horizon),
-        keeps_value_at_horizon_(space == Space::kRows && !PLANTED_BUG("horizon_version_dropped")),
+      : space_(space),
+        horizon_(space == Space::kRows ? state.horizon : state.token_horizon),
+        keeps_value_at_horizon_(!PLANTED_BUG("horizon_version_dropped")),
         keeps_delete_at_horizon_(older_beneath && !PLANTED_BUG("delete_dropped_early")) {}
 
   bool Keeps(const RowView& row) {
     if (row.ts > horizon_) return true;
+    if (space_ == Space::kTokens) return DeadlineOfToken(row.payload) > horizon_;
     if (!keeps_value_at_horizon_ || row.key == settled_key_) return false;
     settled_key_ = row.key;
     if (row.kind != RowKind::kDelete) return true;
@@ -30,6 +33,7 @@ class RowFilter {
   }
 
  private:
+  Space space_ = Space::kRows;
   Timestamp horizon_;
   bool keeps_value_at_horizon_ = true;
   bool keeps_delete_at_horizon_ = true;

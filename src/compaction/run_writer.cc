@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "compaction/blob_plan.h"
+#include "log/token_use.h"
 #include "table/blob_format.h"
 
 namespace varve {
@@ -70,7 +71,12 @@ void RunWriter::Release() {
     payloads.remove_prefix(held.size);
     building_.back().builder.Add(row);
     building_.back().notes.due |= held.due;
-    if (space_ == Space::kRows) Note(row, newer_ts_);
+    if (space_ == Space::kRows) {
+      Note(row, newer_ts_);
+    } else {
+      Timestamp& latest = building_.back().notes.latest_deadline;
+      latest = std::max(latest, DeadlineOfToken(row.payload));
+    }
     newer_ts_ = row.ts;
   }
   held_.clear();
@@ -128,6 +134,7 @@ Task<Status> RunWriter::Upload(Table& table) {
   auto [info, bytes] = std::move(table.builder).Finish();
   info.blob_bytes = table.notes.blob_bytes;
   info.newest_small_blob = table.notes.newest_small_blob;
+  info.latest_deadline = table.notes.latest_deadline;
   info.due = table.notes.due;
   info.samples = table.sampler.Take(info);
   return uploader_.Begin(ObjectKind::kTable, tables_.emplace_back(std::move(info)).id,

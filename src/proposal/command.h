@@ -48,6 +48,8 @@ struct Commit {
   // Conflict if any named key was written or deleted after this.
   std::optional<Timestamp> read_at;
   std::string token;  // Empty for none.
+  // kLate if it would commit after this.
+  std::optional<Timestamp> not_after;
   OptionalFields optional_fields;
 };
 

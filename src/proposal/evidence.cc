@@ -100,7 +100,7 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
   if (!commit.token.empty()) {
     CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kTokens, commit.token));
     if (row) {
-      CO_ASSIGN_OR_RETURN(evidence.token, Decode<TokenUse>(row->payload));
+      CO_ASSIGN_OR_RETURN(evidence.token, DecodeTokenUse(row->payload.view()));
     }
   }
   co_return evidence;

@@ -9,7 +9,7 @@
 
 #include "base/task.h"
 #include "layers/view.h"
-#include "log/receipt.h"
+#include "log/token_use.h"
 #include "proposal/command.h"
 
 namespace varve {
@@ -24,12 +24,6 @@ struct KeyState {
   std::optional<int64_t> number;  // The value, if it is a decimal integer.
 
   Timestamp version() const { return present ? changed_ts : Timestamp{}; }
-};
-
-// The value of a token's row.
-struct TokenUse {
-  uint64_t fingerprint = 0;
-  Receipt receipt;
 };
 
 struct Evidence {
@@ -51,6 +45,7 @@ KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload);
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit);
 
 // Tells a commit from another with the same token. Take it before separating large values.
+// Copies of one write may differ in their deadlines.
 uint64_t Fingerprint(const Commit& commit);
 
 }  // namespace varve

@@ -99,7 +99,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
   Proposal& proposal = kept.proposal;
   auto& commit = std::get<Commit>(proposal.command);
   const Timestamp ts = verdict.receipt.ts;
-  if (const auto use = FindToken(proposal, view); use && use->receipt.ts > state.token_horizon) {
+  if (const auto use = FindToken(proposal, view); use && use->ages_from() > state.token_horizon) {
     if (use->fingerprint != proposal.fingerprint) {
       return MakeError(ErrorCode::kInvalid,
                        "token {} belongs to a different write, committed at {}",
@@ -108,6 +108,12 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
     REACHED("judge.token_repeated");
     verdict.receipt = use->receipt;
     return kOk;
+  }
+  if (commit.not_after && ts > *commit.not_after && !PLANTED_BUG("deadline_ignored")) {
+    REACHED("judge.late");
+    return MakeError(ErrorCode::kLate,
+                     "the write's turn came at {}, after its NOTAFTER {}; nothing was applied", ts,
+                     *commit.not_after);
   }
   if (proposal.ticket && *proposal.ticket <= state.closed_blob_ticket &&
       !PLANTED_BUG("closed_ticket_accepted")) {
@@ -136,7 +142,8 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
         std::ranges::count(verdict.mutations, RowKind::kDelete, &Mutation::kind);
   }
   if (!commit.token.empty()) {
-    kept.token_use = Encode(TokenUse{proposal.fingerprint, verdict.receipt});
+    kept.token_use = Encode(
+        TokenUse{proposal.fingerprint, verdict.receipt, commit.not_after.value_or(Timestamp{})});
     verdict.mutations.push_back(
         {Space::kTokens, commit.token, RowKind::kInline, kept.token_use.view()});
   }
@@ -147,7 +154,7 @@ std::optional<TokenUse> Judge::FindToken(const Proposal& proposal, const View& v
   const std::string& token = std::get<Commit>(proposal.command).token;
   if (token.empty()) return std::nullopt;
   if (const auto row = WrittenSince(Space::kTokens, token, proposal.evidence.as_of, view)) {
-    if (Result<TokenUse> use = Decode<TokenUse>(Bytes::Copy(row->payload)); use.ok()) return *use;
+    if (Result<TokenUse> use = DecodeTokenUse(row->payload); use.ok()) return *use;
   }
   return proposal.evidence.token;
 }

@@ -38,7 +38,7 @@ bool WantsEvidence(const Commit& commit, const Status& prepared) {
 std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view) {
   const std::optional<TokenUse>& use = proposal.evidence.token;
   const bool repeats = use && use->fingerprint == proposal.fingerprint &&
-                       use->receipt.ts > view.state->token_horizon;
+                       use->ages_from() > view.state->token_horizon;
   return repeats ? std::optional(use->receipt) : std::nullopt;
 }
 

@@ -42,8 +42,14 @@ struct TableInfo {
   std::vector<RowSample> samples;
   // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
   bool due = false;
+  // In a table of tokens, the latest NOTAFTER of their writes.
+  Timestamp latest_deadline;
   OptionalFields optional_fields;
 };
+
+inline bool TokensHaveExpired(const TableInfo& table, Timestamp token_horizon) {
+  return table.newest_ts <= token_horizon && table.latest_deadline <= token_horizon;
+}
 
 // Whether all of the table's rows come before the row of `key` that a read at `ts` wants. It is
 // exact for the tables that share a key, since those hold no other.

@@ -9,6 +9,7 @@
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "client/pin.h"
 #include "client/scan.h"
 #include "net/listener.h"
@@ -200,15 +201,6 @@ TEST_F(ClientTest, AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne) {
   }
 }
 
-TEST_F(ClientTest, DeadlineOfAnyRequestResetsTheConnection) {
-  const ScriptedNode node({kStaySilent, kStaySilent});
-  Connection connection(node.address(), {});
-  auto first = connection.Call({"NOW"}, 1h);
-  auto copy = connection.Call({"COMMIT"}, 1h);
-  connection.ResetAt(Now() + 10ms);
-  EXPECT_THAT(Await(std::move(copy)).error().message, HasSubstr("its token"));
-}
-
 TEST_F(ClientTest, WrongPasswordOrAddressFailsWithoutRetrying) {
   const ScriptedNode node({"-WRONGPASS try again\r\n", "-NOAUTH log in\r\n"});
   Client client({node.address()}, {.password = "wrong"});
@@ -217,21 +209,60 @@ TEST_F(ClientTest, WrongPasswordOrAddressFailsWithoutRetrying) {
   EXPECT_TRUE(Await(lost.Call({"NOW"})).Is(ErrorCode::kInvalid));
 }
 
+std::string InfoAt(Duration clock, Duration lag = 0s) {
+  const std::string text =
+      fmt::format("varve_applied_ts:{}\r\nvarve_lag_ms:{}\r\n", clock / 1us, lag / 1ms);
+  return fmt::format("${}\r\n{}\r\n", text.size(), text);
+}
+
+std::string WithoutDeadline(const std::string& copy) { return copy.substr(0, copy.rfind(' ')); }
+
+Duration DeadlineOf(const std::string& copy) {
+  return 1us * std::stoll(copy.substr(copy.rfind(' ')));
+}
+
 TEST_F(ClientTest, CommitIsResentWithTheSameTokenUntilItIsAnswered) {
-  const ScriptedNode first({kHangUp, ":42\r\n"});
-  const ScriptedNode second({"-OVERLOADED later\r\n"});
+  const ScriptedNode first({InfoAt(1h), kHangUp, InfoAt(1h), ":42\r\n"});
+  const ScriptedNode second({InfoAt(1h), "-OVERLOADED later\r\n"});
   Client client({first.address(), ClosedAddress(), second.address()}, {});
   EXPECT_EQ(*Await(client.Commit({"PUT", "k", "v"})), Timestamp{42});
-  const std::string sent = second.requests().at(0);
-  EXPECT_THAT(sent, testing::MatchesRegex("COMMIT TOKEN [0-9a-f]{32} PUT k v"));
-  EXPECT_THAT(first.requests(), ElementsAre(sent, sent));
+  const std::string sent = WithoutDeadline(second.requests().at(1));
+  EXPECT_THAT(sent, testing::MatchesRegex("COMMIT TOKEN [0-9a-f]{32} PUT k v NOTAFTER"));
+  EXPECT_EQ(WithoutDeadline(first.requests().at(1)), sent);
+  EXPECT_EQ(WithoutDeadline(first.requests().at(3)), sent);
+}
+
+TEST_F(ClientTest, LateCommitIsResentByANewReadingOfTheClustersClock) {
+  const ScriptedNode node({InfoAt(1h), "-LATE by far\r\n", InfoAt(9h), ":42\r\n"});
+  Client client({node.address()}, {});
+  EXPECT_TRUE(Await(client.Commit({"PUT", "k", "v"})).ok());
+  EXPECT_EQ(DeadlineOf(node.requests().at(1)) / 1min, 60);
+  EXPECT_EQ(DeadlineOf(node.requests().at(3)) / 1min, 9 * 60);
+}
+
+TEST_F(ClientTest, NoDeadlineOutlastsTheTokenOfACopyThatMayHaveCommitted) {
+  const ScriptedNode node({InfoAt(1h), kHangUp, InfoAt(9h), ":42\r\n"});
+  Client client({node.address()}, {});
+  EXPECT_TRUE(Await(client.Commit({"PUT", "k", "v"})).ok());
+  EXPECT_LT(DeadlineOf(node.requests().at(3)), DeadlineOf(node.requests().at(1)) + kTokenLifetime);
+}
+
+TEST_F(ClientTest, NodeThatLagsFarBehindDoesNotSpoilTheDeadlinesOfLaterCopies) {
+  const ScriptedNode node({InfoAt(1h, /*lag=*/8h), kHangUp, InfoAt(9h), ":42\r\n"});
+  Client client({node.address()}, {});
+  EXPECT_TRUE(Await(client.Commit({"PUT", "k", "v"})).ok());
+  EXPECT_EQ(DeadlineOf(node.requests().at(1)), 0s);
+  EXPECT_GT(DeadlineOf(node.requests().at(3)), 9h);
 }
 
 TEST_F(ClientTest, RefusalOfOneCopyDoesNotClearTheDoubtAboutAnother) {
-  const ScriptedNode node({"-CONFLICT k\r\n", "-UNKNOWN perhaps\r\n", "-CONFLICT k\r\n"});
+  const ScriptedNode node({"-CONFLICT k\r\n", "-UNKNOWN perhaps\r\n", "-CONFLICT k\r\n"},
+                          {{"INFO varve", InfoAt(1h)}});
+  const Instant start = Now();
   Client client({node.address()}, {});
   EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kConflict));
   EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kUnknown));
+  EXPECT_GT(1h + (Now() - start), DeadlineOf(node.requests().at(3)));
 }
 
 TEST_F(ClientTest, ScanGoesOnAtADiscoveredNodeFromWhereItWas) {

@@ -3,6 +3,7 @@
 import contextlib
 import socketserver
 import threading
+import time
 
 from rig.resp import frame
 
@@ -21,6 +22,7 @@ class Relay(socketserver.StreamRequestHandler):
                 reply = (b"*%d\r\n" % len(self.server.nodes) + nodes).removesuffix(b"\r\n")
             elif words[0] == b"INFO":
                 info = b"varve_cluster_id:1\r\nvarve_name:" + self.server.name.encode()
+                info += b"\r\nvarve_applied_ts:%d" % self.server.clock()
                 reply = b"$%d\r\n%s" % (len(info), info)
             else:
                 reply = {b"HELLO": b"%1\r\n+proto\r\n:3"}.get(words[0], b"+OK")
@@ -36,6 +38,7 @@ class Relay(socketserver.StreamRequestHandler):
 def stand_in(name="a"):
     with serving(Relay) as server:
         server.name = name
+        server.clock = lambda: time.time_ns() // 1000
         server.copies = []
         server.nodes = []
         yield server

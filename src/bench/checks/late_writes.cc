@@ -6,10 +6,6 @@
 namespace varve::bench {
 namespace {
 
-// A closed connection delivers nothing more. A node refuses a write that has waited there for
-// kTransferTimeout, which it notices within kLongPause, and the leader one past its deadline.
-constexpr Duration kLatestCommit = kTransferTimeout + kLongPause + kRequestTimeout + 1500ms;
-
 constexpr const char* kMarks = "bench/writer/";
 constexpr const char* kStopped = "stopped";
 

@@ -8,6 +8,10 @@
 
 namespace varve::bench {
 
+// Each write of the traffic has a deadline this long after a timestamp that its driver has seen.
+// One that waits behind many others is then measured as slow, and not refused.
+inline constexpr Duration kLatestCommit = 50s;
+
 // Returns once no write of an earlier run, whose drivers have all gone, can commit any more.
 Task<Status> OutwaitEarlierRuns(client::Client& client, const Scenario& scenario,
                                 Narrator narrator);

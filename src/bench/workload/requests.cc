@@ -88,7 +88,7 @@ client::Request BeginWrite(Ledger& ledger, Write& write) {
   write.acknowledged = ledger.observations().acknowledged();
   const bool lone = write.ops.size() == 1;
   client::Request request;
-  request.reserve(4 + (3 * write.ops.size()));
+  request.reserve(6 + (3 * write.ops.size()));
   const auto add_option = [&](const char* word, std::optional<Timestamp> ts) {
     if (ts) request.insert(request.end(), {word, fmt::to_string(ts->value)});
   };
@@ -110,6 +110,7 @@ client::Request BeginWrite(Ledger& ledger, Write& write) {
     add_option("IFVERSION", write.ops[0].version);
     add_option("READAT", write.read_at);
   }
+  add_option("NOTAFTER", write.not_after);
   return request;
 }
 

@@ -35,6 +35,7 @@ struct Op {
 struct Write {
   absl::InlinedVector<Op, 1> ops;
   std::optional<Timestamp> read_at;
+  std::optional<Timestamp> not_after;
   Timestamp acknowledged;  // Set by BeginWrite.
 };
 

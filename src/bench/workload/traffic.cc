@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "base/prefetch.h"
+#include "bench/checks/late_writes.h"
 
 namespace varve::bench {
 namespace {
@@ -159,20 +160,29 @@ void Traffic::SendRead(Mix& mix, client::Connection& connection, Sent sent) {
 void Traffic::SendWrite(Mix& mix, client::Connection& connection, Sent sent) {
   if (mix.ledger().dataset().documents()) sent.kind = Kind::kDocumentWrite;
   Write write = mix.NextWrite();
+  write.not_after = std::max(clock_, mix.ledger().observations().closed()) + kLatestCommit;
   const client::Request request = BeginWrite(mix.ledger(), write);
   const absl::InlinedVector<std::string_view, 8> words(request.begin(), request.end());
   uint64_t bytes = 0;
   for (const std::string_view word : words) bytes += word.size();
   Send(connection, words,
-       [this, &mix, sent, bytes, write = std::move(write)](const Result<std::string_view>& reply) {
+       [this, &mix, &connection, sent, bytes,
+        write = std::move(write)](const Result<std::string_view>& reply) {
          Tally& tally = Record(sent, reply);
          CheckWrite(mix.ledger(), write, reply);
          if (reply.Is(ErrorCode::kConflict)) ++tally.conflicts;
+         if (reply.Is(ErrorCode::kLate)) tasks_.Spawn(ReadClock(connection));
          if (!reply.ok()) return;
          ++tally.commits;
          if (sent.kind == Kind::kDocumentWrite) tally.document_bytes_written += bytes;
          mix.NoteCommitted(write);
        });
+}
+
+Task<> Traffic::ReadClock(client::Connection& connection) {
+  const Result<Bytes> reply = co_await connection.Call({"NOW"});
+  const Result<int64_t> now = reply.ok() ? client::ParseInteger(reply->view()) : reply.error();
+  if (now.ok()) clock_ = std::max(clock_, Timestamp{*now});
 }
 
 Tally& Traffic::Record(const Sent& sent, const Result<std::string_view>& reply) {

@@ -70,6 +70,8 @@ class Traffic {
   void SendNext(Lane& lane, Instant due);
   void SendRead(Mix& mix, client::Connection& connection, Sent sent);
   void SendWrite(Mix& mix, client::Connection& connection, Sent sent);
+  // After an outage, every timestamp that the driver has seen may be too old for a deadline.
+  Task<> ReadClock(client::Connection& connection);
   Tally& Record(const Sent& sent, const Result<std::string_view>& reply);
   // Keeps requests from a node whose connection failed, until it answers again.
   Task<> Avoid(size_t node);
@@ -82,6 +84,7 @@ class Traffic {
   Schedule schedule_;
   Tallies tallies_;
   uint64_t unanswered_ = 0;
+  Timestamp clock_;  // The newest that ReadClock found.
   std::vector<bool> avoided_;
   std::deque<Pool> pools_;
   std::vector<Lane> lanes_;

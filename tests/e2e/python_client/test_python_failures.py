@@ -189,7 +189,7 @@ def test_a_refusal_after_an_unknown_is_not_proof(relay, refusal):
     with varve.connect(relay.address, patience=1) as db:
         with pytest.raises(varve.UnknownOutcomeError) as caught:
             db.put("k", "v")
-        assert caught.value.token.encode() == relay.copies[0][-1]
+        assert caught.value.token.encode() in relay.copies[0]
 
 
 @pytest.mark.parametrize("kind", [k for k in varve.VarveError.__subclasses__() if k.word])

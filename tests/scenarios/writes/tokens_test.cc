@@ -1,4 +1,4 @@
-// A write that is sent again with its token.
+// A write that is sent again with its token, or that arrives after its deadline.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -14,6 +14,37 @@ TEST(Token, OutlivesTheSlowestCopy) {
     cluster.RunFor(5s);
   }
   EXPECT_EQ(cluster.follower().Submit(Increment("n", "token"))->ts, first->ts);
+}
+
+TEST(Token, OutlivesItsDeadlineHoweverFarThatIs) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 2s}});
+  Commit commit = Increment("n", "token");
+  commit.not_after = cluster.leader().Now() + 10min;
+  const Timestamp first = cluster.follower().Submit(commit)->ts;
+  // At first the token's table is left alone, and later it is merged with others.
+  for (int minute = 1; minute <= 13; ++minute) {
+    for (int step = 0; step < 6; ++step, cluster.RunFor(10s)) {
+      const std::string token = minute > 5 ? fmt::format("{}:{}", minute, step) : "";
+      ASSERT_EQ(Outcome(cluster.leader().Submit(Increment("other", token))), "OK");
+    }
+    if (minute % 4 == 0) cluster.leader().Restart();
+    cluster.CatchUp();
+    ASSERT_EQ(cluster.follower().Submit(commit)->ts, first) << "in minute " << minute;
+  }
+  cluster.RunFor(1min);
+  cluster.Cycle();
+  EXPECT_EQ(Outcome(cluster.follower().Submit(commit)), "LATE");
+  EXPECT_EQ(cluster.follower().Get("n"), "1");
+}
+
+TEST(Deadline, HoldsForAWriteThatWaitsThroughAFailover) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  Commit commit = Write(OpKind::kPut, "stock", "late");
+  commit.not_after = cluster.Put("stock", "kept") + 50ms;
+  cluster.leader().Freeze();
+  EXPECT_EQ(Outcome(follower.Submit(commit)), "LATE");
+  EXPECT_EQ(follower.Get("stock"), "kept");
 }
 
 TEST(Token, GivesTheReceiptOfALargeValueInAFullStore) {

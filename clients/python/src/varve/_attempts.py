@@ -3,6 +3,7 @@
 import math
 import time
 
+from ._deadlines import Deadlines
 from ._link import Limit
 
 
@@ -10,7 +11,7 @@ class Attempts:
     """The copies of one request. None is sent again once `seconds` have passed.
 
     A copy that follows one in doubt must also have arrived within `delivery_seconds`. So must every
-    copy of a request that is `resumed` from an earlier call.
+    copy of a request that is `resumed` from an earlier call. A write has `deadlines`.
     """
 
     def __init__(
@@ -20,8 +21,10 @@ class Attempts:
         repeatable: bool = True,
         delivery_seconds: float = math.inf,
         resumed: bool = False,
+        deadlines: Deadlines | None = None,
     ) -> None:
         self.doubtful = False  # Whether some copy may take effect without having said so.
+        self.deadlines = deadlines
         self._seconds = seconds
         self._repeatable = repeatable
         self._delivery_seconds = delivery_seconds

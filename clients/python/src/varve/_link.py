@@ -11,18 +11,25 @@ from urllib.parse import urlsplit
 import redis
 
 from . import errors
+from ._clock import ClusterClock
 from ._connection import Access, Connection
 from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
 _SLICE_BYTES = 128 << 10
+_EMPTY_WORD = b"$0\r\n\r\n"
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
+Deadline = Callable[[], int]  # Gives a write's NOTAFTER.
 
 
 class NoReplyError(errors.UnreachableError):
     """The request may have reached the node."""
+
+
+# After these, a request may still take effect.
+DOUBTFUL = (NoReplyError, errors.UnknownOutcomeError)
 
 
 class Identity:
@@ -50,6 +57,7 @@ class Link:
         if parts.netloc != address or not parts.hostname or not parts.port:
             raise ValueError(f"a node's address is HOST:PORT, not {address!r}")
         self.address = address
+        self.clock = ClusterClock()  # As this node tells it.
         self._place = parts.hostname, parts.port
         self._access = access
         self._identity = identity
@@ -73,26 +81,45 @@ class Link:
             on_failure.callback(connection.disconnect)
             try:
                 connection.connect()
-                connection.send_command("INFO")
-                info = parse_info(connection.read_response())
-                self._identity.check(self.address, info)
-                connection.node_name = info.get("varve_name")
+                self._greet(connection)
             except redis.RedisError as error:
                 raise self._translate(error, errors.UnreachableError) from None
             connection.limit()
             on_failure.pop_all()
         return connection
 
-    def exchange(self, connection: Any, words: Sequence[Word], limit: Limit | None = None) -> Any:
+    def read_clock(self, connection: Any) -> None:
+        """Makes `clock` fresh. If this fails, the connection is closed."""
+        if self.clock.is_fresh():
+            return
+        try:
+            self._greet(connection)
+        except redis.RedisError as error:
+            connection.disconnect()
+            raise self._translate(error, errors.UnreachableError) from None
+
+    def exchange(
+        self,
+        connection: Any,
+        words: Sequence[Word],
+        limit: Limit | None = None,
+        deadline: Deadline | None = None,
+    ) -> Any:
         """With no reply by the end of `limit`, the connection is reset."""
-        self.send(connection, words, limit)
+        self.send(connection, words, limit, deadline)
         return self.receive(connection, limit)
 
-    def send(self, connection: Any, words: Sequence[Word], limit: Limit | None = None) -> None:
+    def send(
+        self,
+        connection: Any,
+        words: Sequence[Word],
+        limit: Limit | None = None,
+        deadline: Deadline | None = None,
+    ) -> None:
         """Follow it with `receive`, or else disconnect."""
         sent = False
         try:
-            for piece in _in_slices(connection.pack_command(*words)):
+            for piece in _pack(connection, words, deadline):
                 if limit:
                     connection.limit(limit())
                 connection.send_packed_command([piece])
@@ -149,6 +176,13 @@ class Link:
             while True:
                 self._idle.pop().disconnect()
 
+    def _greet(self, connection: Any) -> None:
+        connection.send_command("INFO")
+        info = parse_info(connection.read_response())
+        self._identity.check(self.address, info)
+        connection.node_name = info.get("varve_name")
+        self.clock.read(info)
+
     def _check_alive(self, name: str | None, seconds: float) -> None:
         """Behind a balancer another node may answer, and is asked whether this one is live."""
         try:
@@ -173,7 +207,21 @@ class Link:
         return broken(f"no answer from {self.address}: {error}")
 
 
-def _in_slices(pieces: Iterable[bytes]) -> Iterator[memoryview]:
+def _pack(
+    connection: Any, words: Sequence[Word], deadline: Deadline | None
+) -> Iterator[memoryview | bytes]:
+    """A deadline is chosen as the last slice leaves, since the others may take any time."""
+    if deadline is None:
+        yield from _in_slices(connection.pack_command(*words))
+        return
+    *pieces, end = connection.pack_command(*words, "NOTAFTER", "")
+    *slices, last = _in_slices([*pieces, memoryview(end)[: -len(_EMPTY_WORD)]])
+    yield from slices
+    digits = b"%d" % deadline()
+    yield b"%s$%d\r\n%s\r\n" % (last, len(digits), digits)
+
+
+def _in_slices(pieces: Iterable[bytes | memoryview]) -> Iterator[memoryview]:
     """A socket's timeout is for a whole `sendall`, and must end only a silence."""
     for piece in map(memoryview, pieces):
         for start in range(0, len(piece), _SLICE_BYTES):

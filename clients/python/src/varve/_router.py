@@ -11,7 +11,7 @@ from . import errors
 from ._attempts import Attempts
 from ._connection import Access
 from ._forks import in_child
-from ._link import Identity, Link, NoReplyError, is_own
+from ._link import DOUBTFUL, Identity, Link, NoReplyError, is_own
 from .values import Word, parse_nodes
 
 # A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
@@ -23,11 +23,11 @@ _LEAST_GREETING_SECONDS = 0.5
 _FIRST_PAUSE_SECONDS = 0.01
 _LONGEST_PAUSE_SECONDS = 0.5
 
-_DOUBTFUL = (NoReplyError, errors.UnknownOutcomeError)
 _CURABLE = (
     errors.UnreachableError,
     errors.UnknownOutcomeError,
     errors.LaggingError,
+    errors.LateError,
     errors.NoLeaderError,
     errors.OverloadedError,
     errors.UnavailableError,
@@ -91,12 +91,17 @@ class Router:
                 greeting_seconds = self._share(attempts, tried)
                 self._refresh(link, greeting_seconds)
                 connection = link.open(extra_seconds, greeting_seconds)
+                if attempts.deadlines:
+                    link.read_clock(connection)
                 # Connecting takes time, so this is the last thing before the copy leaves.
                 if attempts.over() and (failure or attempts.doubtful):
                     connection.disconnect()
                     raise failure or errors.UnreachableError("no time is left to send it again")
+                if attempts.deadlines:
+                    limit = attempts.delivery_limit()
+                    return attempts.deadlines.exchange(link, connection, words, limit)
                 if not busy_seconds:
-                    return link.exchange(connection, words, attempts.delivery_limit())
+                    return link.exchange(connection, words)
                 link.send(connection, words)
                 link.await_reply(connection, busy_seconds, _nothing if tried else attempts.restart)
                 return link.receive(connection)
@@ -107,7 +112,7 @@ class Router:
                     if connection or refusing.issuperset(self._links.copy().values()):
                         raise
                 tried.add(link)
-                attempts.doubtful |= isinstance(error, _DOUBTFUL)
+                attempts.doubtful |= isinstance(error, DOUBTFUL)
                 self._leave(link)
                 if attempts.over():
                     raise

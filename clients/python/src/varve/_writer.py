@@ -5,6 +5,7 @@ import secrets
 
 from . import errors
 from ._attempts import Attempts
+from ._deadlines import Deadlines
 from ._router import Router
 from .values import Data, Word
 
@@ -20,7 +21,7 @@ _SECONDS_PER_MIB = 40 / 64
 
 
 def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
-    """The commit timestamp. Every error but UnknownOutcomeError is final."""
+    """The commit timestamp. Whatever it returns or raises, no copy commits afterwards."""
     own_token = token is None
     token = secrets.token_hex(16) if token is None else token
     words = [*words, "TOKEN", token]
@@ -29,7 +30,10 @@ def write(router: Router, words: list[Word], token: Data | None, patience: float
     # The caller's token may be from an earlier call, which then began up to 60 s ago.
     budget = _DELIVERY_SECONDS + (_RESENDING_SECONDS if own_token else 0)
     seconds = min(patience, _LONGEST_PATIENCE_SECONDS, budget - _LAST_COPY_SECONDS)
-    attempts = Attempts(seconds, delivery_seconds=budget, resumed=not own_token)
+    deadlines = Deadlines()
+    attempts = Attempts(
+        seconds, delivery_seconds=budget, resumed=not own_token, deadlines=deadlines
+    )
     try:
         return int(router.call(words, attempts, extra_seconds))
     except errors.VarveError as error:
@@ -46,8 +50,9 @@ def write(router: Router, words: list[Word], token: Data | None, patience: float
                 return int(router.call(words, attempts, extra_seconds))
         if spent:
             raise refusal
+    deadlines.outwait()
     unknown = errors.UnknownOutcomeError(
-        f"the write may or may not commit; its last copy got: {refusal}"
+        f"the write may or may not have committed; its last copy got: {refusal}"
     )
     unknown.token = token
     raise unknown from refusal

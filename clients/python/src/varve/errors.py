@@ -39,6 +39,12 @@ class ConflictError(VarveError):
     word = "CONFLICT"
 
 
+class LateError(VarveError):
+    """The write reached the leader after its deadline."""
+
+    word = "LATE"
+
+
 class NoLeaderError(VarveError):
     """The node could not reach a leader."""
 
@@ -52,7 +58,7 @@ class OverloadedError(VarveError):
 
 
 class UnknownOutcomeError(VarveError):
-    """The write may or may not commit. Within 60 s, it can be sent again with `token`."""
+    """The write may have committed. Within 60 s, it can be sent again with `token`."""
 
     word = "UNKNOWN"
     token: str | bytes | None = None

@@ -40,10 +40,14 @@ Result<Op> TakeOp(Arguments& arguments) {
   return arguments.Unexpected();
 }
 
-// Whether the next arguments were READAT or TOKEN.
+// Whether the next arguments were READAT, NOTAFTER or TOKEN.
 Result<bool> TakeCommitOption(Arguments& arguments, Commit& commit) {
   if (!commit.read_at && arguments.Take("readat")) {
     ASSIGN_OR_RETURN(commit.read_at, arguments.Stamp());
+    return true;
+  }
+  if (!commit.not_after && arguments.Take("notafter")) {
+    ASSIGN_OR_RETURN(commit.not_after, arguments.Stamp());
     return true;
   }
   if (!commit.token.empty() || !arguments.Take("token")) return false;

@@ -1,0 +1,62 @@
+"""Gives each copy of a write a NOTAFTER, so that one which is held up on its way is harmless."""
+
+import time
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from ._link import DOUBTFUL, Limit, Link
+from .errors import LateError
+from .values import Word
+
+# A token outlives its write's deadline by more than this.
+_MOST_SPREAD_MICROSECONDS = 200_000_000
+# Whatever the timeout. A node answers the largest write within 40 s of its arrival.
+_LONGEST_SECONDS = 45
+# Whatever the timeout. An idle node's newest timestamp can be 0.5 s old.
+_SHORTEST_SECONDS = 1
+
+
+class _Copy(NamedTuple):
+    deadline: int
+    passed_by: float  # On the monotonic clock.
+
+
+class Deadlines:
+    """Those of one write. A copy's deadline passes by the end of the wait for its reply."""
+
+    def __init__(self) -> None:
+        self._in_doubt: list[_Copy] = []
+
+    def exchange(
+        self, link: Link, connection: Any, words: Sequence[Word], limit: Limit | None
+    ) -> Any:
+        """Sends one copy, and gives its reply."""
+        sent = []
+
+        def choose() -> int:
+            seconds = min(connection.socket_timeout, _LONGEST_SECONDS)
+            seconds = max(min(seconds, limit()) if limit else seconds, _SHORTEST_SECONDS)
+            deadline = self._fit(link.clock.reached_in(seconds))
+            sent.append(_Copy(deadline, time.monotonic() + seconds))
+            return deadline
+
+        try:
+            return link.exchange(connection, words, limit, choose)
+        except DOUBTFUL:
+            self._in_doubt += [copy for copy in sent if copy.deadline]
+            raise
+        except LateError:
+            link.clock.expire()
+            raise
+
+    def outwait(self) -> None:
+        """Returns once no copy can commit any more."""
+        for copy in self._in_doubt:
+            time.sleep(max(copy.passed_by - time.monotonic(), 0))
+
+    def _fit(self, deadline: int) -> int:
+        """Whichever copy commits, its token must outlive the deadlines of all the others."""
+        if not self._in_doubt:
+            return deadline
+        first, last = self._in_doubt[0].deadline, self._in_doubt[-1].deadline
+        return min(max(deadline, last), first + _MOST_SPREAD_MICROSECONDS)

@@ -1,0 +1,156 @@
+"""NOTAFTER, and how Varve's own clients use it: no proxy makes their writes land twice or late."""
+
+import contextlib
+import socket
+import subprocess
+import threading
+import time
+
+import pytest
+import varve
+from harness import PATIENCE, wait_until
+from rig.clocks import Clock
+from rig.delay import delayed
+from rig.nodes import BINARY
+from rig.ports import LOOPBACK
+from stand_in import stand_in
+
+SECOND = 1_000_000
+HOUR = 3600 * SECOND
+TOKEN_LIFE = 210 * SECOND
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.follower()
+
+
+@pytest.mark.parametrize("verb", ["PUT", "INSERT", "UPDATE", "DELETE", "COMMIT PUT"])
+def test_a_write_commits_by_its_deadline_or_is_late(node, connect, key, verb):
+    wire = connect(node)
+    if verb != "INSERT":
+        wire("PUT", key, "old")
+    before, now = wire("GET", key), wire("NOW")
+    write = [*verb.split(), key, *["new"] * (verb != "DELETE")]
+    assert wire(*write, "NOTAFTER", now).word == "LATE"
+    assert wire("GET", key) == before
+    assert now < wire(*write, "notafter", now + HOUR) <= now + HOUR
+    assert wire("GET", key) != before
+
+
+def test_the_token_comes_before_the_deadline_and_that_before_conditions(node, connect, key):
+    wire = connect(node)
+    write = ["INSERT", key, "v", "TOKEN", "deadlines"]
+    assert wire(*write, "NOTAFTER", 0).word == "LATE"
+    first = wire(*write, "NOTAFTER", 2**63 - 1)
+    assert wire(*write, "NOTAFTER", 0) == wire(*write) == first
+    assert wire("INSERT", key, "other", "TOKEN", "deadlines", "NOTAFTER", 0).word == "ERR"
+    assert wire("COMMIT", "NOTAFTER", 0, "INSERT", key, "v").word == "LATE"
+
+
+@pytest.mark.parametrize("rest", [[], [-1], ["soon"], [2**63], [1, "NOTAFTER", 2]])
+def test_a_deadline_is_one_timestamp(node, connect, key, rest):
+    assert connect(node)("PUT", key, "v", "NOTAFTER", *rest).word == "ERR"
+
+
+@contextlib.contextmanager
+def proxy_that_holds(node, text, copies):
+    """Keeps back that many requests with `text`. Gives its address, and a way to deliver them."""
+    held, ended = [], threading.Event()
+
+    def hold(piece):
+        if text not in piece or len(held) == copies:
+            return piece
+        held.append(piece)
+        ended.wait()
+        return b""
+
+    def deliver():
+        with socket.create_connection((LOOPBACK, node.port), PATIENCE) as peer:
+            peer.sendall(b"".join(held))
+            with peer.makefile("rb") as replies:
+                return {replies.readline().split()[0] for _ in held}
+
+    with delayed((LOOPBACK, 0), (LOOPBACK, node.port), lambda: 0, edit=hold) as address:
+        try:
+            yield address, deliver
+        finally:
+            ended.set()
+
+
+def test_a_copy_that_a_proxy_holds_past_its_tokens_life_is_not_applied_again(
+    start_cluster, tmp_path
+):
+    [node] = start_cluster(1).nodes
+    rows = tmp_path / "rows.jsonl"
+    rows.write_text('{"key":"tool","value":"loaded"}\n')
+    with proxy_that_holds(node, b"loaded", copies=2) as (address, deliver):
+        subprocess.run([BINARY, "import", f"--node={address}", rows], check=True)
+        with varve.connect(address) as db:
+            db.put("python", "loaded")
+        last = node.call("COMMIT", "PUT", "tool", "delivered", "PUT", "python", "delivered")
+        forgotten = last + TOKEN_LIFE + 10 * SECOND
+        while wait_until(lambda: node.call("PUT", "other", 1)) < forgotten:
+            time.sleep(1)
+        node.call("CHECKPOINT")
+        assert deliver() == {b"-LATE"}
+    assert node.call("MGET", "tool", "python") == [b"delivered"] * 2
+
+
+@pytest.mark.parametrize("wall_error", [-3600, 0, 3600])
+def test_a_write_that_the_python_client_gave_up_never_lands(node, key, monkeypatch, wall_error):
+    wall = time.time
+    monkeypatch.setattr(time, "time", lambda: wall() + wall_error)
+    with (
+        proxy_that_holds(node, b"abandoned", copies=1) as (address, deliver),
+        varve.connect(address, patience=0) as db,
+    ):
+        with pytest.raises(varve.UnknownOutcomeError):
+            db.put(key, "abandoned")
+        assert deliver() == {b"-LATE"}
+        db.insert(key, "newer")
+
+
+@pytest.mark.parametrize("wall_error", [-3600, 3600])
+def test_a_tools_deadlines_are_on_the_clusters_clock(node, key, tmp_path, wall_error):
+    clock, sent = Clock(tmp_path / "clock"), bytearray()
+    clock.set_wall_error(wall_error)
+    with delayed(
+        (LOOPBACK, 0), (LOOPBACK, node.port), lambda: 0, edit=lambda p: sent.extend(p) or p
+    ) as address:
+        rows = tmp_path / "rows.jsonl"
+        rows.write_text(f'{{"key":"{key.decode()}","value":"v"}}\n')
+        subprocess.run([*clock.prefix, BINARY, "import", f"--node={address}", rows], check=True)
+    deadline = int(sent.rpartition(b"NOTAFTER")[2].split()[1])
+    [[_, version]] = node.call("GETAT", "LATEST", key)[1]
+    assert version <= deadline < version + 60 * SECOND
+
+
+def test_the_python_client_reads_the_clock_again_after_late():
+    with stand_in() as relay:
+        relay.clock = lambda: HOUR * (1 + len(relay.copies))
+        relay.script = lambda _: b"-LATE by far" if len(relay.copies) == 1 else b":1"
+        with varve.connect(relay.address) as db:
+            db.put("k", "v")
+    assert [int(copy[-1]) // HOUR for copy in relay.copies] == [1, 2]
+
+
+def test_no_deadline_outlasts_the_token_of_a_copy_that_may_have_committed():
+    with stand_in() as relay:
+        relay.clock = lambda: HOUR * (1 + len(relay.copies))
+        relay.script = lambda _: None if len(relay.copies) == 1 else b":1"
+        with varve.connect(relay.address) as db:
+            db.put("k", "v")
+    first, second = (int(copy[-1]) for copy in relay.copies)
+    assert first <= second < first + TOKEN_LIFE
+
+
+def test_an_unknown_outcome_is_raised_only_once_the_deadline_has_passed():
+    with stand_in() as relay:
+        relay.script = lambda _: None
+        with (
+            varve.connect(relay.address, patience=0) as db,
+            pytest.raises(varve.UnknownOutcomeError),
+        ):
+            db.put("k", "v")
+        assert int(relay.copies[0][-1]) < relay.clock()
