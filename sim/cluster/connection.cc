@@ -3,26 +3,52 @@
 #include <deque>
 #include <vector>
 
+#include "session/late_write_guard.h"
 #include "sim/world/random.h"
 
 namespace varve::sim {
-namespace {
 
-// The real server refuses these writes above its sessions (W6).
-Status CheckFresh(const Machine& machine, Instant sent) {
-  const bool paused = Now() - sent > kLongPause && sent <= machine.process().long_pause_ended_at();
-  if (paused || sent <= machine.node().freezes().long_noticed_at()) {
-    return Error{ErrorCode::kLagging, "the write waited through a long pause"};
-  }
-  if (Now() - sent > kTransferTimeout) {
-    return Error{ErrorCode::kLagging, "the write waited too long behind other requests"};
-  }
-  return kOk;
-}
-
-}  // namespace
-
+// The real server's guard decides which writes are stale (W6). Each request counts as one byte. No
+// input is held up on its way here and no client closes its half, so writes are not held for that.
 struct Connection::Socket {
+  explicit Socket(const Machine& server) : machine(server), thawed_at(LastThaw()) {}
+
+  Instant LastThaw() const {
+    return std::max(machine.process().long_pause_ended_at(),
+                    machine.node().freezes().long_noticed_at());
+  }
+  LateWriteGuard::Input progress() const { return {started, started, received}; }
+
+  // Call before each request arrives or runs.
+  void NoticePause() {
+    if (const Instant thaw = LastThaw(); std::exchange(thawed_at, thaw) != thaw) {
+      guard.OnPause(thaw, kLongPause, /*is_long=*/true, progress());
+      guard.OnSocketEmpty(received);
+    }
+  }
+
+  Task<> Inspect() {
+    for (;;) {
+      co_await Sleep(kInspectionInterval);
+      guard.OnInspection(Now(), progress(), /*busy=*/true);
+      guard.OnSocketEmpty(received);
+    }
+  }
+
+  // For the request whose turn it is.
+  Status CheckFresh(Instant sent) {
+    NoticePause();
+    if (!guard.IsStale(started, started, /*takes_token=*/true)) return kOk;
+    return Error{ErrorCode::kLagging, sent <= thawed_at
+                                          ? "the write waited through a long pause"
+                                          : "the write waited too long behind other requests"};
+  }
+
+  const Machine& machine;
+  Instant thawed_at;
+  LateWriteGuard guard;
+  uint64_t received = 0;
+  uint64_t started = 0;
   std::vector<Request> requests;
   Signal readable;
   Promise<Done> hung_up;
@@ -66,7 +92,7 @@ struct Connection::Server {
 
 Connection::Connection(Machine& machine, double hold_rate) : machine_(machine) {
   if (!machine.serving()) return;
-  auto socket = std::make_shared<Socket>();
+  auto socket = std::make_shared<Socket>(machine);
   socket_ = socket;
   machine.Serve(std::bind_front(&Connection::Serve, socket, hold_rate));
 }
@@ -80,6 +106,8 @@ bool Connection::open() const { return !socket_.expired(); }
 void Connection::Send(Request request) {
   const auto socket = socket_.lock();
   if (!socket) return;
+  socket->NoticePause();
+  ++socket->received;
   socket->requests.push_back(std::move(request));
   socket->readable.Notify();
 }
@@ -88,11 +116,11 @@ Future<Result<Receipt>> Connection::Submit(Command command) {
   auto reply = std::make_unique<Reply<Result<Receipt>>>();
   Future<Result<Receipt>> future = reply->promise.future();
   // NOLINTNEXTLINE(*-avoid-capturing-lambda-coroutines): a request outlives its task.
-  Send([command = std::move(command), reply = std::move(reply), &machine = machine_,
+  Send([command = std::move(command), reply = std::move(reply), socket = socket_.lock().get(),
         sent = machine_.process().Now()](Server& server) mutable -> Task<> {
     Session& session = server.session;
     while (!session.reads().LetsWriteGo()) co_await server.progress.Wait();
-    const Status fresh = CheckFresh(machine, sent);
+    const Status fresh = socket->CheckFresh(sent);
     Future<Result<Receipt>> receipt = fresh.ok() ? session.Submit(std::move(command))
                                                  : Future<Result<Receipt>>::Ready(fresh.error());
     server.tasks.Spawn(Forward(std::move(receipt), std::move(reply)));
@@ -132,7 +160,12 @@ Task<> Connection::ServeRequests(Socket& socket, Server& server, Gateway& gatewa
     while (socket.requests.empty()) co_await socket.readable.Wait();
     if (none_left && session.reads().empty()) session.patience().Reset();
     session.MarkArrival();
-    for (Request& request : std::exchange(socket.requests, {})) co_await request(server);
+    TaskScope inspecting;
+    inspecting.Spawn(socket.Inspect());
+    for (Request& request : std::exchange(socket.requests, {})) {
+      co_await request(server);
+      ++socket.started;
+    }
     gateway.VisitIfMany();
   }
 }

@@ -21,6 +21,8 @@ inline constexpr Duration kRequestTimeout = 3500ms;
 inline constexpr Duration kMaxLag = 5s;
 // A pause this long makes the requests in a node's buffers too stale to submit.
 inline constexpr Duration kLongPause = 5s;
+// A client's machine is probed every second, so one that is silent this long has missed a probe.
+inline constexpr Duration kMissedProbe = 1500ms;
 // The time that a request is allowed for moving this many bytes of values.
 constexpr Duration TransferTime(uint64_t bytes) { return 500ms * (bytes / kMiB); }
 // The longest that a write with large values is held.

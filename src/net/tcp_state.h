@@ -13,8 +13,6 @@ size_t UnacknowledgedBytes(int socket);
 // Makes the kernel reset an idle connection whose other machine has answered nothing for
 // `patience`, which is some whole seconds. A process that is stopped or slow still answers.
 void ResetWhenSilent(int socket, Duration patience);
-// After that call, a machine that is silent this long has missed a probe.
-inline constexpr Duration kMissedProbe = 1500ms;
 // How long the other machine has answered neither probes nor bytes. The kernel does not probe while
 // bytes are in flight. TCP_USER_TIMEOUT would cover both, but it also ends a connection whose
 // reader only rests.

@@ -81,6 +81,10 @@ class Session {
   // The client has given up, so no command may go to a leader that is not on its way already.
   // Destroying the session does the same.
   void Abandon() { writes_.Abandon(); }
+  // The client may have given up. It is taken to have, should this node have to reach a leader
+  // anew.
+  void AbandonIfLeaderIsLost() { writes_.AbandonIfLeaderIsLost(); }
+  bool may_be_abandoned() const { return writes_.may_be_abandoned(); }
   bool abandoned() const { return writes_.abandoned(); }
   // A write is waiting for memory. One that is submitted now would use up its time behind it.
   bool writes_backed_up() const { return writes_.backed_up(); }

@@ -84,7 +84,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   NodeShared& node = gateway_.shared();
   Submission submission{.proposal = {.session = session_, .command = std::move(command)},
                         .arrived = arrived_.value_or(now),
-                        .abandoned = abandoned_};
+                        .client_wait = client_wait_};
   Proposal& proposal = submission.proposal;
   // Its turn comes only after the writes before it.
   const Instant turn_deadline = unanswered_.size() > 1

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <list>
 #include <memory>
 #include <optional>
@@ -42,8 +41,10 @@ class WritePipeline {
   void MarkArrival(Instant now) { arrived_ = now; }
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
 
-  void Abandon() { *abandoned_ = true; }
-  bool abandoned() const { return *abandoned_; }
+  void Abandon() { client_wait_->gave_up = true; }
+  void AbandonIfLeaderIsLost() { client_wait_->closed_at = Now(); }
+  bool may_be_abandoned() const { return client_wait_->closed_at.load() != Instant::max(); }
+  bool abandoned() const { return client_wait_->gave_up; }
 
   bool backed_up() const { return lookups_.backed_up(); }
   bool idle() const { return unanswered_.size() == 0; }
@@ -86,7 +87,7 @@ class WritePipeline {
   Gateway& gateway_;
   LookupLine lookups_;
   uint64_t session_;
-  std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<ClientWait> client_wait_ = std::make_shared<ClientWait>();
   uint64_t taken_ = 0;
   // Places in that count, of commits.
   uint64_t last_unknown_ = 0;

@@ -12,6 +12,8 @@
 #include "net/address.h"
 #include "net/descriptor.h"
 
+#include "base/limits.h"
+
 namespace varve {
 namespace {
 

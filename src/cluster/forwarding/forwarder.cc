@@ -68,6 +68,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_;) {
       auto& [entry, sent] = next->second;
+      if (const auto& wait = entry.submission.client_wait) wait->NoteLink(connected_at_);
       const Duration left = Elapsed(now, entry.submission.JudgeBy(freezes_));
       // One that was sent before goes again however late, to be refused in its place in the order.
       if (left <= 0s && !sent) {

@@ -9,6 +9,17 @@
 
 namespace varve {
 
+// Whether a connection's client still waits. Its session and all its commands share one.
+struct ClientWait {
+  // The node reached its leader at `linked_at`. A client that had closed by then has given up.
+  void NoteLink(Instant linked_at) {
+    if (closed_at.load() < linked_at) gave_up = true;
+  }
+
+  std::atomic<bool> gave_up = false;
+  std::atomic<Instant> closed_at = Instant::max();
+};
+
 // A client's command, handed from a serving thread to the protocol thread.
 struct Submission {
   // The leader's deadline is this much earlier than ours, so that its refusal is back in time.
@@ -22,15 +33,14 @@ struct Submission {
   }
   // The leader refuses it after this. For a command that was given up, that time has passed.
   Instant JudgeBy(const Freezes& freezes) const {
-    return (abandoned && *abandoned ? arrived : AnswerBy(freezes)) - kVerdictTime;
+    return (client_wait && client_wait->gave_up ? arrived : AnswerBy(freezes)) - kVerdictTime;
   }
 
   Proposal proposal;
   // It had reached this process by then.
   Instant arrived;
   Instant deadline;
-  // The serving thread sets it when the client gives up.
-  std::shared_ptr<const std::atomic<bool>> abandoned;
+  std::shared_ptr<ClientWait> client_wait;
   // It may be refused early while the cluster is overloaded. See PipelineDepth.
   bool surplus = false;
   Promise<Result<Receipt>> answer;

@@ -28,21 +28,6 @@ constexpr size_t kReadAheadDivisor = 4;
 // TLS's goodbye can be seen only by reading all that comes before it.
 constexpr size_t kTlsReadAheadBytes = MemoryBudget::kSmallBytes;
 
-// A socket that holds this much may have shut its window.
-constexpr size_t kLeastWindowBytes = 16 * kKiB;
-// A close that was held up lies behind at most what the client's socket holds,
-constexpr size_t kLateReadAheadBytes = 8 * kMiB;
-// and follows the last of that within a round trip and a delayed acknowledgement.
-constexpr Duration kLateCloseTime = 250ms;
-// A client that goes on sending must be served all the same.
-constexpr Duration kLongestHold = 1s;
-// A kernel doubles its wait between resends, so the last can come as long after a cut as that
-// lasted.
-constexpr Duration kResendTime = 2 * kLongSilence;
-// A running node notices any cut of this length, so a pause as long may have hidden one.
-constexpr Duration kNoticedCut = kMissedProbe + kInspectionInterval;
-// A client that closes after waiting this long for a reply has timed out.
-constexpr Duration kLongWait = 500ms;
 constexpr Duration kSparedTime = 60s;
 
 constexpr int kLoginSeconds = 10;
@@ -71,27 +56,17 @@ Connection::Connection(Worker& worker, Descriptor socket)
   if (WasSlowToOpen(stream_.socket_number())) NoteCut();
 }
 
-void Connection::DistrustInput() {
-  stale_before_ = kOpenEnded;
-  stale_limit_ = end_of_held_input();
+void Connection::OnPause(Duration length, bool is_long) {
+  guard_.OnPause(Now(), length, is_long, progress(stream_.UnreadBytes()));
+  HeedGuard();
   NoteIfSocketDrained();
 }
 
-// If much input has piled up, more of it, and the client's close, may be stuck in its machine.
-void Connection::OnPause(Duration length, bool is_long) {
-  const bool in_request = parsed_ != Outcome::kIncomplete || !parser_.between_requests();
-  const uint64_t backlog = received_ - (in_request ? request_start_ : consumed_);
-  const uint64_t waiting = backlog + stream_.UnreadBytes();
-  if (waiting >= kLeastWindowBytes) {
-    input_stuck_ = true;
-    tasks_.Spawn(AwaitLateClose());
-  }
-  if (is_long) DistrustInput();
-  doubted_until_ = std::max(doubted_until_, Now() + kShortPause);
-  if (!is_long && length < kNoticedCut) return;
-  SuspectCut();
-  // That input may be from before the cut, and then says nothing of what is still to be resent.
-  if (waiting > 0) resent_by_ = doubted_until_;
+void Connection::HeedGuard() {
+  Client& client = interpreter_.client();
+  if (guard_.holds_writes() && !client.may_be_gone) tasks_.Spawn(AwaitLateClose());
+  const Instant end = guard_.gives_up_at();
+  if (end != Instant::max() && Now() >= end) client.session.Abandon();
 }
 
 void Connection::Drain() {
@@ -106,46 +81,29 @@ void Connection::EndDrain() {
 }
 
 void Connection::NoteIfSocketDrained() {
-  const bool awaited = stale_before_ == kOpenEnded || overdue_before_ > received_ ||
-                       (draining_ && serve_before_ == kOpenEnded);
+  const bool awaited =
+      guard_.awaits_empty_socket(received_) || (draining_ && serve_before_ == kOpenEnded);
   if (!awaited || stream_.HasUnreadInput()) return;
-  if (!awaits_stale_input()) stale_before_ = std::min(stale_before_, received_);
-  overdue_before_ = std::min(overdue_before_, received_);
+  guard_.OnSocketEmpty(received_);
   if (draining_) serve_before_ = std::min(serve_before_, received_);
 }
 
 bool Connection::IsStale(const CommandSpec& spec) {
   worker_.pauses().Check();
-  return command_start_ < std::min(stale_before_, stale_limit_) ||
-         (spec.Has(kTakesToken) && request_start_ < overdue_before_);
+  HeedGuard();
+  return guard_.IsStale(command_start_, request_start_, spec.Has(kTakesToken));
 }
 
-// A write that has waited for its turn this long could outlast its token. If the connection has
-// stood still for as long, its client may have given up on any write, as after a pause.
 void Connection::WatchBacklog() {
-  const uint64_t next_to_run = parsed_ == Outcome::kRequest ? request_start_ : consumed_;
-  const Instant now = Now();
-  if (std::exchange(last_to_run_, next_to_run) != next_to_run) moved_at_ = now;
-  std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.bytes <= next_to_run; });
-  // Unread bytes are counted as encrypted, so an arrival may lie past the end of the input.
-  if (!arrivals_.empty() && next_to_run == received_ && !stream_.HasUnreadInput()) arrivals_ = {};
-  if (!arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime) {
-    overdue_before_ = end_of_held_input();
-    now >= moved_at_ + kBacklogTime ? DistrustInput() : NoteIfSocketDrained();
-  } else if (!interpreter_.idle() || awaiting_reader_ || !input_.empty()) {
-    arrivals_.push_back({now, received_ + stream_.UnreadBytes()});
-  }
+  const bool busy = !interpreter_.idle() || awaiting_reader_ || !input_.empty();
+  const bool backlogged = busy || guard_.has_backlog();
+  guard_.OnInspection(Now(), progress(backlogged ? stream_.UnreadBytes() : 0), busy);
+  NoteIfSocketDrained();
 }
 
 void Connection::NoteCut() {
   if (!std::exchange(silent_, true)) client_cuts.Add();
-  input_stuck_ = true;
-  SuspectCut();
-}
-
-void Connection::SuspectCut() {
-  doubted_until_ = Now() + kResendTime;
-  was_cut_ = true;
+  guard_.OnCut(Now());
 }
 
 // A connection that has been cut off may change nothing more, but it is drained and not reset. A
@@ -157,6 +115,8 @@ bool Connection::WatchSilence() {
   const Duration silence = SilenceOf(stream_.socket_number());
   if (silence < kMissedProbe) {
     silent_ = false;
+    // Behind unread replies, the kernel may not have asked.
+    if (!delivering_) guard_.OnHeard(Now(), silence);
     return true;
   }
   NoteCut();
@@ -206,30 +166,28 @@ void Connection::OnData(std::string_view bytes) {
   received_ += bytes.size();
   if (finished_) return;
   worker_.pauses().Check();  // While these bytes still count as a backlog.
-  if (std::exchange(was_cut_, false) && Now() < doubted_until_) tasks_.Spawn(AwaitLateClose());
+  guard_.OnInput(worker_.pauses().checked_at(), received_);
+  HeedGuard();
   NoteIfSocketDrained();
   interpreter_.client().session.MarkArrival();
   Pump(bytes);
   worker_.gateway().VisitIfMany();
 }
 
-// A client may have given up during a cut, whose end delivers its requests and its close at once.
-// The end of a pause does the same, and with TLS the kernel's times do not tell them apart.
-// A connection that many callers share is never quiet, so a long wait for a reply counts too.
 void Connection::OnHangUp(Duration quiet) {
-  const bool just_resumed = worker_.pauses().JustResumed();
-  const bool held_up = Now() < doubted_until_ || (just_resumed && worker_.service().options.tls);
-  if (quiet >= kLeastPatience || held_up) {
-    interpreter_.client().session.Abandon();
-  } else if (unanswered_since_ && Now() >= *unanswered_since_ + kLongWait) {
-    tasks_.Spawn(AbandonSoon());
-  }
+  const LateWriteGuard::Close close{.quiet = quiet,
+                                    .encrypted = worker_.service().options.tls != nullptr,
+                                    .just_resumed = worker_.pauses().JustResumed(),
+                                    .requests_unread = input_.empty() && stream_.UnreadBytes() > 0};
+  guard_.OnClose(Now(), close);
+  if (guard_.may_have_given_up()) interpreter_.client().session.AbandonIfLeaderIsLost();
+  tasks_.Spawn(WatchPatience());
 }
 
-// The wait may only be a slow store's. So writes that nothing holds up are let go first.
-Task<> Connection::AbandonSoon() {
-  co_await Sleep(kLeastPatience);
-  interpreter_.client().session.Abandon();
+Task<> Connection::WatchPatience() {
+  for (HeedGuard(); !interpreter_.client().session.abandoned(); HeedGuard()) {
+    co_await SleepUntil(std::min(guard_.gives_up_at(), Now() + kInspectionInterval));
+  }
 }
 
 void Connection::OnDrained() {
@@ -279,9 +237,9 @@ void Connection::SendReplies() {
     worker_.pauses().Check();  // Or the request that follows this reply could be taken for stale.
     stream_.Write(reply.bytes());
     delivering_ = true;
-    unanswered_since_.reset();
+    guard_.OnReply();
   }
-  if (!interpreter_.done() && !unanswered_since_) unanswered_since_ = worker_.pauses().checked_at();
+  if (!interpreter_.done()) guard_.OnRequestRunning(worker_.pauses().checked_at());
 }
 
 void Connection::RunRequests(std::string_view& fresh) {
@@ -299,9 +257,9 @@ void Connection::RunRequests(std::string_view& fresh) {
 }
 
 bool Connection::MayTakeInput() const {
-  // A request that followed a reply would be taken for stale too. But a login must run, since
-  // nothing is read ahead before it, and the hold would pass with the stale input still unsent.
-  if (awaits_stale_input() && !interpreter_.client().needs_login()) return false;
+  // A login must run, since nothing is read ahead before it, and the hold would pass with the stale
+  // input still unsent.
+  if (guard_.holds_requests() && !interpreter_.client().needs_login()) return false;
   if (deadlocked_) return interpreter_.idle() && !interpreter_.client().quitting;
   return interpreter_.ready() && !replies_backed_up() && !interpreter_.owes_refusals();
 }
@@ -356,12 +314,13 @@ bool Connection::in_transaction() const {
   return client.multi || !client.watches.since.empty();
 }
 
-uint64_t Connection::end_of_held_input() const {
-  return received_ + stream_.UnreadBytes() + kLateReadAheadBytes;
-}
-
-bool Connection::awaits_stale_input() const {
-  return stale_before_ == kOpenEnded && input_stuck_ && interpreter_.client().may_be_gone;
+LateWriteGuard::Input Connection::progress(size_t unread) const {
+  const bool whole = parsed_ != Outcome::kIncomplete;
+  return {.started = whole || !parser_.between_requests() ? request_start_ : consumed_,
+          .parsed = whole ? request_start_ : consumed_,
+          .received = received_,
+          .unread = unread,
+          .ended = input_ended_};
 }
 
 // A drain lets a request or a transaction that has begun come to its end.
@@ -383,7 +342,7 @@ void Connection::Settle() {
   // Every connection may do this at once. If they made memory tight, their requests would run one
   // at a time, and take long to free it.
   if (interpreter_.client().may_be_gone && memory.used() < memory.limit() / kReadAheadDivisor) {
-    least_ahead = kLateReadAheadBytes;
+    least_ahead = LateWriteGuard::kMostHeldBytes;
   }
   const size_t most_ahead = awaiting_reader_ ? memory.limit() / kReadAheadDivisor : least_ahead;
   const bool reads_ahead =
@@ -413,23 +372,15 @@ Task<> Connection::PumpNextTurn() {
   Pump();
 }
 
-// Reads on, and holds back writes, until the input stops. If it is still coming after kLongestHold,
-// a close goes on counting as giving up.
+// Reads on, and holds back writes, for as long as the guard says.
 Task<> Connection::AwaitLateClose() {
-  doubted_until_ = Now() + kResendTime;
-  hold_ends_ = Now() + kLongestHold;
   Client& client = interpreter_.client();
-  if (std::exchange(client.may_be_gone, true)) co_return;
+  client.may_be_gone = true;
   stream_.ResumeReading();
-  bool coming = true;
-  while (coming && Now() < hold_ends_) {
-    const uint64_t before = received_;
-    co_await Sleep(kLateCloseTime);
-    coming = !input_ended_ && (received_ > before || stream_.HasUnreadInput());
+  while (guard_.holds_writes()) {
+    co_await Sleep(LateWriteGuard::kLateCloseTime);
+    guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));
   }
-  const bool mid_request = parsed_ == Outcome::kIncomplete && !parser_.between_requests();
-  if (!coming && !mid_request && !was_cut_) doubted_until_ = resent_by_;
-  input_stuck_ &= was_cut_;
   client.may_be_gone = false;
   NoteIfSocketDrained();
   Pump();

@@ -5,15 +5,9 @@
 #include "base/async.h"
 #include "base/limits.h"
 #include "cluster/replica/freezes.h"
+#include "session/late_write_guard.h"
 
 namespace varve::resp {
-
-// A client that only has no more to send closes its half at once. One that closes after this long
-// with no traffic has run out of patience.
-inline constexpr Duration kLeastPatience = 100ms;
-
-// In a pause of this length a client may have given up.
-inline constexpr Duration kShortPause = 1s;
 
 // Notices that its executor has not run for kShortPause or kLongPause, as when the process was
 // stopped or the machine frozen (W6).

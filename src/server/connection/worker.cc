@@ -79,6 +79,7 @@ Task<> Worker::WatchMemory() {
 }
 
 void Worker::InspectAll() {
+  pauses_.Check();
   for (auto next = connections_.begin(); next != connections_.end();) {
     Connection& connection = *(next++)->first;
     if (const std::string_view reason = connection.Inspect(); !reason.empty()) {

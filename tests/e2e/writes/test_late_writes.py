@@ -1,4 +1,7 @@
-"""A write that its client gave up on, or that has waited for long, must not land on a newer one."""
+"""A write that its client gave up on, or that has waited for long, must not land on a newer one.
+
+These tests leave seconds of slack. The exact limits are in tests/server/late_write_guard_test.cc.
+"""
 
 import contextlib
 import ctypes
@@ -94,18 +97,13 @@ def pair(start_cluster):
 
 
 def give_up_while_busy(leader, wire, key, wait):
-    """Closes a follower's connection, with no quiet before it, and leaves the leader paused.
-
-    Returns the time at which the write was sent.
-    """
+    """Closes a follower's connection, with no quiet before it, and leaves the leader paused."""
     wait_until(lambda: wire("SET", key, "kept") == "OK")
     leader.pause()
-    sent = time.monotonic()
     # The first waits for the leader, and holds up the write.
     wire.send(frame("SET", "other", 1, "GET") + frame("SET", key, "abandoned"))
     send_steadily(wire, wait)
     send_with_the_close(wire, frame("PING"))
-    return sent
 
 
 def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(pair, connect):
@@ -115,23 +113,6 @@ def test_a_busy_connection_that_closes_after_a_long_wait_has_given_up(pair, conn
     leader.resume()
     wire.read()
     assert wire.read().word == "LAGGING"
-    assert leader.call("GET", "k") == b"kept"
-
-
-def test_a_wait_of_half_a_second_is_long_and_its_writes_stop_a_tenth_later(pair, connect):
-    leader, follower = pair
-
-    # A busy machine can shorten either time as the node sees it, or stretch it for the client.
-    def is_refused_in_time():
-        wire = connect(follower)
-        sent = give_up_while_busy(leader, wire, "k", 0.52)
-        time.sleep(0.12)
-        leader.resume()
-        wire.read()
-        in_time = time.monotonic() < sent + 0.8  # The write has had its turn by now.
-        return "LAGGING" in str(wire.read()) and in_time
-
-    wait_until(is_refused_in_time)
     assert leader.call("GET", "k") == b"kept"
 
 
@@ -188,22 +169,31 @@ def test_a_transaction_is_as_late_as_its_first_part(lone, connect):
     assert wire.pipeline(["MULTI"], ("GET", "k"), ["EXEC"])[-1] == [b"kept"]
 
 
-def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone, connect):
-    def reply_to_the_tail():
-        wire = connect(lone)
-        send_in_a_long_pause(lone, wire, ("ECHO", bytes(20_000)))
-        resumed = time.monotonic()
-        lone.resume()
-        time.sleep(0.05)  # The round trip in which a window opens again.
-        wire.send(frame("SET", "k", "late"))
-        in_time = time.monotonic() < resumed + 0.15  # On a slow machine it may not be.
-        replies = [wire.read(), wire.read(), wire("SET", "later", 1)]
-        return in_time and replies[1:]
+@contextlib.contextmanager
+def pipeline_through_a_long_pause(node, commands):
+    """Gives the client's socket and its replies. Most of the pipeline waits in its machine."""
+    with socket.socket() as client:
+        client.settimeout(PATIENCE)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        # A link that is slower than the node, so that the node's socket runs empty on the way.
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        client.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 1_000_000)
+        node.pause()
+        client.connect(("127.0.0.1", node.port))
+        client.sendall(frames(commands))
+        time.sleep(6)  # The wait itself is what is tested.
+        node.resume()
+        with client.makefile("rb") as replies:
+            yield client, replies
 
-    late, again = wait_until(reply_to_the_tail)
-    assert "waited" in str(late)
-    assert "waited" not in str(again)
-    wait_until(lambda: lone.call("SET", "later", 1))
+
+def test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused(lone):
+    wait_until(lambda: lone.call("SET", "k", "kept"))
+    commands = [("SET", "filler", bytes(400_000)), ("SET", "k", "late")]
+    with pipeline_through_a_long_pause(lone, commands) as (client, replies):
+        assert all(b"waited" in replies.readline() for _ in commands)
+        client.sendall(frame("SET", "later", 1))
+        assert replies.readline() == b"+OK\r\n"
     assert lone.call("GET", "k") == b"kept"
 
 
@@ -215,36 +205,22 @@ def guarded(start_cluster, tmp_path):
 
 
 def test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh(guarded, connect):
-    def is_served():  # A busy machine can pause the node again, with the write waiting.
-        guarded.pause()
-        wire = connect(guarded)
-        wire.send(frame("AUTH", "secret"))
-        time.sleep(5.5)  # The wait itself is what is tested.
-        guarded.resume()
-        assert wire.read() == "OK"
-        return "waited" not in str(wire("SET", "k", "fresh"))
-
-    wait_until(is_served)
+    guarded.pause()
+    wire = connect(guarded)
+    wire.send(frame("AUTH", "secret"))
+    time.sleep(5.5)  # The wait itself is what is tested.
+    guarded.resume()
+    assert wire.read() == "OK"
+    assert wire("SET", "k", "fresh") == "OK"
 
 
 def test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause(guarded):
     node = guarded
     wait_until(lambda: node.call("SET", "k", "kept"))
     writes = [("SET", "k", bytes(1000))] * 400
-    with socket.socket() as client:
-        client.settimeout(PATIENCE)
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-        # A link that is slower than the node, so that the node's socket runs empty on the way.
-        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
-        client.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 1_000_000)
-        node.pause()
-        client.connect(("127.0.0.1", node.port))
-        client.sendall(frames([("AUTH", "secret"), *writes]))
-        time.sleep(6)  # The wait itself is what is tested.
-        node.resume()
-        with client.makefile("rb") as replies:
-            assert replies.readline() == b"+OK\r\n"
-            assert sum(b"waited" in replies.readline() for _ in writes) == len(writes)
+    with pipeline_through_a_long_pause(node, [("AUTH", "secret"), *writes]) as (_, replies):
+        assert replies.readline() == b"+OK\r\n"
+        assert sum(b"waited" in replies.readline() for _ in writes) == len(writes)
     wait_until(lambda: node.call("SET", "later", 1))
     assert node.call("GET", "k") == b"kept"
 
@@ -506,23 +482,37 @@ def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
     wait_for_clients(lone, 1, timeout=90)
 
 
-def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, connect):
-    node = start_cluster(1, store_delay="700ms", lease="10s").nodes[0]
+def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(start_cluster, connect):
+    wire = connect(start_cluster(1, store_delay="150ms", lease="10s").nodes[0])
+    assert wire("SET", "n", 0) == "OK"
+    wire.send(frames([["MULTI"], ("INCR", "n"), ["EXEC"]] * 10))
+    assert wire.read() == "OK"
+    time.sleep(0.12)  # Long enough for a client's timeout, and less than one commit takes.
+    wire.socket.shutdown(socket.SHUT_WR)
+    assert [wire.read() for _ in range(29)][1::3] == [[count] for count in range(1, 11)]
 
-    def is_served():  # On a busy machine one try may be held up for long enough to be refused.
-        wire = connect(node)
-        wire.send(frame("SET", "first", 1))
-        time.sleep(0.6)
-        send_with_the_close(wire, frame("SET", "last", 1))
-        return wire.rest() == b"+OK\r\n" * 2
 
-    wait_until(is_served)
+def test_a_pause_casts_no_doubt_on_a_connection_that_has_since_been_heard_from(lone, connect):
+    idle, talking = connect(lone), connect(lone)
+    assert idle("PING") == "PONG"
+    began = time.monotonic()
+    lone.pause()
+    talking.send(frame("PING"))
+    time.sleep(3)  # Long enough to hide a cut.
+    lone.resume()
+    assert talking.read() == "PONG"
+    paused = time.monotonic() - began
+    assert talking("SET", "k", 0) == "OK"
+    send_with_the_close(talking, frame("SET", "k", 1) * 100)
+    assert talking.rest() == b"+OK\r\n" * 100
+    time.sleep(paused + 4)  # Whatever a cut in the pause held up would have been resent.
+    send_with_the_close(idle, frame("SET", "k", 2) * 100)
+    assert idle.rest() == b"+OK\r\n" * 100
 
 
 def test_a_long_pipeline_that_is_half_closed_is_applied_whole(lone, connect):
     wire = connect(lone)
-    wire.send(frame("INCR", "n") * 20_000)
-    wire.socket.shutdown(socket.SHUT_WR)
+    send_with_the_close(wire, frame("INCR", "n") * 20_000)
     assert wire.rest() == b"".join(b":%d\r\n" % count for count in range(1, 20_001))
 
 
@@ -660,14 +650,7 @@ def close_in_the_next_segment(wire, request):
     wire.socket.shutdown(socket.SHUT_WR)
 
 
-NOT_HELD = pytest.mark.xfail(
-    strict=True, raises=OverwrittenError, reason="the earlier input has used up the wait"
-)
-
-
-@pytest.mark.parametrize(
-    "resend", [send_with_the_close, pytest.param(close_in_the_next_segment, marks=NOT_HELD)]
-)
+@pytest.mark.parametrize("resend", [send_with_the_close, close_in_the_next_segment])
 def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(
     lone, connect, resend
 ):

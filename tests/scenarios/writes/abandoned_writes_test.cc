@@ -29,6 +29,25 @@ TEST(AbandonedWrite, IsNotSentToTheNextLeader) {
   EXPECT_EQ(follower.Get("stock"), "kept");
 }
 
+Task<Result<Receipt>> SubmitAfterClose(Session& session, std::string value) {
+  session.AbandonIfLeaderIsLost();
+  co_return co_await session.Submit(Write(OpKind::kPut, "stock", std::move(value)));
+}
+
+TEST(AbandonedWrite, IsAssumedAfterACloseOnlyIfTheLeaderChanges) {
+  TestCluster cluster;
+  TestNode& follower = cluster.follower();
+  TestClient client = follower.Connect();
+  const auto put = [&client](const char* value) {
+    return Outcome(
+        client.Call([value](Session& session) { return SubmitAfterClose(session, value); }).get());
+  };
+  EXPECT_EQ(put("served"), "OK");
+  cluster.leader().Freeze();
+  EXPECT_EQ(put("abandoned"), "LAGGING");
+  EXPECT_EQ(follower.Get("stock"), "served");
+}
+
 TEST(AbandonedWrite, IsRefusedIfItWasWaitingForItsUpload) {
   TestCluster cluster;
   cluster.Put("stock", "kept");

@@ -93,10 +93,15 @@ Task<Status> RunDigest(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/false));
   Session& session = call.client.session;
-  Result<Digest> hashed = co_await Within(
-      [&session] { return session.abandoned() ? kLongAgo : Now() + kInspectionInterval; },
-      session.Hash(when, std::move(query.range)));
-  if (!hashed.ok() && session.abandoned()) co_return GivenUp();
+  // It has no time limit, so a client that may have timed out is taken to have.
+  const auto given_up = [&session] {
+    if (session.may_be_abandoned()) session.Abandon();
+    return session.abandoned();
+  };
+  Result<Digest> hashed =
+      co_await Within([&given_up] { return given_up() ? kLongAgo : Now() + kInspectionInterval; },
+                      session.Hash(when, std::move(query.range)));
+  if (given_up() && !hashed.ok()) co_return GivenUp();
   CO_ASSIGN_OR_RETURN(const Digest digest, std::move(hashed));
   call.reply.Array(3);
   call.reply.Integer(digest.ts);
