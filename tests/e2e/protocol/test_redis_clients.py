@@ -34,6 +34,12 @@ def require(present, how):
         (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(how)
 
 
+def newest_python():
+    python = os.environ.get("VARVE_NEW_PYTHON")
+    require(python, "set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py")
+    return python
+
+
 @pytest.mark.parametrize("protocol", ["-2", "-3"])
 def test_redis_cli_sends_commands_pipes_and_scans(port, protocol):
     cli = ["redis-cli", "-h", "127.0.0.1", "-p", port, protocol]
@@ -62,9 +68,7 @@ def test_debians_redis_py(port):
 
 @pytest.mark.parametrize("protocol", [[], [3]])
 def test_the_newest_redis_py(port, protocol):
-    python = os.environ.get("VARVE_NEW_PYTHON")
-    require(python, "set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py")
-    run(python, E2E / "use_redis_py.py", port, f"new{len(protocol)}:", *protocol)
+    run(newest_python(), E2E / "use_redis_py.py", port, f"new{len(protocol)}:", *protocol)
 
 
 @pytest.mark.parametrize("library", ["ioredis", "node-redis"])
@@ -73,18 +77,43 @@ def test_node_clients(port, library):
     run("node", E2E / "node" / f"{library}.js", port, f"{library}:")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LostUpdateError, reason="ioredis reconnects, and does not watch again"
-)
-def test_ioredis_keeps_its_watch_through_a_crash(start_cluster):
-    require((E2E / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
-    node = start_cluster(1).nodes[0]
-    command = ["node", E2E / "node" / "ioredis-watch.js", str(node.port)]
+def transact_across_a_crash(node, library, name):
+    """Another client writes the key between the library's WATCH and its EXEC."""
+    if library == "ioredis":
+        require((E2E / "node" / "node_modules").exists(), "run `npm install` in tests/e2e/node")
+        program = ["node", E2E / "node" / "ioredis-watch.js"]
+    else:
+        program = [newest_python(), E2E / "watch_with_redis_py.py"]
+    command = [*program, str(node.port), name]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
         assert client.stdout.readline() == b"watching\n"
         node.restart()
         wait_until(lambda: node.call("SET", "stock", 50))
-        client.communicate(b"go\n", PATIENCE)
-    assert client.returncode == 0
+        said = client.communicate(b"go\n", PATIENCE)[0]
+    assert (client.returncode, node.call("GET", "retried")) == (0, b"1")
     if node.call("GET", "stock") != b"50":
         raise LostUpdateError
+    assert said == b"aborted\n"
+
+
+@pytest.mark.parametrize("library", ["ioredis", "redis-py"])
+def test_a_connections_name_stops_a_transaction_that_has_lost_its_watch(start_cluster, library):
+    transact_across_a_crash(start_cluster(1).nodes[0], library, "checkout:require-watch")
+
+
+def test_the_name_requires_a_watch_of_each_transaction(port, connect, key):
+    wire, transaction = connect(port), [["MULTI"], ("INCR", key), ["EXEC"]]
+    assert wire("CLIENT", "SETNAME", "require-watch") == "OK"
+    assert wire.pipeline(("WATCH", key), *transaction)[-1] == [1]
+    assert wire.pipeline(*transaction)[-1] is None
+    assert wire.pipeline(("WATCH", key), ["UNWATCH"], *transaction)[-1] is None
+    assert wire("INCR", key) == 2
+    assert wire.pipeline(("CLIENT", "SETNAME", "other"), *transaction)[-1] == [3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostUpdateError, reason="it reconnects, and does not watch again"
+)
+@pytest.mark.parametrize("library", ["ioredis", "redis-py"])
+def test_a_library_keeps_its_watch_through_a_crash(start_cluster, library):
+    transact_across_a_crash(start_cluster(1).nodes[0], library, "checkout")
