@@ -1,6 +1,6 @@
 # An unmounted mount point was taken for a new store
 
-State: partly fixed
+State: fixed wherever the machine holds any sign of the store. The rest [cannot be](../first-init-on-an-unmounted-volume.md)
 
 Cost: A small file in the user's state directory for each store on a volume.
 
@@ -11,9 +11,7 @@ Only something outside the store can know that it should be there. The commands 
 an earlier run, puts it under a mount point with nothing on it. The note names the mount point and not the store, so emptying a store to start again
 still works. A flag such as `--new` was rejected: it would break every script, and scheduled commands would soon carry it.
 
-A volume that is not in `/etc/fstab` is not known to a user who has no lasting home, or on the first run of this release. Nothing on such a machine tells it from a new store: the
-same command meets the same empty folder and the same files as in a first run, which must succeed. So no fix is possible but a flag. A mark under the mount cannot be made while the volume covers it, and one beside the mount point
-needs root, and is lost with a container as the note is.
+A node's cache directory is [a third sign](old-cache-new-cluster.md), for a user with no lasting home.
 
 Test: `test_no_store_is_made_where_a_volume_is_missing` in `tests/e2e/backup/test_naming_stores.py`.
 
