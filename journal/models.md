@@ -123,7 +123,7 @@ Three more variants remove an assumption, and so mark the design's limits.
 
 | `WITHOUT=` | The limit |
 | --- | --- |
-| `AT_MOST_ONE_CUT` | On MinIO, one power cut takes a record that a candidate has read, the old leader sends it again, and a second cut takes it just before the start. The start then follows a missing record, which was never acknowledged. |
+| `AT_MOST_ONE_CUT` | On MinIO, one power cut takes a record that a candidate has read, the old leader sends it again, and a second cut takes it just before the start. The new leader then confirms, and may acknowledge, a record that the store lacks. |
 | `CREATES_OUTLAST_LATER_DELETES` | A candidate cannot sync a full MinIO. If it deletes by an unsynced root, a power cut must not keep the deletes and lose the root. |
 | `TWINS_ARE_NOT_REPLACED` | Until its log is closed, an old store is only as safe as 0.2.0 made it. |
 
