@@ -59,6 +59,11 @@ def test_a_node_restarts_with_any_cache_directory(start_cluster, tmp_path, state
     shutil.rmtree(node.cache_dir)
     if state != "empty":
         shutil.copytree(kept, node.cache_dir)
+    if state == "foreign":
+        # Its note keeps the node down. Once that is deleted, the cached data must do no harm.
+        node.start(wait=False)
+        assert node.wait_for_exit() == 1
+        (node.cache_dir / "confirmed").unlink()
 
     node.start()
     expect(node, values)
