@@ -8,23 +8,12 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 
-// jemalloc's. It is null in tests and under sanitizers, which have other allocators.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
-
 namespace varve {
 namespace {
 
 constexpr size_t kMostModestBytes = 1 * kMiB;
-constexpr size_t kLeastPurgedBytes = 160 * kMiB;  // More than a GET of the largest value needs.
 
 Counter read_waits("read_waits", "Times that a read had to wait for memory, and start again");
-
-// Each of the allocator's arenas keeps what is freed for a while. Huge reads on one thread after
-// another would leave that much in every arena. Number 4096 stands for all of them.
-void PurgeAllocator() {
-  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
-}
 
 }  // namespace
 
@@ -98,13 +87,10 @@ Status ReadBudget::Reservation::Grow() {
   if (!is_running) GiveBack();
   Hold(line, line.running, bytes);
   passed_ = passed;
-  // While the buffers are full, the node has no room for what its arenas keep of smaller ones.
-  huge_ |= bytes > (budget_.buffers_.tight() ? kMaxValueBytes : kLeastPurgedBytes);
   return kOk;
 }
 
 void ReadBudget::Reservation::Keep(size_t reply_bytes) {
-  if (reply_bytes == 0 && std::exchange(huge_, false)) PurgeAllocator();
   const std::lock_guard lock(budget_.mutex_);
   if (reply_bytes == 0) return GiveBack();
   Hold(*line_, passed_ ? line_->passers_replies : line_->replies, reply_bytes);

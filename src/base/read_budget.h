@@ -101,7 +101,6 @@ class ReadBudget {
     size_t used_ = 0;
     size_t wanted_ = 0;    // What to wait for, after a charge that failed.
     bool passed_ = false;  // Whether it got its room ahead of a read that came first.
-    bool huge_ = false;
     Instant waits_end_ = Instant::max();
   };
 

@@ -16,12 +16,6 @@
 #include "cli/subcommands.h"
 #include "heap/heap.h"
 
-// jemalloc's settings. It retains no address space and soon gives up what is freed, so that all
-// arenas share the unused memory in one PagePool. Few arenas keep down what they waste. Tables and
-// blobs reuse memory as smaller things do.
-extern "C" const char* const malloc_conf =  // NOLINT(readability-identifier-naming)
-    "retain:false,narenas:4,dirty_decay_ms:1000,background_thread:true,oversize_threshold:0";
-
 namespace varve {
 namespace {
 

@@ -12,6 +12,14 @@
 
 #pragma weak mallctl
 
+// jemalloc's settings. It keeps no free pages and no address space, so the PagePool sees all unused
+// memory and gives each request its best fit. If jemalloc kept pages even for a second, it would
+// cut small blocks out of large free ones while the pool's small holes went unused, and memory
+// would grow without bound (journal/level-memory.md). Few arenas keep down what they waste, and
+// very large blocks get no arena of their own, which would bypass the pool.
+const char* malloc_conf =  // NOLINT(readability-identifier-naming)
+    "retain:false,dirty_decay_ms:0,muzzy_decay_ms:0,narenas:4,oversize_threshold:0";
+
 namespace varve {
 namespace {
 

@@ -1,4 +1,5 @@
-// The program's allocator, jemalloc. Tests and sanitizers have others, and then these do nothing.
+// The program's allocator, jemalloc. Most tests and all sanitizers have others, and then this does
+// nothing.
 #pragma once
 
 namespace varve {
