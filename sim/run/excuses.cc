@@ -165,7 +165,7 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
     case Harm::kTaskHeld:
       if (subject.starts_with("read.")) return add(kReadHeld);
       if (subject.starts_with("write.")) return add(kWriteHeld);
-      // The candidate sends its fence before it reads the log again.
+      // The candidate takes its next steps before it reads the log again.
       if (subject.starts_with("election.")) return add(kFrozen, 2 * store_latency_);
       if (subject.starts_with("pickup.")) return add(kPickupHeld);
       return;
@@ -209,7 +209,7 @@ void Excuses::AddOwn(const std::string& node, const Trouble& trouble) {
   }
 }
 
-// A fill that has begun to stop the log may have taken more than the reserve holds. The odd fence
+// A fill that has begun to stop the log may have taken more than the reserve holds. The odd claim
 // that still fits then makes no lasting leader.
 void Excuses::AddFills() {
   Spans refused;

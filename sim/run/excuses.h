@@ -52,7 +52,7 @@ class Excuses {
   Duration store_latency_;
   Duration usual_time_;
   std::map<std::string, std::array<Spans, kExcuses>> spans_;
-  // From a node's winning fence until its successor's.
+  // From a node's winning claim until its successor's start.
   std::map<std::string, Spans> reigns_;
 };
 

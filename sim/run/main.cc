@@ -17,7 +17,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--first", first, "The first of those");
   app.add_option("--nodes", options.nodes, "Nodes in each cluster; 0 draws from 1 to 7");
   app.add_flag("--failing-minio", options.failing_minio,
-               "Use a store that may misplace a create, and lets late fences replace records");
+               "Use a store that may misplace a create, and lets every create replace an object");
   app.add_option("--jobs", options.jobs, "Seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--replay-every", options.replay_every,
                  "Run seeds that this divides twice, and compare their traces")

@@ -17,13 +17,14 @@ void Announce(std::string_view fault, const Machine& victim, Duration length) {
 Nemesis::Nemesis(Stage& stage)
     : stage_(stage),
       random_(stage.random()),
-      kinds_(Skewed<Fault>(random_,
-                           {&Nemesis::Kill, &Nemesis::Terminate, &Nemesis::Freeze, &Nemesis::Freeze,
-                            &Nemesis::FreezeWithClock, &Nemesis::Isolate, &Nemesis::SplitNetwork,
-                            &Nemesis::BreakLinks, &Nemesis::SlowNetwork, &Nemesis::StepClocks,
-                            &Nemesis::CutOffFromStore, &Nemesis::StallStore, &Nemesis::DegradeStore,
-                            &Nemesis::TrapRequests, &Nemesis::TrapRequests, &Nemesis::GarbleReads,
-                            &Nemesis::CutPower, &Nemesis::FillStore})) {
+      kinds_(Skewed<Fault>(
+          random_, {&Nemesis::Kill,          &Nemesis::Terminate,       &Nemesis::Freeze,
+                    &Nemesis::Freeze,        &Nemesis::FreezeWithClock, &Nemesis::Isolate,
+                    &Nemesis::SplitNetwork,  &Nemesis::BreakLinks,      &Nemesis::SlowNetwork,
+                    &Nemesis::StepClocks,    &Nemesis::CutOffFromStore, &Nemesis::StallStore,
+                    &Nemesis::DegradeStore,  &Nemesis::TrapRequests,    &Nemesis::TrapRequests,
+                    &Nemesis::GarbleReads,   &Nemesis::CutPower,        &Nemesis::FillStore,
+                    &Nemesis::FreezeInARace, &Nemesis::HideNewest})) {
   if (stage.plan.store.may_misplace) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
   }
@@ -118,9 +119,9 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   Thaw(victim, process);
 }
 
-// A leader is frozen with a record on its way. That lands first, and the fences for its slot land
-// once the leader has died unheard, when the store lets one replace it. Faults that are drawn one
-// by one almost never line up so.
+// A leader is frozen with a record on its way. One step of its rivals' campaigns is held until they
+// can all take it together, just before or after that record lands. Faults that are drawn one by
+// one almost never line up so.
 Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
   if (!victim.serving() || !victim.view()->leading) co_return;
   Announce("hold a record and its rivals", victim, length);
@@ -130,19 +131,31 @@ Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
   }
   const std::optional<LogPosition> slot = ParseRecordName(record.caught().front());
   if (!slot) co_return;
-  const SimStore::Trap fences(
-      stage_.store(), {.op = StoreOp::kCreate, .prefix = RecordName(*slot), .whole_name = true},
-      Fate::kHold);
+  const auto step = random_.OneOf({ClaimName, ClaimName, DoorName, StartName});
+  SimStore::Trap rivals(stage_.store(),
+                        {StoreOp::kCreate, step(stage_.cluster_id(), slot->epoch.number + 1)},
+                        Fate::kHold);
   const SimStore::Trap next_record(
       stage_.store(), {StoreOp::kCreate, RecordName({slot->epoch, slot->slot + 1}), victim.name()},
       Fate::kFail);
   co_await FreezeWithClock(victim, std::max(length, stage_.plan.settings.lease));
   const Duration last_moments = random_.Between(0s, 8 * stage_.plan.store.most_latency);
   scope_.Spawn(Isolate(victim, last_moments));
+  if (random_.Chance(0.5)) rivals.Release();
   record.Release();
   co_await Sleep(last_moments);
-  // Replacing a record that its leader has not confirmed can cost other nodes a spell of CORRUPT.
   scope_.Spawn(Kill(victim, length));
+}
+
+// As on a failing drive, gets and listings say that an object is not there.
+Task<> Nemesis::HideNewest(Machine& victim, Duration length) {
+  const auto names = stage_.store().Names(random_.OneOf({"log/", "log/", "epochs/", "roots/"}));
+  if (names.empty()) co_return;
+  Announce("hide " + names.back(), victim, length);
+  stage_.store().SetUnreadable(names.back(), true);
+  if (random_.Chance(0.5)) scope_.Spawn(Kill(victim, length / 2));
+  co_await Sleep(length);
+  stage_.store().SetUnreadable(names.back(), false);
 }
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,
@@ -259,7 +272,7 @@ Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
   const StoreFilter filter{
       random_.OneOf({StoreOp::kCreate, StoreOp::kCreate, StoreOp::kCreate, StoreOp::kGet,
                      StoreOp::kGet, StoreOp::kList, StoreOp::kDelete}),
-      random_.OneOf({"", "log/", "log/", "roots/", "manifests/", "tables/", "blobs/"}),
+      random_.OneOf({"", "log/", "log/", "epochs/", "roots/", "manifests/", "tables/", "blobs/"}),
       random_.Chance(0.5) ? victim.name() : "", random_.OneOf<size_t>({1, 3, SIZE_MAX})};
   const Fate fate = random_.OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
                                    Fate::kHold, Fate::kHoldSync, Fate::kHoldReply});
@@ -272,9 +285,9 @@ Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
 }
 
 Task<> Nemesis::GarbleReads(Machine& victim, Duration length) {
-  const StoreFilter filter{StoreOp::kGet,
-                           random_.OneOf({"", "log/", "manifests/", "tables/", "blobs/"}),
-                           victim.name(), random_.Spread(1, 1000)};
+  const StoreFilter filter{
+      StoreOp::kGet, random_.OneOf({"", "log/", "epochs/", "manifests/", "tables/", "blobs/"}),
+      victim.name(), random_.Spread(1, 1000)};
   Announce(fmt::format("garble reads of '{}'", filter.prefix), victim, length);
   const SimStore::Trap trap(stage_.store(), filter, Fate::kGarble);
   co_await Sleep(length);

@@ -129,17 +129,18 @@ Plan DrawPlan(Random& random, size_t nodes) {
     DrawCopyTunings(random, plan);
   }
   plan.store.resident_share = random.OneOf({0.0, 0.0, 0.5, 1.0});
+  if (!plan.calm) plan.store.replace_rate = random.OneOf({0.0, 0.5, 1.0});
   return plan;
 }
 
 std::string Describe(const Plan& plan) {
   std::string text = fmt::format(
       "{} clients on {} keys for {}; retention {}, checkpoint interval {}, lease {}; "
-      "store latency {}, fault rate {}",
+      "store latency {}, fault rate {}, replace rate {}",
       plan.clients, plan.keys, FormatDuration(plan.duration),
       FormatDuration(plan.settings.retention), FormatDuration(plan.settings.checkpoint_interval),
       FormatDuration(plan.settings.lease), FormatDuration(plan.store.most_latency),
-      plan.store.fault_rate);
+      plan.store.fault_rate, plan.store.replace_rate);
   if (plan.flow_control_varied) text += "; flow control varied";
   if (const std::optional<Overload>& overload = plan.overload) {
     text += fmt::format(

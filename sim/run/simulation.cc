@@ -85,6 +85,7 @@ RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio) {
   Random random(~seed);
   Plan plan = DrawPlan(random, nodes);
   plan.store.may_misplace = failing_minio;
+  if (failing_minio && !plan.calm) plan.store.replace_rate = 1;
   Stage stage(seed, std::move(plan));
   spdlog::info("seed {}: {}", seed, Describe(stage.plan));
   History& history = stage.history;

@@ -166,7 +166,7 @@ Task<Result<T>> StoreRecorder::NoteAnswer(Request request, Future<Result<T>> ans
   Result<T> result = co_await answer;
   slow->to = now();
   if (!WasSlow(request)) history_.troubles.erase(slow);
-  if (!result.ok() && !result.Is(ErrorCode::kNotFound) && !result.Is(ErrorCode::kExists)) {
+  if (HasFailed(request, result) && !result.Is(ErrorCode::kExists)) {
     Open({Harm::kStoreFailed, node, name, sent, now() + kLongestRetryPause});
   }
   if (result.Is(ErrorCode::kNotFound) &&
@@ -186,7 +186,7 @@ template <typename T>
 Task<Result<T>> StoreRecorder::NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
                                                Future<Result<T>> answer) {
   Result<T> result = co_await answer;
-  bool failed = !result.ok() && !result.Is(ErrorCode::kNotFound);
+  bool failed = HasFailed(request, result);
   if constexpr (std::is_same_v<T, Bytes>) failed |= result.ok() && IsGarbled(request, *result);
   if (failed) *reading = {.doubted_from = std::min(reading->doubted_from, now()), .failed = true};
   if (reading->failed || (WasSlow(request) && now() > reading->doubted_from)) {
@@ -195,6 +195,12 @@ Task<Result<T>> StoreRecorder::NoteWatchAnswer(Request request, std::shared_ptr<
                                  now() + (reading->failed ? kWatchInterval : 0s)});
   }
   co_return result;
+}
+
+template <typename T>
+bool StoreRecorder::HasFailed(const Request& request, const Result<T>& result) const {
+  if (!result.Is(ErrorCode::kNotFound)) return !result.ok();
+  return request.object && deployment_.store().Read(request.name);
 }
 
 bool StoreRecorder::WasSlow(const Request& request) const {

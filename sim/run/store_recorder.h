@@ -52,6 +52,9 @@ class StoreRecorder {
   template <typename T>
   Task<Result<T>> NoteWatchAnswer(Request request, std::shared_ptr<Reading> reading,
                                   Future<Result<T>> answer);
+  // A get fails too if it does not find an object that was there all along.
+  template <typename T>
+  bool HasFailed(const Request& request, const Result<T>& result) const;
   bool WasSlow(const Request& request) const;
   bool IsGarbled(const Request& get, const Bytes& bytes) const;
   void NoteBytes(const Request& get, const Bytes& bytes);

@@ -63,12 +63,12 @@ struct StoppedClock {
 struct Candidacy {
   int64_t epoch = 0;
   std::string node;
-  // When it sent its fence.
+  // When it sent its claim, and its start.
   std::vector<WorldTime> tries;
   // When it sent each of its records that reached the store.
   std::vector<WorldTime> records;
   bool won = false;
-  // When the record before its fence was first sent, and whether that was a handover.
+  // When the last record before its claim was first sent, and whether that was a handover.
   WorldTime last_record;
   bool handed_over = false;
   // The longest that any of the epoch's records states.

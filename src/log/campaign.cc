@@ -31,14 +31,22 @@ Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer
       cluster_(cluster),
       roots_(roots),
       tailer_(tailer),
-      epoch_{tailer.tail().last_claim + 1, Executor::Current().Random()},
-      leadership_{epoch_, std::move(name), std::move(peer_address)} {}
+      name_(std::move(name)),
+      peer_address_(std::move(peer_address)),
+      epoch_{tailer.tail().last_claim + 1, Executor::Current().Random()} {}
 
 Task<Result<Campaign::Outcome>> Campaign::Run() {
   const Epoch newest = tailer_.next().epoch;
   if (tailer_.tail().last_claim > epoch_.number ||
       (newest.number >= epoch_.number && newest != epoch_)) {
     co_return Outcome::kLost;
+  }
+  if (stage_ == Stage::kOverwritten) {
+    // The rival may have found the door shut, and then nobody has won. The last claim of each round
+    // drops out or wins, so going straight on to the next number soon ends.
+    REACHED("election.claim_overwritten");
+    epoch_ = {epoch_.number + 1, Executor::Current().Random()};
+    stage_ = Stage::kNew;
   }
   if (stage_ == Stage::kNew) CO_RETURN_IF_ERROR(co_await Claim());
   if (stage_ == Stage::kClaimSent) CO_RETURN_IF_ERROR(co_await CheckClaim());
@@ -52,9 +60,11 @@ Task<Status> Campaign::Claim() {
   // A campaign that has deposed nobody yet is given up at any sign of life, or any failure.
   stage_ = Stage::kLost;
   const LogPosition end = tailer_.next();
+  const auto claim_exists = store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
   if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   PAUSE_POINT("election.before_claim");
-  if (tailer_.next() != end || tailer_.has_gap()) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const bool taken, co_await claim_exists);
+  if (taken || tailer_.next() != end || tailer_.has_gap()) co_return kOk;
 
   // A second copy could replace the claim of a rival that had already read its own back (L8).
   stage_ = Stage::kClaimSent;
@@ -79,8 +89,7 @@ Task<Status> Campaign::CheckClaim() {
                                                   {.lane = Lane::kLog, .durable = true});
   if (!claim.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(claim);
   if (!claim.ok() || *claim != ClaimBytes(cluster_, epoch_)) {
-    REACHED("election.claim_not_own");
-    stage_ = Stage::kLost;
+    stage_ = claim.ok() && stage_ == Stage::kPastDoor ? Stage::kOverwritten : Stage::kLost;
   } else if (stage_ == Stage::kClaimSent) {
     stage_ = Stage::kClaimed;
   }
@@ -120,7 +129,7 @@ Task<Status> Campaign::Seal() {
   CO_ASSIGN_OR_RETURN(const Root root, co_await newest);
   // A collected slot looks absent too (L5).
   const bool passed = root.confirmed >= end.slot && !PLANTED_BUG("collected_slot_taken_for_tail");
-  if (stage_ == Stage::kLost || passed || still_skipped != skipped || tailer_.next() != end) {
+  if (stage_ != Stage::kPastDoor || passed || still_skipped != skipped || tailer_.next() != end) {
     co_return kOk;
   }
   end_ = end;
@@ -160,7 +169,8 @@ Task<Result<bool>> Campaign::EndsAt(LogPosition end) {
 }
 
 Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
-  const Record start{.position = {epoch_, end.slot}, .body = EpochStart{leadership_, end.epoch}};
+  const Record start{.position = {epoch_, end.slot},
+                     .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch}};
   if (!started_) {
     if (Now() < lease_over_at_) {
       REACHED("election.waited_for_lease");

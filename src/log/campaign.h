@@ -34,7 +34,7 @@ class Campaign {
   const StorePace& pace() const { return pace_; }
 
  private:
-  enum class Stage : uint8_t { kNew, kClaimSent, kClaimed, kPastDoor, kLost };
+  enum class Stage : uint8_t { kNew, kClaimSent, kClaimed, kPastDoor, kOverwritten, kLost };
 
   Task<Status> Claim();
   Task<Status> CheckClaim();
@@ -50,8 +50,9 @@ class Campaign {
   const ClusterId cluster_;
   Roots& roots_;
   Tailer& tailer_;
-  const Epoch epoch_;
-  const Leadership leadership_;
+  const std::string name_;
+  const std::string peer_address_;
+  Epoch epoch_;
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
   Instant lease_over_at_;

@@ -8,6 +8,9 @@
 
 namespace varve {
 
+// However short the lease, a candidate has this long for each step of its campaign.
+inline constexpr Duration kLeastTimeForRival = 1s;
+
 // What a reader has seen at the end of the log. Elections are timed by it.
 struct Tail {
   void OnRecord(const Record& record, Instant now) {
@@ -17,11 +20,16 @@ struct Tail {
     if (record.start() != nullptr) return;
     last_writer = record.position.epoch.number;
     handover = record.handover;
+    campaigns_outwaited = 0;
   }
 
   // The number may fall, if a power cut has taken a claim that was never synced.
   void OnLastClaim(int64_t number, Instant now) {
-    if (number > std::exchange(last_claim, number)) moved_at = now;
+    if (number > last_claim) {
+      if (campaigns() > 0 && now >= moved_at + kLeastTimeForRival / 2) ++campaigns_outwaited;
+      moved_at = now;
+    }
+    last_claim = number;
   }
 
   // How many numbers have been claimed since a leader last wrote.
@@ -32,6 +40,8 @@ struct Tail {
   // The numbers of epochs.
   int64_t last_writer = 0;
   int64_t last_claim = 0;
+  // How many of those campaigns this reader saw stand still until the next began.
+  int64_t campaigns_outwaited = 0;
   std::optional<Successor> handover;
   Lease lease;
 };

@@ -189,8 +189,7 @@ Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
   if (far_behind || !may_be_unsynced) {
     object = co_await store_.Get(name, {.lane = Lane::kLog, .durable = may_be_unsynced});
   }
-  if (object.Is(ErrorCode::kNotFound) && may_be_unsynced)
-    object = co_await FindObject(store_, name);
+  if (object.Is(ErrorCode::kNotFound)) object = co_await FindObject(store_, name);
   CO_RETURN_IF_ERROR(object);
   co_return UnsealRecord(cluster_, position, *object);
 }

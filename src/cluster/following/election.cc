@@ -8,11 +8,8 @@
 namespace varve {
 namespace {
 
-// However short the lease, a rival has this long for each step of its campaign.
-constexpr Duration kLeastTimeForRival = 1s;
 // Candidates that keep cutting each other short wait twice as long each time, up to this often.
 constexpr int64_t kMostDoublings = 5;
-constexpr int64_t kCampaignsBeforeDoubling = 2;
 
 // Nobody leads or stands, so a claim deposes nobody.
 bool IsVacant(const Tail& tail) {
@@ -23,8 +20,7 @@ Duration Patience(const Tail& tail, const Election::Circumstances& given) {
   const Duration to_take_over = std::max({given.lease_setting, kRequestsToTakeOver * given.request,
                                           tail.handover.value_or(Successor{}).time_needed});
   if (tail.campaigns() > 0) {
-    const int64_t doublings =
-        std::clamp<int64_t>(tail.campaigns() - kCampaignsBeforeDoubling, 0, kMostDoublings);
+    const int64_t doublings = std::clamp<int64_t>(tail.campaigns_outwaited - 1, 0, kMostDoublings);
     return std::max(to_take_over, kLeastTimeForRival * (1 << doublings));
   }
   if (IsVacant(tail)) return tail.handover && !tail.handover->name.empty() ? to_take_over : 0s;
