@@ -69,7 +69,7 @@ audit-checker: audit-directory
 	$(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 8 tests/audit
 
 models: packages-test
-	model/check
+	JOBS=$(TEST_JOBS) model/check
 
 planted-bugs: build-check
 	scripts/planted_bugs.py --jobs $(TEST_JOBS)

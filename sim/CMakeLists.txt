@@ -18,6 +18,8 @@ add_custom_command(
           -P ${CMAKE_CURRENT_SOURCE_DIR}/branches.cmake
   DEPENDS ${simulated_sources} branches.cmake
   VERBATIM)
+# A target of its own lets `make lint` have the file without compiling anything.
+add_custom_target(sim_branches DEPENDS branches.inc)
 
 file(GLOB run_sources CONFIGURE_DEPENDS run/*.cc)
 list(FILTER run_sources EXCLUDE REGEX "/(main|sweep)\\.cc$")
@@ -27,7 +29,8 @@ foreach(library varve_sim_world varve_sim varve_sim_run)
   target_precompile_headers(${library} REUSE_FROM common_headers)
 endforeach()
 
-add_executable(varve-sim run/main.cc run/sweep.cc branches.inc)
+add_executable(varve-sim run/main.cc run/sweep.cc)
+add_dependencies(varve-sim sim_branches)
 target_include_directories(varve-sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(varve-sim PRIVATE varve_sim_run CLI11::CLI11)
 

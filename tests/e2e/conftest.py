@@ -29,6 +29,14 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.stem not in LONGEST)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _keep_files_only_after_a_failure(request, tmp_path_factory):
+    """A run leaves several GiB, and pytest would keep those of the last three runs."""
+    yield
+    if not request.session.testsfailed:
+        shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
+
+
 @pytest.fixture(scope="session")
 def minio(tmp_path_factory):
     """The URL of a bucket. The AWS_ variables point at its server for the rest of the run."""
