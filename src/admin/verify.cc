@@ -2,14 +2,18 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
 #include "admin/tree_verifier.h"
+#include "base/envelope.h"
 #include "log/batch.h"
+#include "log/epochs.h"
 #include "log/identity.h"
 #include "log/listing.h"
 #include "log/tailer.h"
+#include "migration/old_log.h"
 
 namespace varve {
 namespace {
@@ -22,6 +26,16 @@ template <typename T>
 Status StatusOf(const Result<T>& result) {
   RETURN_IF_ERROR(result);
   return kOk;
+}
+
+Error Changing() {
+  return {ErrorCode::kUnavailable, "the store is changing; stop its nodes first"};
+}
+
+// The last of some numbers, which are in order, that is not far beyond `expected`. Or else 0.
+int64_t LastPlausible(const std::vector<int64_t>& listed, int64_t expected) {
+  const auto stray = std::ranges::upper_bound(listed, expected + kMostMissing);
+  return stray == listed.begin() ? 0 : stray[-1];
 }
 
 class Verifier {
@@ -41,7 +55,13 @@ class Verifier {
 
     CO_RETURN_IF_ERROR(
         report_.Note(std::string(kOriginName), StatusOf(co_await LoadOrigin(store_, cluster_))));
-    CO_RETURN_IF_ERROR(co_await CheckLog(*root, cut->leadership.epoch));
+    std::optional<LogPosition> first = LogPosition{cut->leadership.epoch, cut->slot + 1};
+    CO_ASSIGN_OR_RETURN(const int64_t old_epochs, co_await CheckEpochs(first->epoch));
+    if (first->epoch.number < old_epochs) {
+      CO_ASSIGN_OR_RETURN(first, co_await CheckOldLog(*root, *first));
+    }
+    if (first) CO_RETURN_IF_ERROR(co_await CheckLog(*root, *first));
+    CO_RETURN_IF_ERROR(co_await trees_.CheckQueuedValues(true));
     CO_RETURN_IF_ERROR(co_await CheckNoEpochIsForked());
     if (committed_ && committed_->id > root->checkpoint.id) {
       // Each of its values is in the older checkpoint or the log, though perhaps in another blob.
@@ -57,12 +77,8 @@ class Verifier {
   Task<Result<std::optional<Root>>> CheckRoots(bool collected) {
     CO_ASSIGN_OR_RETURN(const RootOwner owner, co_await LoadRootOwner(store_, cluster_));
     CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListRoots(store_, owner));
-    const int64_t plausible =
-        (std::ssize(listed) * (collected ? kRootsToAMilestone : 1)) + kMostMissing;
-    int64_t count = 1;
-    for (const int64_t number : listed) {
-      if (number <= plausible) count = std::max(count, number);
-    }
+    const int64_t count = std::max<int64_t>(
+        LastPlausible(listed, std::ssize(listed) * (collected ? kRootsToAMilestone : 1)), 1);
     std::vector<int64_t> numbers;
     for (int64_t number = 1; number <= count; ++number) {
       if (!collected || !MayBeDeleted(number, count)) numbers.push_back(number);
@@ -93,31 +109,96 @@ class Verifier {
     co_return manifest->cut;
   }
 
-  // Follows the log as a node does, and after a bad record goes on from the next that there is.
-  Task<Status> CheckLog(Root root, Epoch epoch) {
+  // Every claim is needed, since its loss would open a deposed leader's gate. So is each start that
+  // leads to the newest. Gives how many epochs an earlier release began: perhaps all.
+  Task<Result<int64_t>> CheckEpochs(Epoch at_cut) {
+    CO_ASSIGN_OR_RETURN(const bool migrated, co_await format2::IsOld(store_, cluster_, {}));
+    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> listed, co_await ListEpochs(store_, cluster_));
+    if (migrated && listed.empty()) co_return INT64_MAX;
+    int64_t first = migrated ? listed.front() : 1;
+    std::set<int64_t> begun = {at_cut.number};
+    for (int64_t number =
+             std::max(LastPlausible(listed, first + std::ssize(listed)), at_cut.number);
+         number >= first; --number) {
+      const std::string name = ClaimName(cluster_, number);
+      const Future<Result<Bytes>> read = store_.Get(name, {});
+      const Result<Record> start = co_await LoadStart(store_, cluster_, number);
+      const Result<Bytes> claim = co_await read;
+      CO_RETURN_IF_ERROR(report_.Note(
+          name, claim.ok() ? StatusOf(Unseal<uint64_t>(cluster_, name, *claim)) : claim.error()));
+      if (start.Is(ErrorCode::kNotFound) && !begun.contains(number)) continue;
+      CO_RETURN_IF_ERROR(report_.Note(StartName(cluster_, number), StatusOf(start)));
+      if (!start.ok()) continue;
+      const Epoch previous = start->from().epoch;
+      begun.insert(previous.number);
+      if (migrated)
+        first = std::min(first, previous.number + (format2::IsClosing(previous) ? 1 : 0));
+    }
+    co_return migrated ? first : 0;
+  }
+
+  // Gives where the log goes on in today's format, if it does.
+  Task<Result<std::optional<LogPosition>>> CheckOldLog(Root root, LogPosition first) {
+    for (;;) {
+      format2::OldLog log(store_, cluster_, first, root.confirmed);
+      const Result<format2::OldLog::End> end = co_await log.ReadToEnd();
+      Roots roots(store_, cluster_, root);
+      CO_ASSIGN_OR_RETURN(const Root newest, co_await roots.Advance());
+      if (end.Is(ErrorCode::kExists) || newest.cut_slot > root.cut_slot) co_return Changing();
+      const LogPosition last = log.next();
+      CO_RETURN_IF_ERROR(report_.Note(RecordName(last), StatusOf(end)));
+      const Result<std::vector<Record>> records = std::move(log).Upgraded();
+      // The message names its object.
+      if (assembler_) CO_RETURN_IF_ERROR(report_.Note("", StatusOf(records)));
+      for (size_t i = 0; records.ok() && i < records->size(); ++i) Inspect((*records)[i]);
+
+      if (end.ok() && *end == format2::OldLog::End::kOpen) co_return std::nullopt;
+      if (end.ok()) co_return format2::Stopper(last).position;
+      CO_ASSIGN_OR_RETURN(const std::optional<LogPosition> next, co_await Skip(last));
+      if (!next || format2::IsClosing(next->epoch)) co_return next;
+      first = *next;
+    }
+  }
+
+  // Follows the log as a node does.
+  Task<Status> CheckLog(Root root, LogPosition first) {
     Roots roots(store_, cluster_, root);
     for (;;) {
       Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record, Instant) {
         Inspect(record);
         return kOk;
       });
-      tailer.Restart(root, epoch);
+      root.cut_slot = first.slot - 1;
+      tailer.Restart(root, first.epoch);
       const Status followed = co_await Follow(tailer);
       // Only their leader knew that these were confirmed, and it may have acknowledged them.
       for (const auto& last : tailer.unconfirmed()) Inspect(last.record);
       const LogPosition bad = tailer.next();
       CO_RETURN_IF_ERROR(report_.Note(RecordName(bad), followed));
-      if (followed.ok()) break;
-
-      assembler_.reset();
-      CO_ASSIGN_OR_RETURN(const auto later, co_await ListLog(store_, RecordName(bad), {}));
-      if (later.empty()) break;
-      const LogPosition next = later.front().front();
-      epoch = next.epoch;
-      root.cut_slot = next.slot - 1;
-      if (epoch == bad.epoch) NoteMissing(bad, std::min(next.slot, bad.slot + kMostMissing));
+      if (followed.ok()) co_return kOk;
+      CO_ASSIGN_OR_RETURN(const std::optional<LogPosition> next, co_await Skip(bad));
+      if (!next) co_return kOk;
+      first = *next;
     }
-    co_return co_await trees_.CheckQueuedValues(true);
+  }
+
+  // Gives the next record that there is after a bad one.
+  Task<Result<std::optional<LogPosition>>> Skip(LogPosition bad) {
+    assembler_.reset();
+    CO_ASSIGN_OR_RETURN(const auto later, co_await ListLog(store_, RecordName(bad), {}));
+    if (later.empty()) co_return std::nullopt;
+    const LogPosition next = later.front().front();
+    if (next.epoch == bad.epoch) NoteMissing(bad, std::min(next.slot, bad.slot + kMostMissing));
+    co_return next;
+  }
+
+  // The last of an epoch's records that is sound, in any format. A stopper is no leader's.
+  Task<Result<std::optional<LogPosition>>> LastOfLeader(EpochRecords records) {
+    if (format2::IsClosing(records.front().epoch)) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
+    if (record) co_return record->position;
+    CO_ASSIGN_OR_RETURN(const auto old, co_await format2::LastSoundSlot(store_, cluster_, records));
+    co_return old ? std::optional(old->position) : std::nullopt;
   }
 
   // One candidate wins each number (L8). Of two epochs that shared one, a replay would miss one.
@@ -125,14 +206,13 @@ class Verifier {
     CO_ASSIGN_OR_RETURN(const auto epochs, co_await ListLog(store_, "", Lane::kClient));
     for (size_t i = 1; i < epochs.size(); ++i) {
       if (epochs[i - 1].front().epoch.number != epochs[i].front().epoch.number) continue;
-      CO_ASSIGN_OR_RETURN(const auto one,
-                          co_await LastSoundRecord(store_, cluster_, epochs[i - 1]));
-      CO_ASSIGN_OR_RETURN(const auto other, co_await LastSoundRecord(store_, cluster_, epochs[i]));
+      CO_ASSIGN_OR_RETURN(const auto one, co_await LastOfLeader(epochs[i - 1]));
+      CO_ASSIGN_OR_RETURN(const auto other, co_await LastOfLeader(epochs[i]));
       if (!one || !other) continue;
-      const std::string name = RecordName(other->position);
+      const std::string name = RecordName(*other);
       report_.damaged[name] =
           fmt::format("{} and {} are of two leaders of one epoch: the store has lost its claim",
-                      RecordName(one->position), name);
+                      RecordName(*one), name);
     }
     co_return kOk;
   }
@@ -148,9 +228,7 @@ class Verifier {
     for (bool looked_beyond = false;;) {
       CO_ASSIGN_OR_RETURN(const Tailer::Found found, co_await tailer.Poll());
       CO_RETURN_IF_ERROR(co_await trees_.CheckQueuedValues(false));
-      if (found == Tailer::Found::kCollected) {
-        co_return Error{ErrorCode::kUnavailable, "the store is changing; stop its nodes first"};
-      }
+      if (found == Tailer::Found::kCollected) co_return Changing();
       if (found == Tailer::Found::kMore) continue;
       if (std::exchange(looked_beyond, true)) co_return kOk;
       CO_RETURN_IF_ERROR(co_await tailer.LookBeyond());

@@ -1,4 +1,5 @@
 #include "cli/node_process.h"
+#include "migration/rollback.h"
 
 #include <algorithm>
 
@@ -114,7 +115,7 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
 }
 
 Task<Status> NodeProcess::CheckNote() {
-  return OutwaitOutage<Done>(*store_, [this] { return note_->Check(*store_); });
+  return OutwaitOutage<Done>(*store_, [this] { return note_->Check(*store_, format2::HasLost); });
 }
 
 // A disk that hangs must not keep the node down, but a note that comes late still stops it.

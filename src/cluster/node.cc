@@ -10,6 +10,7 @@
 #include "cluster/following/follower.h"
 #include "cluster/leading/checkpoint_watch.h"
 #include "cluster/leading/leader.h"
+#include "cluster/old_log.h"
 
 namespace varve {
 namespace {
@@ -36,6 +37,21 @@ Task<Status> LoadFirstCheckpoint(NodeContext& context) {
                       ManifestName(root.checkpoint), context.roots.NameOf(root.number));
 }
 
+template <typename T>
+Task<Result<T>> Patiently(Task<Result<T>> (*step)(NodeContext&), NodeContext& context) {
+  Instant deadline = Instant::max();
+  for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
+    // A store that is only slow is waited for.
+    const auto stalled_at = [&context, began = Now()] {
+      return std::max(began, context.roots.answered_at()) + kStartPatience;
+    };
+    const Result<T> result = co_await Within(stalled_at, step(context));
+    if (result.ok() || result.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return result;
+    // It runs from the first failure, which a pause of this process may have caused.
+    deadline = std::min(deadline, Now() + kStartPatience);
+  }
+}
+
 // Tells `role` of the replica's events while the result lives.
 auto Assume(NodeContext& context, Role& role) {
   context.role = &role;
@@ -53,17 +69,11 @@ Node::~Node() = default;
 
 Task<Status> Node::Start() {
   if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
-  Instant deadline = Instant::max();
-  for (Backoff backoff(20ms, 500ms);; co_await backoff.Wait()) {
-    // A store that is only slow is waited for.
-    const auto stalled_at = [this, began = Now()] {
-      return std::max(began, context_->roots.answered_at()) + kStartPatience;
-    };
-    const Status loaded = co_await Within(stalled_at, LoadFirstCheckpoint(*context_));
-    if (loaded.ok()) break;
-    if (loaded.Is(ErrorCode::kCorrupt) || Now() >= deadline) co_return loaded;
-    // It runs from the first failure, which a pause of this process may have caused.
-    deadline = std::min(deadline, Now() + kStartPatience);
+  for (bool ready = false; !ready;) {
+    CO_RETURN_IF_ERROR(co_await Patiently(LoadFirstCheckpoint, *context_));
+    CO_ASSIGN_OR_RETURN(const bool faces_old_log, co_await Patiently(FacesOldLog, *context_));
+    if (!faces_old_log) break;
+    CO_ASSIGN_OR_RETURN(ready, co_await ApplyOldLog(*context_));
   }
   shared_->started_at = Now();
   // If all nodes are starting, none leads, and this is the one address that they all know.

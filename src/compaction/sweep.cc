@@ -5,7 +5,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "compaction/jobs.h"
-#include "log/collect.h"
+#include "migration/collect.h"
 
 namespace varve {
 namespace {
@@ -127,7 +127,8 @@ Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, S
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
   const Status swept = co_await Sweep(oldest_kept);
-  CO_RETURN_IF_ERROR(co_await CollectLog(*storage.store, own, last, *mark));
+  CO_RETURN_IF_ERROR(
+      co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, *mark));
   co_return swept;
 }
 

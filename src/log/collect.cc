@@ -21,6 +21,7 @@ Task<Status> DeleteListed(Store& store, Epoch own, Slot last, std::vector<EpochR
   std::vector<std::string> doomed;
   std::string last_own = mark.last_deleted;
   for (const EpochRecords& records : epochs) {
+    if (records.front().epoch.number < mark.old_epochs) continue;
     for (const LogPosition& position : records) {
       if (position.epoch.number > own.number || position.slot > last) continue;
       doomed.push_back(RecordName(position));

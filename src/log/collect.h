@@ -13,6 +13,9 @@ struct LogMark {
   std::string last_deleted;  // In its own epoch.
   Instant list_all_at = kLongAgo;
   Duration listing_time{};  // Of the last whole listing.
+  // Epochs below this number are left to the migration, since an earlier release wrote them.
+  std::optional<int64_t> old_epochs;
+  bool old_epochs_collected = false;
 };
 
 // Deletes the records up to slot `last`, in the caller's own epoch and earlier ones. A settled root

@@ -101,11 +101,11 @@ Result<LogPosition> ConfirmedNote::Interpret(const Bytes& note) const {
       PathIn(directory_));
 }
 
-Task<Status> ConfirmedNote::Check(Store& store) {
+Task<Status> ConfirmedNote::Check(Store& store, LossCheck has_lost) {
   if (const auto reading = std::exchange(reading_, std::nullopt)) found_ = co_await *reading;
   CO_ASSIGN_OR_RETURN(const LogPosition position, Interpret(found_));
   if (position != LogPosition{}) {
-    CO_ASSIGN_OR_RETURN(const bool lost, co_await HasLost(store, cluster_, position));
+    CO_ASSIGN_OR_RETURN(const bool lost, co_await has_lost(store, cluster_, position));
     if (lost) {
       co_return MakeError(
           ErrorCode::kCorrupt,

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "log/record.h"
+#include "log/rollback.h"
 #include "store/store.h"
 #include "store/workers.h"
 
@@ -27,7 +28,7 @@ class ConfirmedNote {
   Task<bool> Read();
   // Fails with kCorrupt if the note is another cluster's, or the store is behind it. Otherwise the
   // note names this cluster from now on. It may be called again after kUnavailable.
-  Task<Status> Check(Store& store);
+  Task<Status> Check(Store& store, LossCheck has_lost = HasLost);
   // Takes a confirmed record that is not a start. Call it only once Check has succeeded.
   Task<> Note(LogPosition position);
 

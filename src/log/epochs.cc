@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "store/find.h"
+#include "store/object_id.h"
 
 namespace varve {
 namespace {
@@ -58,6 +59,18 @@ Task<Status> Knock(Store& store, ClusterId cluster) {
 Task<Result<Record>> LoadStart(Store& store, ClusterId cluster, int64_t number) {
   CO_ASSIGN_OR_RETURN(const Bytes object, co_await FindObject(store, StartName(cluster, number)));
   co_return UnsealStart(cluster, number, object);
+}
+
+Task<Result<std::vector<int64_t>>> ListEpochs(Store& store, ClusterId cluster) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kEpochPrefix), "", Lane::kBulk));
+  std::vector<int64_t> numbers;
+  for (const auto& [name, size] : objects) {
+    const auto number = static_cast<int64_t>(HexField(name, kEpochPrefix.size()).value_or(0));
+    if (name != ClaimName(cluster, number) && name != StartName(cluster, number)) continue;
+    if (numbers.empty() || numbers.back() != number) numbers.push_back(number);
+  }
+  co_return numbers;
 }
 
 // Numbers are claimed in order, so the first that has no claim ends the search.

@@ -24,6 +24,9 @@ Task<Status> Knock(Store& store, ClusterId cluster);
 // Fails with kNotFound if nobody has started this number, and with kCorrupt.
 Task<Result<Record>> LoadStart(Store& store, ClusterId cluster, int64_t number);
 
+// The numbers of which a listing shows a claim or a start, in order.
+Task<Result<std::vector<int64_t>>> ListEpochs(Store& store, ClusterId cluster);
+
 struct LaterEpochs {
   int64_t last_claim = 0;
   // The starts that lead from the given epoch to the newest, in order. Each is only a proposal

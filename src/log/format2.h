@@ -48,13 +48,13 @@ inline varve::Origin Upgrade(const Origin& old) {
   return {.backup_store = old.backup_store, .ts = old.ts};
 }
 
+// It is not settled, so a root that old nodes refuse comes before any delete.
 inline varve::Root Upgrade(const Root& old) {
   return {.number = old.number,
           .checkpoint = old.checkpoint,
           .cut_epoch = old.added->cut_epoch,
           .cut_slot = old.cut_slot,
-          .confirmed = old.confirmed,
-          .settled = true};
+          .confirmed = old.confirmed};
 }
 
 inline varve::Batch Upgrade(const Batch& old) {

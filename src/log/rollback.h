@@ -9,5 +9,6 @@ namespace varve {
 // Whether the store has lost a record that a leader confirmed, and has not just collected it. That
 // is so if it was rolled back, even if other leaders have gone on from there.
 Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed);
+using LossCheck = decltype(&HasLost);
 
 }  // namespace varve

@@ -1,7 +1,9 @@
 #include "log/roots.h"
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -27,6 +29,23 @@ Task<Status> KeepMarkedRoot(Store& store, ClusterId cluster) {
   if (found.ok()) CO_RETURN_IF_ERROR(co_await store.Delete({name}));
   const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot});
   co_return co_await CreateExactly(store, name, mark, Lane::kBulk, 10s);
+}
+
+// The index in `numbers` of a root that release 0.1.0 refuses, and that follows all its own.
+Task<Result<size_t>> FindFirstRefused(Store& store, ClusterId cluster,
+                                      const std::vector<int64_t>& numbers) {
+  size_t first = 0;
+  for (size_t end = numbers.size(); first < end;) {
+    const size_t middle = std::midpoint(first, end);
+    const std::string name = RootName(numbers[middle]);
+    CO_ASSIGN_OR_RETURN(const Bytes object, co_await store.Get(name, {Lane::kBulk}));
+    if (UnsealRoot(cluster, name, object).ok() && EnvelopeVersion(object) > 1) {
+      end = middle;
+    } else {
+      first = middle + 1;
+    }
+  }
+  co_return first;
 }
 
 // Fails with kNotFound if the store has no cluster's id.
@@ -72,11 +91,15 @@ Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
   Status marked = kOk;
   if (!owner) marked = co_await KeepMarkedRoot(store, cluster);
   if (!marked.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(marked);
-  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers,
+  CO_ASSIGN_OR_RETURN(std::vector<int64_t> numbers,
                       co_await ListRoots(store, owner, 0, Lane::kBulk));
+  size_t last_spared = 0;
+  if (!owner) {
+    std::erase(numbers, kMarkedRoot);
+    CO_ASSIGN_OR_RETURN(last_spared, co_await FindFirstRefused(store, cluster, numbers));
+  }
   std::vector<std::string> names;
-  for (const int64_t number : numbers) {
-    if (number == kMarkedRoot && !owner) continue;
+  for (const int64_t number : numbers | std::views::drop(last_spared + 1)) {
     if (MayBeDeleted(number, newest)) names.push_back(RootName(number, owner));
   }
   if (!names.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(names)));

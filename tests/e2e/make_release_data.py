@@ -12,20 +12,29 @@ Run it once for each release, and never again: the point is that no later build 
 | stranger       | A cluster that has nothing to do with those                              |
 | mixed-backups  | `backups` and then one of `stranger`, if the release lets that through   |
 | quiet-backups  | `backups` and then one of `restored`, with the same rows as the last     |
+| cut-short      | A cluster on MinIO, whose first leader was paused under load. Its second |
+|                | was killed with an acknowledged write in a record that none confirms     |
 """
 
 import contextlib
 import hashlib
 import json
+import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from xml.etree import ElementTree
+
+import redis
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from harness import Cluster, varve
+from minio_server import BUCKET, running_minio
 
 
 def fingerprint(value):
@@ -109,6 +118,56 @@ def add_quiet_backups(data):
             varve("backup", "--node", cluster.add_node().address, "--to", backups)
 
 
+def put_many(node, prefix, halfway):
+    """Gives the version of each key that was acknowledged. Each value is its key."""
+
+    def put(number):
+        key = f"{prefix}/{number:02}"
+        if number == 20:
+            halfway()
+        with contextlib.suppress(redis.RedisError):
+            return key, client.execute_command("PUT", key, key)
+        return None
+
+    client = node.client(socket_timeout=0.5)
+    with ThreadPoolExecutor(8) as writers:
+        return dict(filter(None, writers.map(put, range(40))))
+
+
+def download(prefix, directory):
+    def get(path):
+        key = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
+        url = f"{os.environ['AWS_ENDPOINT_URL']}/{BUCKET}/{path}"
+        return subprocess.check_output(
+            ["curl", "-sSf", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", key, url]
+        )
+
+    for name in ElementTree.fromstring(get("")).iterfind(".//{*}Key"):
+        path = directory / Path(name.text).relative_to(prefix)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(get(name.text))
+
+
+def add_cut_short(data):
+    with tempfile.TemporaryDirectory() as temporary, contextlib.ExitStack() as stack:
+        directory, store = Path(temporary), f"s3://{BUCKET}/store"
+        (directory / "data" / BUCKET).mkdir(parents=True)
+        stack.enter_context(running_minio(directory, "data"))
+        varve("init", "--store", store, "--retention=1h", "--checkpoint-interval=1h", "--lease=4s")
+        cluster = stack.enter_context(contextlib.closing(Cluster(directory, store, {}, {})))
+        first, second = cluster.add_node(), cluster.add_node()
+        versions = put_many(first, "checkpointed", lambda: first.call("CHECKPOINT"))
+        versions |= put_many(first, "paused", first.pause)
+        cluster.leader(among=[second])
+        versions |= put_many(second, "resumed", first.resume)
+        first.kill()
+        versions["unconfirmed"] = second.call("PUT", "unconfirmed", "unconfirmed")
+        second.kill()
+        download("store", data / "cut-short")
+    assert b"unconfirmed" in max(data.glob("cut-short/log/*/*")).read_bytes()
+    (data / "cut-short.json").write_text(json.dumps(versions) + "\n")
+
+
 def main(data):
     backups = data / "backups"
     with new_cluster(data / "store") as node:
@@ -125,6 +184,7 @@ def main(data):
         if varve("backup", "--node", node.address, "--to", mixed, check=False).returncode != 0:
             shutil.rmtree(mixed)
     add_quiet_backups(data)
+    add_cut_short(data)
     # Filler is megabytes of random bytes, which nobody reads.
     for needless in [*data.glob("*/.*"), *data.glob("*/reserve")]:
         shutil.rmtree(needless)

@@ -1,6 +1,7 @@
 add_library(varve_fuzz STATIC cache_targets.cc import_targets.cc node_targets.cc storage_targets.cc
-                              wire_targets.cc)
-target_link_libraries(varve_fuzz PUBLIC varve_admin varve_sim varve_server GTest::gtest)
+                              wire_targets.cc migration_targets.cc ../migration/old_cluster.cc
+                              ../scenarios/test_cluster.cc)
+target_link_libraries(varve_fuzz PUBLIC varve_admin varve_sim varve_server GTest::gmock)
 
 add_executable(fuzz_test fuzz_test.cc)
 target_compile_definitions(fuzz_test PRIVATE VARVE_CRASHERS="${CMAKE_CURRENT_SOURCE_DIR}/crashers")

@@ -25,10 +25,10 @@ struct Target {
 };
 
 extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob,
-    kCacheRequests, kCacheReplies, kCsv, kJsonLines;
-inline constexpr std::array kTargets = {&kResp,          &kHandshake,    &kToLeader, &kToFollower,
-                                        &kLog,           &kManifest,     &kTable,    &kBlob,
-                                        &kCacheRequests, &kCacheReplies, &kCsv,      &kJsonLines};
+    kCacheRequests, kCacheReplies, kCsv, kJsonLines, kOldLog;
+inline constexpr std::array kTargets = {
+    &kResp, &kHandshake,     &kToLeader,     &kToFollower, &kLog,       &kManifest, &kTable,
+    &kBlob, &kCacheRequests, &kCacheReplies, &kCsv,        &kJsonLines, &kOldLog};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.

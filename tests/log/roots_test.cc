@@ -52,6 +52,18 @@ TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
   }
 }
 
+TEST_F(CollectedRoots, LeadAPausedNodeOfTheFirstReleaseToOneThatItRefuses) {
+  SetIdentity(1);
+  for (const int64_t number : {1, 2, 3, 4}) {
+    const format2::Root root{.number = number, .checkpoint = {{number}}};
+    box_.objects().Write(RootName(number), Seal(kCluster, RootName(number), root, 1));
+  }
+  newest_ = *box_.Run(leader_.Advance());
+  PublishUpTo(258);
+  PublishUpTo(513);
+  EXPECT_EQ(*box_.Run(ListRoots(box_.store())), (std::vector<int64_t>{1, 2, 3, 4, 5, 257, 513}));
+}
+
 TEST_F(CollectedRoots, OfAnotherClusterAreNeitherReadNorDeleted) {
   SetIdentity(2);
   const std::vector<std::string> strays = {RootName(3), RootName(259, ClusterId{8})};

@@ -4,6 +4,8 @@ Their timestamps are far in the past. The cluster's clock steps to the present w
 and a step ages no pin, token or history.
 """
 
+import json
+
 import pytest
 from harness import varve, wait_until
 from make_release_data import fingerprint
@@ -13,6 +15,10 @@ from release_data import DATA, Release, rows_at
 @pytest.fixture(params=sorted(path.name for path in DATA.iterdir()))
 def release(request, tmp_path):
     return Release(request.param, tmp_path)
+
+
+def objects(store):
+    return {path: path.read_bytes() for path in store.rglob("*") if path.is_file()}
 
 
 def expect_whole_past(node, release):
@@ -25,9 +31,11 @@ def expect_whole_past(node, release):
     assert node.client().config_get("retention") == {"retention": "2h"}
 
 
-@pytest.mark.parametrize("store", ["store", "backups", "restored"])
+@pytest.mark.parametrize("store", ["store", "backups", "restored", "cut-short"])
 def test_store_is_sound(release, store):
+    before = objects(release / store)
     varve("verify", "--store", release / store)
+    assert objects(release / store) == before
 
 
 def test_cluster_keeps_its_past_and_goes_on(release, start_cluster):
@@ -49,6 +57,23 @@ def test_cluster_keeps_its_past_and_goes_on(release, start_cluster):
     expect_whole_past(node, release)
     new_row = [b"\xff new", fingerprint(b"v" * 5000), version]
     assert rows_at(node, "LATEST") == [*release.rows_at(last), new_row]
+
+
+def test_writes_that_no_record_confirms_are_kept(release, start_cluster):
+    store = release / "cut-short"
+    versions = json.loads((release / "cut-short.json").read_text())
+    acknowledged = {(key.encode(), fingerprint(key.encode()), ts) for key, ts in versions.items()}
+    last = max(store.glob("log/*/*"))
+    cluster = start_cluster(store=store)
+    for node in cluster.nodes:
+        assert set(map(tuple, rows_at(node, "LATEST"))) >= acknowledged
+
+    wait_until(lambda: cluster.checkpoint() and not last.exists(), "the old log to be collected")
+    assert last.with_name(f"{int(last.name, 16) + 1:016x}").exists(), "the leader's next slot"
+    for node in cluster.nodes:
+        node.kill()
+    varve("verify", "--store", store)
+    assert set(map(tuple, rows_at(cluster.add_node(), "LATEST"))) >= acknowledged
 
 
 def test_restored_cluster_serves_the_last_backup(release, start_cluster):
@@ -85,7 +110,9 @@ def test_first_leader_marks_the_store_for_earlier_releases_to_refuse(release, st
     node = start_cluster(nodes=1, store=store).nodes[0]
     wait_until(lambda: format_version(max(store.glob("roots/*"))) == 3, "a marked root")
     node.kill()
-    assert {format_version(record) for record in set(store.glob("log/*/*")) - before} == {3}
+    fence, *later = sorted(path for path in set(store.glob("log/*/*")) - before if not path.suffix)
+    assert format_version(fence) == 2
+    assert {format_version(record) for record in later} == {3}
 
 
 def test_new_store_is_marked(tmp_path):
