@@ -48,9 +48,16 @@ class ReadChecker {
 
   // `clock` is what the node took the time to be.
   void CheckAge(Duration age, Timestamp clock) {
-    Expect(clock >= seen_[operation_->connection],
+    // What the clock gained is no part of an age. Across a step, only the checks in true time
+    // apply.
+    const auto step = history_.steps.upper_bound(clock - age);
+    const bool stepped =
+        step != history_.steps.end() && step->second <= operation_->answered + kLongestLook;
+    Expect(stepped || clock + age / kSlewDivisor >= seen_[operation_->connection],
            "an age counts from after the connection's past");
     Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
+    Expect(clock - age <= truth_.UpperBound(operation_->answered - age * 99 / 100 + kClockGrain),
+           "a read by age is at least that old, in true time");
     // A node that is cut off counts on from its last news, which will do while it has that age.
     const WorldTime fresh = operation_->sent - kMostStaleness;
     bool in_time = false;
@@ -156,9 +163,30 @@ class ReadChecker {
   std::map<std::string, uint64_t> contents_;
 };
 
+// The store's clock is always right. If nodes' may not be, its whole seconds and its delay are all
+// that bound a date.
+void CheckDates(History& history, const Truth& truth) {
+  const bool clocks_right = std::ranges::all_of(
+      history.worst_wall_errors, [](const auto& error) { return error.second == 0s; });
+  const Duration slack = clocks_right ? kClockGrain : 2 * kClockTolerance;
+  for (const auto& [when, ts] : history.dates) {
+    if (!ts && clocks_right && history.troubles.empty()) {
+      history.Violate("the date at {} ns was refused with no fault", when.count());
+    }
+    if (ts && *ts > truth.UpperBound(when + slack)) {
+      history.Violate("the date at {} ns gave {}, which is too new by {} us", when.count(), *ts,
+                      (*truth.LastMomentAtOrBefore(*ts) - when) / 1us);
+    }
+    if (ts && *ts < truth.LowerBound(when - kClockTolerance - slack)) {
+      history.Violate("the date at {} ns gave {}, which is too old", when.count(), *ts);
+    }
+  }
+}
+
 }  // namespace
 
 void CheckReads(History& history, const Truth& truth) {
+  CheckDates(history, truth);
   ReadChecker checker(history, truth);
   for (const Operation& operation : history.operations) {
     if (operation.ok()) checker.Check(operation);

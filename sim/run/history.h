@@ -132,6 +132,12 @@ struct ClockSighting {
   Timestamp clock;
 };
 
+// What a node would have read at the true date of `when`. Unset if it would have refused.
+struct DateSighting {
+  WorldTime when;
+  std::optional<Timestamp> ts;
+};
+
 struct History {
   Settings first_settings;
   // Both in the order first sent.
@@ -143,6 +149,9 @@ struct History {
   std::map<uint64_t, Candidacy> candidacies;          // By the epoch's nonce.
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;
+  std::vector<DateSighting> dates;
+  // Where the clock had last stepped, as it does at each change of leader, and when that was seen.
+  std::map<Timestamp, WorldTime> steps;
   std::map<CheckpointId, Timestamp> cuts;
   // When each manifest was first sent to the store.
   std::map<std::string, WorldTime> manifests;

@@ -130,6 +130,7 @@ Plan DrawPlan(Random& random, size_t nodes) {
   }
   plan.store.resident_share = random.OneOf({0.0, 0.0, 0.5, 1.0});
   if (!plan.calm) plan.store.replace_rate = random.OneOf({0.0, 0.5, 1.0});
+  plan.store.dates = static_cast<StoreDates>(plan.store.most_latency.count() % 3);
   return plan;
 }
 

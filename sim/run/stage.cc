@@ -15,8 +15,7 @@ bool HasSmallWindow(const Plan& plan) {
 }
 
 bool DoubtsTime(std::string_view branch) {
-  return branch == "clock.majority_step" || branch == "clock.disputed" ||
-         branch == "clock.found_ahead" || branch == "clock.downtime_unknown" ||
+  return branch == "clock.majority_step" || branch == "clock.at_odds" ||
          branch == "clock.stood_still";
 }
 
@@ -57,6 +56,10 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   hooks().WatchBranches([this](std::string_view branch) {
     if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
     if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
+    // Slow answers alone can leave a date in doubt, but they excuse the refusal of no age.
+    if (branch == "clock.undated" && MayDoubtTime(history, plan, world().now())) {
+      Note(Harm::kTimeInDoubt, "", kForever);
+    }
     if (DoubtsTime(branch)) {
       Note(Harm::kTimeInDoubt, "", kForever);
       if (!MayDoubtTime(history, plan, world().now())) {
@@ -177,6 +180,16 @@ void Stage::Inspect(Machine& machine) {
   }
   if (history.horizons.empty() || view->horizon() > history.horizons.back().horizon) {
     history.horizons.push_back({world().now(), view->horizon()});
+  }
+  history.steps.emplace(view->state->timeline.stepped.ts, world().now());
+  if (view->dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view->dated_ts))) {
+    for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
+      const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
+      const Result<Timestamp> ts =
+          view->state->timeline.AtDate(World::kGenesis + when, view->dated_ts);
+      if (ts.ok() && (*ts > view->dated_ts || *ts < view->horizon())) continue;
+      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt});
+    }
   }
   const Checkpoint& checkpoint = *view->checkpoint;
   if (!store().Read(ManifestName(checkpoint.manifest().ref))) {

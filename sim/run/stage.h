@@ -38,6 +38,7 @@ class Stage : public Deployment {
   void Inspect(Machine& machine);
 
   std::map<const Process*, Timestamp> horizons_;
+  Timestamp dated_ts_;
   std::map<const Process*, Instant> alarms_;
   std::map<const Process*, int> paced_fills_;
   std::map<const Process*, Timestamp> rescued_from_;  // What each had applied then.

@@ -49,7 +49,6 @@ class SimStore::Client : public Store {
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
-    if (options.dated) LearnDate();
     return store_.Submit<Bytes>(
         store_.Admit(process_, StoreOp::kGet, {name}),
         [&store = store_, name, options](Request&) { return store.Get(name, options); });
@@ -72,6 +71,7 @@ class SimStore::Client : public Store {
   }
 
   bool may_misplace() const override { return store_.conditions_.may_misplace; }
+  bool has_exact_date() const override { return store_.conditions_.dates == StoreDates::kExact; }
   std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
@@ -91,7 +91,7 @@ class SimStore::Client : public Store {
   }
 
   // Like a real store's, the date is carried forward on the client's monotonic clock.
-  void LearnDate() { date_at_zero_ = store_.process_.WallTime() - Uptime(); }
+  void LearnDate() { date_at_zero_ = store_.Date() - Uptime(); }
   Duration Uptime() const { return Elapsed({}, process_.Now()); }
 
   SimStore& store_;
@@ -216,7 +216,8 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
     co_await Travel();
     co_return Error{ErrorCode::kFull, "the simulated store has no room"};
   }
-  const auto [object, is_new] = objects_.try_emplace(name, Object{bytes});
+  const auto [object, is_new] =
+      objects_.try_emplace(name, Object{.bytes = bytes, .modified = Date()});
   if (!is_new && conditions_.replace_rate > 0 && world_.random().Chance(conditions_.replace_rate)) {
     object->second.bytes = bytes;
   } else if (!is_new) {
@@ -235,6 +236,11 @@ Task<Result<bool>> SimStore::Exists(const std::string& name) {
   const bool exists = objects_.contains(name);
   co_await Travel();
   co_return exists;
+}
+
+Timestamp SimStore::Date() const {
+  const Timestamp date = process_.WallTime();
+  return conditions_.dates == StoreDates::kWholeSeconds ? date - Duration(date.value) % 1s : date;
 }
 
 Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
@@ -275,7 +281,7 @@ Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
   for (auto it = objects_.lower_bound(std::max(prefix, after));
        it != objects_.end() && it->first.starts_with(prefix); ++it) {
     if (it->first > after && !unreadable_.contains(it->first))
-      listed.push_back({it->first, it->second.bytes.size()});
+      listed.push_back({it->first, it->second.bytes.size(), it->second.modified});
   }
   co_await Travel();
   co_return listed;

@@ -31,6 +31,12 @@ enum class Fate : uint8_t {
   kGarble,     // A get whose reply has one bit flipped.
 };
 
+enum class StoreDates : uint8_t {
+  kExact,         // As a directory's are.
+  kWholeSeconds,  // As S3's are.
+  kUnknown,       // Exact, but no node can tell. So their edges are never found.
+};
+
 struct StoreConditions {
   // For a whole request.
   Duration least_latency = 200us;
@@ -53,6 +59,7 @@ struct StoreConditions {
   double replace_rate = 0;
   // Creates fail with kUnavailable.
   bool full = false;
+  StoreDates dates = StoreDates::kUnknown;
 };
 
 // Chooses requests. Fields that are left out match all.
@@ -138,6 +145,7 @@ class SimStore {
   struct Object {
     Bytes bytes;
     bool synced = false;
+    std::optional<Timestamp> modified;
   };
 
   struct Deleted {
@@ -177,6 +185,7 @@ class SimStore {
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
   bool GetResident(const Process& client, std::string_view name, uint64_t offset,
                    std::span<char> out);
+  Timestamp Date() const;
   Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const std::string& after);
   Task<Status> Delete(const std::vector<std::string>& names);
 

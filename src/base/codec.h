@@ -166,6 +166,7 @@ class Decoder {
     } else if constexpr (kIsList<T>) {
       // Every element takes at least a byte, so a false count cannot allocate much.
       uint64_t left = Number(rest_.size());
+      value.clear();
       value.reserve(std::min(left, kMostReserved));
       for (; left > 0 && ok_; --left) Read(value.emplace_back());
     } else if constexpr (kIsA<T, std::variant>) {

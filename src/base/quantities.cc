@@ -35,6 +35,14 @@ std::string FormatDuration(Duration duration) {
   return fmt::format("{}us", duration.count());
 }
 
+std::optional<Timestamp> ParseInstant(const std::string& text) {
+  // The library would also take "infinite-future", and years that overflow a timestamp.
+  if (text.find('-') != std::string_view("YYYY").size()) return std::nullopt;
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return std::nullopt;
+  return Timestamp{std::max<int64_t>(absl::ToUnixMicros(time), 0)};
+}
+
 Result<uint64_t> ParseSize(std::string_view text) {
   uint64_t count = 0;
   const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);

@@ -1,6 +1,7 @@
-// Durations and sizes as people write them.
+// Durations, dates and sizes as people write them.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +14,9 @@ namespace varve {
 Result<Duration> ParseDuration(std::string_view text);
 // In the largest unit that divides it, so that "90s" comes back as "90s".
 std::string FormatDuration(Duration duration);
+
+// RFC 3339: "2027-01-05T09:30:00Z". Dates before 1970 give 0.
+std::optional<Timestamp> ParseInstant(const std::string& text);
 
 // "64MiB", "2GiB", "512KiB", or a number of bytes.
 Result<uint64_t> ParseSize(std::string_view text);

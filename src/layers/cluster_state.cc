@@ -6,6 +6,25 @@
 #include "base/quantities.h"
 
 namespace varve {
+namespace {
+
+bool IsSound(const Timeline& timeline) {
+  const auto sound_lead = [](Lead lead) {
+    return lead.least <= lead.most && IsSound(ClusterTime{{lead.least.count()}, lead.most});
+  };
+  const auto sound = [&](const Timeline::Span& span) {
+    return sound_lead({Duration(span.from.value), Duration(span.until.value)}) &&
+           sound_lead(span.date) && sound_lead(span.store) && sound_lead(span.steady) &&
+           span.leap >= 0s && span.leap <= kMaxLag;
+  };
+  const auto overlap = [](const auto& a, const auto& b) { return a.until >= b.from; };
+  const std::vector<Timeline::Span>& spans = timeline.spans;
+  return IsSound(timeline.stepped) && !spans.empty() && spans.size() <= Timeline::kMostSpans &&
+         std::ranges::all_of(spans, sound) &&
+         std::ranges::adjacent_find(spans, overlap) == spans.end();
+}
+
+}  // namespace
 
 Status ChangeSetting(Settings& settings, std::string_view name, Duration value) {
   for (const SettingSpec& spec : kSettingSpecs) {
@@ -36,21 +55,10 @@ bool IsSound(const ClusterState& state) {
   const auto in_range = [&](const SettingSpec& spec) {
     return state.settings.*spec.field >= spec.least && state.settings.*spec.field <= spec.most;
   };
-  const auto sound_span = [](TimeSpan span) { return IsSound(span.from) && IsSound(span.until); };
-  const auto sound_lead = [](Duration lead) {
-    return lead > Duration::min() / 4 && lead < Duration::max() / 4;
-  };
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
          IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
-         IsSound(state.last_step_ts) && IsSound(state.doubtful_dates.from) &&
-         IsSound(state.disputed_since.value_or(Timestamp{})) && IsSound(state.ages_from) &&
-         state.earlier_doubts.size() <= kMostEarlierDoubts &&
-         std::ranges::all_of(state.earlier_doubts, sound_span) &&
-         state.made_up.size() <= kMostMadeUpSpans &&
-         std::ranges::all_of(state.made_up, sound_span) && IsSound(state.restored_on) &&
-         state.clock_lag >= 0s && state.clock_lag <= kClockTolerance &&
-         sound_lead(state.store_lead) && sound_lead(state.moved_in_dispute) &&
+         IsSound(state.timeline) && IsSound(state.restored_on) &&
          state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
          std::ranges::all_of(state.pins, sound);
 }

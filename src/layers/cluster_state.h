@@ -11,6 +11,7 @@
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "layers/timeline.h"
 
 namespace varve {
 
@@ -58,9 +59,6 @@ struct TimeSpan {
   Timestamp until;
 };
 
-inline constexpr size_t kMostEarlierDoubts = 16;
-inline constexpr size_t kMostMadeUpSpans = 16;
-
 // A leader's time in office, which lasts until the next one's.
 struct Reign {
   friend bool operator==(const Reign&, const Reign&) = default;
@@ -81,48 +79,17 @@ struct ClusterState {
   Timestamp token_horizon;
   // The leader refuses pointers to blobs whose ticket is at or before this.
   Timestamp closed_blob_ticket;
-  // When the cluster's clock last stepped. Both horizons stand still for their full span after it.
-  Timestamp last_step_ts;
   std::vector<Pin> pins;
-  // The cluster's clock was wrong at these dates, so no timestamp is known to stand for them (F9).
-  TimeSpan doubtful_dates;
+  Timeline timeline;
   // The leader takes no write that adds a row.
   bool store_full = false;
-  // If set, half of the wall clocks have since been ahead of the cluster's, or the store's has been
-  // off it. Later dates are in doubt until most clocks, and the store's, show who is right.
-  std::optional<Timestamp> disputed_since;
-  // The spans that `doubtful_dates` held before, oldest first.
-  std::vector<TimeSpan> earlier_doubts;
-  // The clock may have gained or lost any time up to here, so no age can be counted past it (F9).
-  Timestamp ages_from;
   // From a restored cluster's backup to its own start. What was committed then is not known (G3).
   TimeSpan lost_history;
   // The latest, oldest first. They tell a copy of the store from the original, which has its id.
   std::vector<Reign> reigns;
-  // What new leaders skipped to make up for lost time, oldest first. It ages no history and no
-  // token.
-  std::vector<TimeSpan> made_up;
   // A restored cluster's clock starts no earlier than this: the date of its restore (G3).
   Timestamp restored_on;
-  // About how far the cluster's clock is behind most wall clocks, up to kClockTolerance.
-  Duration clock_lag{};
-  // During a dispute, about the most by which the store's clock is ahead of the cluster's. A new
-  // leader that finds it further ahead knows that time was lost.
-  Duration store_lead{};
-  // About how far the cluster's clock was adjusted during the last dispute. It stays once it shows
-  // that this clock gave way.
-  Duration moved_in_dispute{};
   OptionalFields optional_fields;
-};
-
-// A reading of the cluster's clock.
-struct ClusterTime {
-  Timestamp ts;
-  // All that the clock has ever gained on real time by stepping and slewing.
-  Duration gained{};
-
-  // The steady clock never runs faster than real time.
-  Timestamp steady() const { return ts - gained; }
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

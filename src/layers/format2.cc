@@ -1,5 +1,9 @@
 #include "layers/format2.h"
 
+#include <set>
+
+#include "base/limits.h"
+
 namespace varve::format2 {
 namespace {
 
@@ -53,9 +57,36 @@ varve::BlobInfo UpgradeBlob(const BlobInfo& old) {
           .draining = old.draining};
 }
 
+// These formats took each timestamp up to `now` for its date, but for the doubts that they listed.
+// They did not say when the clock had stepped, so retention counts from the upgrade.
+Timeline UpgradeDoubts(const AddedState& old, Timestamp now) {
+  std::vector<varve::TimeSpan> doubts = Each(old.earlier_doubts, UpgradeSpan);
+  doubts.push_back(UpgradeSpan(old.doubtful_dates));
+  if (old.disputed_since) doubts.push_back({*old.disputed_since, Timestamp::Max()});
+  if (doubts.size() > Timeline::kMostSpans) return {.spans = {}};  // No release wrote so many.
+  const Timestamp ages_from = std::max(old.ages_from, old.disputed_since.value_or(Timestamp{}));
+
+  std::set<Timestamp> edges = {Timestamp{}, ages_from};
+  for (const varve::TimeSpan doubt : doubts) edges.insert({doubt.from, doubt.until});
+  std::vector<Timeline::Span> spans;
+  for (const Timestamp from : edges) {
+    if (from < Timestamp{} || from > now) continue;
+    if (!spans.empty()) spans.back().until = from - 1us;
+    if (!spans.empty() && from == ages_from) spans.back().leap = kMaxLag;
+    const bool doubted =
+        std::ranges::any_of(doubts, [from](varve::TimeSpan doubt) { return doubt.Contains(from); });
+    spans.push_back({.from = from,
+                     .until = now,
+                     .date = doubted ? kUnknownLead : Lead{},
+                     .store = doubted ? kUnknownLead : Lead{-kClockTolerance, kClockTolerance},
+                     .steady = kUnknownLead});
+  }
+  return {std::move(spans), {now}};
+}
+
 }  // namespace
 
-varve::ClusterState Upgrade(const ClusterState& old) {
+varve::ClusterState Upgrade(const ClusterState& old, Timestamp now) {
   return {.format = kFirstExtensibleFormat,
           .settings = {.retention = old.retention,
                        .checkpoint_interval = old.checkpoint_interval,
@@ -63,20 +94,12 @@ varve::ClusterState Upgrade(const ClusterState& old) {
           .horizon = old.horizon,
           .token_horizon = old.token_horizon,
           .closed_blob_ticket = old.closed_blob_ticket,
-          .last_step_ts = old.last_step_ts,
           .pins = Each(old.pins, UpgradePin),
-          .doubtful_dates = UpgradeSpan(old.added->doubtful_dates),
+          .timeline = UpgradeDoubts(old.added.fields, now),
           .store_full = old.added->store_full,
-          .disputed_since = old.added->disputed_since,
-          .earlier_doubts = Each(old.added->earlier_doubts, UpgradeSpan),
-          .ages_from = old.added->ages_from,
           .lost_history = UpgradeSpan(old.added->lost_history),
           .reigns = Each(old.added->reigns, UpgradeReign),
-          .made_up = Each(old.added->made_up, UpgradeSpan),
-          .restored_on = old.added->restored_on,
-          .clock_lag = old.added->clock_lag,
-          .store_lead = old.added->store_lead,
-          .moved_in_dispute = old.added->moved_in_dispute};
+          .restored_on = old.added->restored_on};
 }
 
 varve::ClusterTime Upgrade(const ClusterTime& old) { return {.ts = old.ts, .gained = old.gained}; }
@@ -92,7 +115,7 @@ varve::Manifest Upgrade(const Manifest& old) {
           .cut = {.slot = old.cut.slot,
                   .time = Upgrade(old.cut.time),
                   .leadership = Upgrade(old.cut.leadership),
-                  .state = Upgrade(old.cut.state)},
+                  .state = Upgrade(old.cut.state, old.cut.time.ts)},
           .closed_job_ticket = old.closed_job_ticket,
           .tree = {.row_runs = Each(old.row_runs, UpgradeRun),
                    .token_runs = Each(old.token_runs, UpgradeRun),

@@ -105,7 +105,7 @@ struct Manifest {
 };
 
 // These check nothing, so that old and new objects pass the same checks afterwards.
-varve::ClusterState Upgrade(const ClusterState& old);
+varve::ClusterState Upgrade(const ClusterState& old, Timestamp now);
 varve::ClusterTime Upgrade(const ClusterTime& old);
 varve::Leadership Upgrade(const Leadership& old);
 varve::Manifest Upgrade(const Manifest& old);

@@ -1,15 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/types.h"
 #include "layers/cluster_state.h"
+#include "layers/manifest.h"
 
 namespace varve {
 
 // How far a View can be trusted to be current, on this process's monotonic clock. A read may use
 // the View if it has a proof from after the read arrived (F3).
 struct Freshness {
+  Timestamp StoreDateAt(Instant moment) const {
+    return store_date + Elapsed(complete_at, std::max(moment, complete_at));
+  }
+
   // A lease or a lull: a proof that is dated in the future. A freeze after `since` voids it (F10).
   struct Promise {
     Instant since = kLongAgo;
@@ -21,8 +27,8 @@ struct Freshness {
   Promise promise;
   // The same, by a leader's proof or by the log in the store. For RECENT.
   Instant complete_at = kLongAgo;
-  // The same, and the View tells of any time that the cluster's clock lost before this (F9).
-  Instant timed_at = kLongAgo;
+  // The store's clock said no more than this then. It shows a freeze that the log lacks (F9).
+  Timestamp store_date;
 
   // These three serve no read. They decide whether one that lacks a proof waits or is refused.
 
@@ -39,8 +45,7 @@ struct Freshness {
   Duration clock_slack{};  // Nor earlier than this long before it.
   // The news had waited at least this long by `clock_at`, as it does through a pause.
   Duration clock_delay{};
-  // It may have been long before: the news was slow, or the machine may have been frozen (F10).
-  bool clock_unsure = false;
+  Epoch clock_epoch;  // Whose leader spoke.
 };
 
 }  // namespace varve

@@ -16,6 +16,12 @@ ClusterTime View::EstimateTime(Instant now) const {
   return ts > applied.ts ? ClusterTime{ts, freshness.clock->gained} : applied;
 }
 
+std::optional<ClusterTime> View::WritersTime(Timestamp since, Instant now) const {
+  if (!freshness.clock || freshness.clock->ts < since || freshness.clock_epoch != last_batch.epoch)
+    return std::nullopt;
+  return EstimateTime(now);
+}
+
 std::optional<RowView> View::FindInIngest(Space space, std::string_view key,
                                           Timestamp after_ts) const {
   for (const auto& generation : generations | std::views::reverse) {

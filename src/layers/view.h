@@ -31,6 +31,15 @@ struct View {
   ClusterTime applied;
   // The cluster's clock had reached `applied` by this moment.
   Instant applied_by = kLongAgo;
+  // The record that ended the newest batch.
+  struct {
+    Epoch epoch;
+    Slot slot;
+  } last_batch;
+  // No commit is later than this.
+  Timestamp last_commit_ts;
+  // The timeline holds up to here.
+  Timestamp dated_ts;
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   // A batch has followed that leader's start.
@@ -57,6 +66,8 @@ struct View {
   }
   // The cluster's clock, as well as this node knows it.
   ClusterTime EstimateTime(Instant now) const;
+  // The same, if it counts on from a word of the newest batch's writer, given at or after `since`.
+  std::optional<ClusterTime> WritersTime(Timestamp since, Instant now) const;
 
   // The key's newest applied row in ingest that is later than `after_ts`, deletes included.
   std::optional<RowView> FindInIngest(Space space, std::string_view key, Timestamp after_ts) const;

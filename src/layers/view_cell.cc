@@ -15,9 +15,11 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   Freshness& freshness = aged->freshness;
   freshness.promise = {};
   freshness.serving_until = kLongAgo;
-  freshness.clock_unsure = true;
-  for (Instant* moment : {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at,
-                          &freshness.complete_at, &freshness.timed_at}) {
+  // The store's clock may have stopped too, and the log takes this long to tell of a leader's
+  // freeze.
+  if (view->applied_by < freezes.back().noticed_at + 2s) freshness.store_date = {};
+  for (Instant* moment :
+       {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at, &freshness.complete_at}) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
     *moment = std::max(*moment - lost, kLongAgo);

@@ -22,7 +22,8 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
       if (mutation.key.empty() || mutation.key.size() > kMaxKeyBytes) return false;
     }
   }
-  return last < batch.closed.ts && IsSound(batch.closed) && (!batch.state || IsSound(*batch.state));
+  return last < batch.closed.ts && IsSound(batch.closed) && IsSound(batch.dated_ts) &&
+         batch.dated_ts <= batch.closed.ts && (!batch.state || IsSound(*batch.state));
 }
 
 std::vector<RowView> RowsOf(const Batch& batch, Space space) {

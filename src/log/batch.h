@@ -50,6 +50,8 @@ struct Batch {
   std::optional<CheckpointRef> checkpoint;
   // Ends the ingest generation, after this batch.
   bool cut = false;
+  // The timeline's last span holds up to here (F9).
+  Timestamp dated_ts;
   OptionalFields optional_fields;
 };
 

@@ -65,7 +65,7 @@ Task<Result<std::vector<int64_t>>> ListEpochs(Store& store, ClusterId cluster) {
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kEpochPrefix), "", Lane::kBulk));
   std::vector<int64_t> numbers;
-  for (const auto& [name, size] : objects) {
+  for (const auto& [name, size, modified] : objects) {
     const auto number = static_cast<int64_t>(HexField(name, kEpochPrefix.size()).value_or(0));
     if (name != ClaimName(cluster, number) && name != StartName(cluster, number)) continue;
     if (numbers.empty() || numbers.back() != number) numbers.push_back(number);

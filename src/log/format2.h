@@ -60,9 +60,10 @@ inline varve::Root Upgrade(const Root& old) {
 inline varve::Batch Upgrade(const Batch& old) {
   return {.closed = Upgrade(old.closed),
           .verdicts = old.verdicts,
-          .state = old.state ? std::optional(Upgrade(*old.state)) : std::nullopt,
+          .state = old.state ? std::optional(Upgrade(*old.state, old.closed.ts)) : std::nullopt,
           .checkpoint = old.checkpoint,
-          .cut = old.cut};
+          .cut = old.cut,
+          .dated_ts = old.closed.ts};
 }
 
 }  // namespace varve::format2

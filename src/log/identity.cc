@@ -63,6 +63,7 @@ Task<Status> ClaimStore(Store& store, Identity identity) {
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on) {
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
+  state.timeline.spans = {{.until = ts}};
   if (restored_on) {
     state.lost_history = {ts + 1us, Timestamp::Max()};
     state.restored_on = *restored_on;

@@ -57,7 +57,6 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   unconfirmed_.clear();
   starts_.clear();
   absences_.clear();
-  trail_ = {};
   behind_.reset();
   failure_.reset();
 }
@@ -243,7 +242,6 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
   if (missing.slot > root.cut_slot) {
     if (!absences_.empty() && absences_.back().slot == missing.slot) absences_.pop_back();
     absences_.push_back({missing.slot, asked_at});
-    trail_.OnUnwritten(missing.slot, asked_at);
   }
   co_return has_gap() ? Found::kMore : Found::kTail;
 }
@@ -379,7 +377,6 @@ void Tailer::Deliver() {
       return;
     }
     epoch_ = record.position.epoch;
-    trail_.OnApplied(record);
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

@@ -10,7 +10,6 @@
 
 #include "base/task.h"
 #include "cache/cache.h"
-#include "log/clock_trail.h"
 #include "log/record.h"
 #include "log/roots.h"
 #include "log/tail.h"
@@ -80,8 +79,6 @@ class Tailer {
   bool has_gap() const { return reached().Covers(next_) || failure_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
   Instant fresh_at() const { return fresh_at_; }
-  // What has been delivered tells of any time that the cluster's clock lost before this (F9).
-  Instant timed_at() const { return trail_.timed_at(); }
 
  private:
   // A slot that was still unwritten at some moment.
@@ -148,7 +145,6 @@ class Tailer {
   std::optional<Behind> behind_;
   std::deque<Absence> absences_;
   Instant fresh_at_ = kLongAgo;
-  ClockTrail trail_;
   std::optional<Error> failure_;
 };
 

@@ -40,7 +40,7 @@ Task<Result<bool>> DeleteUpTo(Store& store, ClusterId cluster, int64_t old_epoch
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kLogPrefix), "", Lane::kBulk));
   std::map<std::pair<int64_t, uint64_t>, Directory> directories;
-  for (const auto& [name, size] : objects) {
+  for (const auto& [name, size, modified] : objects) {
     const auto position = ParseRecordName(std::string_view(name).substr(0, name.find('.')));
     if (!position || position->epoch.number >= old_epochs) continue;
     if (name != RecordName(*position) && name != TwinName(*position)) continue;

@@ -6,13 +6,14 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/holds.h"
+#include "layers/timeline.h"
 
 namespace varve {
 
-// Bounds on how far a wall clock is ahead of the cluster's.
-struct ClockLead {
-  Duration least{};
-  Duration most{};
+struct NodeClock {
+  Lead lead;  // Of its wall clock over the cluster's.
+  // The upper bound rests on its having heard the cluster's clock say this.
+  Timestamp heard_ts;
 };
 
 // What the leader knows about the live nodes, itself included. Safety never rests on it.
@@ -24,8 +25,8 @@ class Census {
   virtual bool settled() const = 0;
   // The oldest checkpoint and ticket that any node still holds.
   virtual Holds holds() const = 0;
-  // How far each node's wall clock is ahead of the cluster's, which says `now`.
-  virtual std::vector<ClockLead> clock_leads(Timestamp now) const = 0;
+  // Each node's, this one's first. The cluster's clock says `now`.
+  virtual std::vector<NodeClock> clocks(Timestamp now) const = 0;
   // The named node if it may lead, or for an empty name any other node that may. Fails with
   // kNoLeader if there is none so far, but the census is not settled.
   virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;

@@ -1,73 +1,59 @@
 #pragma once
 
-#include <optional>
-#include <string_view>
 #include <vector>
 
 #include "layers/view.h"
 #include "sequencer/census.h"
-#include "sequencer/store_clock_watch.h"
+#include "sequencer/dater.h"
 #include "store/store.h"
 
 namespace varve {
 
 // The leader's source of timestamps (F7). It continues from the log on the monotonic clock, and
-// follows wall time only slowly or by steps that it owns up to in ClusterTime::gained.
+// follows wall time only slowly or by steps that it owns up to in ClusterTime::gained. No answer
+// rests on how well it follows: the timeline says when each timestamp was made (F9).
 class ClusterClock {
  public:
-  // This node must have just written its fence.
-  ClusterClock(const Store& store, const View& view);
+  // This node must have just won its epoch. The clock makes up for the time with no leader.
+  ClusterClock(Store& store, const View& view);
 
   ClusterTime Read() const;
   // Later than every timestamp given before, in this epoch or an earlier one.
   ClusterTime Next();
 
-  // Makes up, before the epoch's first timestamp, for time in which the log stood still. A step
-  // goes no further than two clocks have come.
-  void Resume(const View& view, ClusterState& state);
-
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
-  // and `may_step`. Notes the dates at which it was wrong (F9). True if it changed `state`.
-  // The leads are over `as_of`, which was read before them.
-  bool Follow(std::vector<ClockLead> leads, Timestamp as_of, bool may_step, ClusterState& state);
-
-  // The store's clock as one of those wall clocks. Unset if it gives no date.
-  std::optional<ClockLead> StoreVote(Timestamp now) const;
-
-  // The store has confirmed a batch that was closed at `closed`, and first sent at `began`.
-  void OnConfirmed(Timestamp closed, Instant began);
+  // and `may_step`. Their leads are over `as_of`, which was read before them.
+  void Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, bool may_step);
+  // The store has confirmed a record of the batch that was closed at `closed`.
+  void OnConfirmed(ClusterTime closed);
   // The machine is known to have been frozen for long.
-  void OnFrozen() { frozen_ = true; }
-  // Whether the clock may have stood still, and NoteLoss has yet to say so.
-  bool has_loss() const { return frozen_ || watch_.ShowsLoss(); }
-  // Whether the store's date is so far ahead that Follow would step, or open a dispute.
-  bool IsBehindStore() const;
-  // Has ages stop here if it has a loss (F9). True if so.
-  bool NoteLoss(ClusterState& state);
+  void OnFrozen();
+
+  // Adds the evidence that is complete, or all that there is in the epoch's `last` batch. True if
+  // that is a new state.
+  bool Settle(bool last, Timeline& timeline);
+  // The store's date, for a proof of freshness. Zero while the log, which is dated to `dated_ts`,
+  // lacks a known freeze, since the store's clock may have stopped too.
+  Timestamp ProofDate(Timestamp dated_ts) const;
 
  private:
-  void Adjust(Duration change);
-  bool StoreObjects();
-  // These are true if they changed `state`.
-  bool NoteStoreLead(ClusterState& state) const;
-  bool NoteMove(ClusterState& state);
-  void Dispute(std::string_view witness, ClusterState& state) const;
+  Task<> DateLastRecord(Epoch epoch, Slot slot);
+  Lead StoreLead() const;
+  void HearNodes(const std::vector<NodeClock>& nodes);
+  // Ends a span of the timeline, moves the clock, and begins the next.
+  void Adjust(Duration change, Duration leap = {});
 
-  const Store& store_;
-  StoreClockWatch watch_;
+  Store& store_;
   ClusterTime origin_;
   Instant origin_at_;
   Instant followed_at_;
   Timestamp last_;
-  // When most wall clocks, and the store's, last showed that it was not behind.
-  Timestamp in_time_ts_;
-  // The store has given its date since this.
-  Timestamp store_heard_ts_;
-  Instant store_objected_at_ = kLongAgo;
+  Dater dater_;
+  ClusterTime span_from_;
+  ClusterTime stepped_;
+  Timestamp frozen_ts_;
   Instant warned_at_ = kLongAgo;
-  // The sum of the adjustments that `moved_in_dispute` lacks.
-  Duration unnoted_move_{};
-  bool frozen_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace varve

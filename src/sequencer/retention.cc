@@ -1,7 +1,6 @@
 #include "sequencer/retention.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -12,15 +11,6 @@ namespace {
 
 void DropExpired(ClusterTime now, ClusterState& state) {
   std::erase_if(state.pins, [&](const Pin& pin) { return pin.steady_expiry <= now.steady(); });
-}
-
-// The newest timestamp that is at least `age` old, not counting the time that leaders made up.
-Timestamp Aged(ClusterTime now, Duration age, const ClusterState& state) {
-  Timestamp ts = now.ts - age;
-  for (const TimeSpan& span : state.made_up | std::views::reverse) {
-    if (ts < span.until) ts = ts - (span.until - span.from);
-  }
-  return ts;
 }
 
 }  // namespace
@@ -71,25 +61,19 @@ void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
   if (reigns.size() == kReignsRemembered) reigns.erase(reigns.begin());
   reigns.push_back(reign);
   TimeSpan& lost = state.lost_history;
-  if (lost.until == Timestamp::Max()) lost.until = now;
+  if (lost.until >= reign.after_ts) lost.until = now;
 }
 
 void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   DropExpired(now, state);
-  Timestamp horizon = Aged(now, state.settings.retention, state);
-  if (horizon >= state.last_step_ts) {
-    for (const Pin& pin : state.pins) {
-      if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
-    }
-    const TimeSpan& lost = state.lost_history;
-    if (lost.Contains(horizon)) horizon = std::min(lost.until, now.ts);
-    state.horizon = std::max(state.horizon, horizon);
+  Timestamp horizon = state.timeline.Outlived(state.settings.retention, now);
+  for (const Pin& pin : state.pins) {
+    if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }
-  if (const Timestamp oldest = Aged(now, kTokenLifetime, state); oldest >= state.last_step_ts) {
-    state.token_horizon = std::max(state.token_horizon, oldest);
-  }
-  const Timestamp passed = std::min(state.horizon, state.token_horizon);
-  std::erase_if(state.made_up, [&](TimeSpan span) { return span.until <= passed; });
+  if (state.lost_history.Contains(horizon)) horizon = std::min(state.lost_history.until, now.ts);
+  state.horizon = std::max(state.horizon, horizon);
+  state.token_horizon = std::max(state.token_horizon, state.timeline.Outlived(kTokenLifetime, now));
+  state.timeline.Forget(std::min(state.horizon, state.token_horizon));
 }
 
 }  // namespace varve

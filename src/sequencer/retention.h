@@ -15,7 +15,7 @@ Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
 // Notes a new leader. A restored cluster's first one ends the history that it lacks.
 void BeginReign(Reign reign, Timestamp now, ClusterState& state);
 
-// Drops expired pins, and moves the horizons as far as retention, pins and the last step allow.
+// Drops expired pins, and moves the horizons as far as retention and pins allow.
 void AdvanceHorizons(ClusterTime now, ClusterState& state);
 
 }  // namespace varve

@@ -43,8 +43,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       tuning_(tuning),
       epoch_(first.epoch),
       handlers_(std::move(handlers)),
-      clock_(store_, *views.Load()),
-      wall_origin_(Executor::Current().WallTime() - Elapsed({}, Now())),
+      clock_(*storage.store, *views.Load()),
       state_(*views.Load()->state),
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
@@ -68,13 +67,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed = [this](const Error& why) { OnDeposed(why); }}) {
   const ViewPtr view = views.Load();
-  // Release 0.1.0 restored this store, and nothing has been logged since. The old cluster may have
-  // run until now, so the lost history is still open, as after a restore by this release (G3).
-  if (TimeSpan& lost = state_.lost_history;
-      lost != TimeSpan{} && lost.until == view->applied_ts() && state_.reigns.empty()) {
-    lost.until = Timestamp::Max();
-  }
-  clock_.Resume(*view, state_);
+  state_.timeline.spans.back().until = std::max(view->dated_ts, state_.timeline.dated_ts());
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_changed_ = true;
 }
@@ -205,18 +198,8 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   return receipt;
 }
 
-void Sequencer::NoteWallJump() {
-  const Timestamp origin = Executor::Current().WallTime() - Elapsed({}, Now());
-  if (origin <= std::exchange(wall_origin_, origin) + kClockTolerance) return;
-  REACHED("sequencer.wall_clock_jumped");
-  clocks_heard_at_ = Now() + kClockCheckInterval;
-  record_wanted_ = true;  // Its answer brings the store's date.
-}
-
 Instant Sequencer::Admit() {
-  NoteWallJump();
   if (successor_ || admission_.empty()) return Instant::max();
-  if (Now() < clocks_heard_at_) return clocks_heard_at_;
   const ViewPtr view = views_.Load();
   const ClusterTime now = clock_.Read();
   admission_.Expire(now);
@@ -287,6 +270,7 @@ void Sequencer::Seal() {
   record_wanted_ = false;
   FollowWallClocks();
   open_.closed = clock_.Next();
+  open_.dated_ts = state_.timeline.dated_ts();
   const Instant closed_at = Now();
   if (state_.store_full != reserve_.full()) {
     state_.store_full = reserve_.full();
@@ -312,23 +296,14 @@ void Sequencer::Seal() {
 }
 
 void Sequencer::FollowWallClocks() {
-  if (clock_.NoteLoss(state_)) {
-    state_changed_ = true;
-    followed_at_ = kLongAgo;
-    loss_ts_ = clock_.Next().ts;
+  if (sealed_at_ - followed_at_ >= kClockCheckInterval) {
+    followed_at_ = sealed_at_;
+    const Timestamp now = clock_.Read().ts;
+    const std::vector<NodeClock> clocks = census_.clocks(now);
+    nodes_ = std::ssize(clocks);
+    clock_.Follow(clocks, now, census_.settled());
   }
-  // A dispute ends with the first batch after another node has joined.
-  if (sealed_at_ - followed_at_ < kClockCheckInterval && !state_.disputed_since &&
-      !clock_.IsBehindStore() && followed_at_ >= clocks_heard_at_) {
-    return;
-  }
-  followed_at_ = sealed_at_;
-  const Timestamp now = clock_.Read().ts;
-  std::vector<ClockLead> leads = census_.clock_leads(now);
-  nodes_ = std::ssize(leads);
-  // Fewer than three clocks cannot outvote a wrong one.
-  if (const auto vote = clock_.StoreVote(now); vote && nodes_ < 3) leads.push_back(*vote);
-  state_changed_ |= clock_.Follow(std::move(leads), now, census_.settled(), state_);
+  state_changed_ |= clock_.Settle(successor_.has_value(), state_.timeline);
 }
 
 void Sequencer::MarkCut(const View& view) {
@@ -337,11 +312,8 @@ void Sequencer::MarkCut(const View& view) {
   if (sealed_at_ >= horizons_moved_at_ + horizon_interval() || overfull || cut_wanted_) {
     horizons_moved_at_ = sealed_at_;
     AdvanceHorizons(open_.closed, state_);
-    Timestamp oldest_open = census_.holds().oldest_blob_ticket;
-    // Close overdue tickets, unless the clock has just stepped, which makes recent ones look old
-    // (F7).
-    const Timestamp overdue = open_.closed.ts - tuning_.ticket_patience;
-    if (overdue >= state_.last_step_ts) oldest_open = std::max(oldest_open, overdue);
+    const Timestamp overdue = state_.timeline.Outlived(tuning_.ticket_patience, open_.closed);
+    const Timestamp oldest_open = std::max(census_.holds().oldest_blob_ticket, overdue);
     state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
     state_changed_ = true;
     if (!overfull && !cut_wanted_ && !IsWorthCutting(view)) return;
@@ -377,10 +349,8 @@ void Sequencer::OnStored(const Confirmation& stored) {
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   const auto& [batch, closed_at, flight] = in_flight_.front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
-  clock_.OnConfirmed(batch.closed.ts, confirmation.began);
-  if (part.last && loss_ts_ && batch.closed.ts > *loss_ts_) loss_ts_.reset();
+  clock_.OnConfirmed(batch.closed);
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
-  record_wanted_ |= clock_.has_loss() || (!state_.disputed_since && clock_.IsBehindStore());
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
   reserve_.SetLastSlot(confirmation.record.position.slot);

@@ -62,9 +62,8 @@ class Sequencer {
   void Release();
   // Whether no verdict awaits its confirmation.
   bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
-  // Whether the clock may have stood still, and the log does not yet say so. An age could then be
-  // counted past that, so the leader must vouch for nothing (F9).
-  bool hides_lost_time() const { return loss_ts_ || clock_.has_loss(); }
+  // The store's date, for a proof that this node leads.
+  Timestamp ProofDate() const { return clock_.ProofDate(views_.Load()->dated_ts); }
   // The machine is known to have been frozen for long.
   void OnFrozen() { clock_.OnFrozen(); }
   // Call after a pickup, which may have made room in ingest, and when the reserve changes.
@@ -79,9 +78,6 @@ class Sequencer {
 
   void Wake() { wake_.Notify(); }
   Result<Receipt> Administer(const Command& command);
-  // A wall clock that leaps ahead was stepped, or the machine was frozen. Only the other clocks can
-  // tell which, so commits wait to hear them, and any doubt is logged no later than they are (F9).
-  void NoteWallJump();
   // Judges the commits that may go now, and says when more may go.
   Instant Admit();
   void AddVerdict(Verdict verdict);
@@ -106,13 +102,8 @@ class Sequencer {
   Handlers handlers_;
 
   ClusterClock clock_;
-  Timestamp wall_origin_;  // The wall clock, less the monotonic one, at the last look.
-  // When the other clocks will have been heard, after the wall clock's last leap.
-  Instant clocks_heard_at_ = kLongAgo;
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
-  // When the clock last noted a loss, until a batch that tells of it is confirmed.
-  std::optional<Timestamp> loss_ts_;
   Judge judge_;
   Throttle throttle_;
   FlightWindow window_;

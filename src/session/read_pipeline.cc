@@ -123,8 +123,8 @@ bool ReadPipeline::LetsWriteGo() {
     }
     // Only a LATEST read is placed, since any other must be answered even with no leader.
     const bool may_be_placed = when.kind == When::Kind::kLatest && !writes_.idle();
-    const bool is_past =
-        when.kind == When::Kind::kAt && when.ts <= gateway_.TakeView()->applied_ts();
+    const bool is_past = when.kind == When::Kind::kAt && !when.is_date &&
+                         when.ts <= gateway_.TakeView()->applied_ts();
     if (!may_be_placed && !is_past && read.status.ok()) return false;
   }
   return true;
@@ -262,10 +262,6 @@ Result<Snapshot> ReadPipeline::Choose(Read& read, const ViewPtr& turn_view, Inst
   const ViewPtr& view = held ? held : turn_view;
   ReadRequest& request = read.request_;
   if (read.kept_ts_) request.when = When::At(*read.kept_ts_);
-  // An age counts from after the reads and writes before it.
-  if (request.when.kind == When::Kind::kAgo && request.aged_ts == Timestamp::Max()) {
-    request.turn_at = now;
-  }
   Result<Timestamp> ts = ChooseTimestamp(request, *view, now, gateway_.shared().freezes.counted());
   if (ts.ok() && read.tripped_ && IsStranded(read, *view)) {
     if (view->last_loss >= read.tripped_->miss.number) return read.tripped_->damage;
@@ -368,7 +364,6 @@ void ReadPipeline::Finish(Read& read, Status status) {
 void ReadPipeline::TryAgainFrom(Read& read) {
   const bool lacked_room = !read.tripped_;
   const bool ran_ahead = read.own_room_.has_value();
-  if (next_ != reads_.end()) next_->request_.aged_ts = Timestamp::Max();
   const Reads::iterator from = reads_.iterator_to(read);
   for (Read& later : std::ranges::subrange(from, std::exchange(next_, from))) {
     if (&later != &read && PLANTED_BUG("later_reads_keep_timestamps")) {
@@ -377,7 +372,6 @@ void ReadPipeline::TryAgainFrom(Read& read) {
     later.DropResult();
     later.DropBuffers();
     later.stage_ = Stage::kUnopened;
-    later.request_.aged_ts = Timestamp::Max();
     --open_;
   }
   parked_.Cancel();
@@ -424,8 +418,9 @@ void ReadPipeline::CheckTime(Instant now) {
     deadline = std::max(deadline, turn.began + TransferTime(bytes));
   }
   if (now < deadline) return;
-  // Its date has settled by now, so the node was paused after it last looked.
-  if (turn.settling && !turn.opened) return turn_.reset();
+  // The node was paused while it waited for the log to date the read, or it would have answered.
+  if (turn.settling && !turn.opened && now > turn.began + kRequestTimeout + 500ms)
+    return turn_.reset();
 
   // The store is not to blame if catching up left it little of the time.
   const Duration behind = Elapsed(turn.began, turn.opened.value_or(deadline));

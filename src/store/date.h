@@ -2,35 +2,35 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "base/executor.h"
 #include "store/store.h"
 
 namespace varve {
 
-// As far as the whole seconds that S3 gives can show.
-inline bool AgreesWithOwn(Timestamp date) {
-  return std::chrono::abs(Executor::Current().WallTime() - date) <= 1500ms;
+// The date that the store last gave, carried on to now. This machine's, if it has given none.
+inline Timestamp DateOf(const Store& store) {
+  return store.date().value_or(Executor::Current().WallTime());
 }
 
-// The date by the store's clock. If that agrees with this machine's, it is the machine's. But it is
-// never one that the store's rules out, or a clock that is a little wrong would have two votes.
-inline std::optional<Timestamp> StoreDate(const Store& store) {
-  const std::optional<Timestamp> date = store.date();
-  if (!date || !AgreesWithOwn(*date)) return date;
-  return std::clamp(Executor::Current().WallTime(), *date, *date + 1s);
+// The date by the store's clock. If that agrees with this machine's, as far as whole seconds and a
+// delay can show, it is the machine's. But it is never one that the store's rules out, or a clock
+// that is a little wrong would have two votes.
+inline Timestamp StoreDate(const Store& store) {
+  const Timestamp own = Executor::Current().WallTime();
+  const Timestamp date = DateOf(store);
+  return std::chrono::abs(own - date) <= 1500ms ? std::clamp(own, date, date + 1s) : date;
 }
 
 // A date that both clocks have reached. A cluster's clock can never be set back, so it is set by
 // this.
 inline Timestamp EarlierDate(const Store& store) {
-  return std::min(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp::Max()));
+  return std::min(Executor::Current().WallTime(), StoreDate(store));
 }
 
 // A date that neither clock has passed.
 inline Timestamp LaterDate(const Store& store) {
-  return std::max(Executor::Current().WallTime(), StoreDate(store).value_or(Timestamp{}));
+  return std::max(Executor::Current().WallTime(), StoreDate(store));
 }
 
 }  // namespace varve

@@ -32,8 +32,6 @@ struct GetOptions {
   // For an object found by looking, whose writer may have died before syncing it: make sure that
   // it will survive a power cut before returning it.
   bool durable = false;
-  // For Lane::kLog: also bring the store's date up to date, even if the object is not found.
-  bool dated = false;
 };
 
 // What a store has found wrong with the settings that a request was made with.
@@ -46,6 +44,8 @@ enum class Refusal : uint8_t {
 struct ObjectInfo {
   std::string name;
   uint64_t size = 0;
+  // When it was written, by the store's clock, perhaps cut to whole seconds.
+  std::optional<Timestamp> modified;
 };
 
 // Shared object storage. An object is visible only when whole, and never changes. Names are paths
@@ -103,8 +103,8 @@ class Store {
   // point if its drive goes away at the wrong moment.
   virtual bool may_misplace() const { return false; }
 
-  // The date by the store's own clock, up to a second early. Unset until a record or root has been
-  // created.
+  // The date by the store's own clock, up to a second early. Each create and each look in
+  // Lane::kLog brings it up to date, and it is unset until the first.
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
   // Whether that date is early only by the delay of its reading, and not cut to whole seconds.
   virtual bool has_exact_date() const { return false; }

@@ -64,6 +64,9 @@ TEST_F(ManifestTest, OfFormatOneLoadsWhole) {
       "0000"             // It is not merging, and no run holds tokens.
       "010d0e0f100000";  // One blob.
   test.objects().Write(name, Bytes(absl::HexStringToBytes(stored)));
+  const Timestamp cut_ts = manifest.cut.time.ts;
+  manifest.cut.state.timeline = {{{.until = cut_ts, .store = {-1s, 1s}, .steady = kUnknownLead}},
+                                 {cut_ts}};
   EXPECT_EQ(Encode(*Load()), Encode(manifest));
 }
 

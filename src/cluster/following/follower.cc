@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "cluster/messages/complaints.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -149,16 +150,13 @@ Task<Result<bool>> Follower::ReadStore() {
   CO_RETURN_IF_ERROR(found);
 
   if (upstream_) upstream_->OnApplied();
-  if (tailer_.timed_at() > replica.freshness().timed_at) {
-    replica.freshness().timed_at = tailer_.timed_at();
-    replica.Publish();
-  }
+  const Timestamp date = DateOf(*node_.shared.environment.storage.store);
   if (tailer_.fresh_at() > replica.view().freshness.fresh_at) {
     REACHED("follower.fresh_from_store");
-    replica.Prove({Proof::Source::kGrowingLog, tailer_.fresh_at(), replica.applied_slot()});
+    replica.Prove({Proof::Source::kGrowingLog, tailer_.fresh_at(), replica.applied_slot(), date});
   }
   if (*found == Tailer::Found::kTail) {
-    replica.Prove({Proof::Source::kStore, asked_at, tailer_.last_batch()});
+    replica.Prove({Proof::Source::kStore, asked_at, tailer_.last_batch(), date});
   }
   co_return *found == Tailer::Found::kTail;
 }

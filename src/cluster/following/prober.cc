@@ -57,6 +57,7 @@ Probe Prober::Next() {
           node_.replica.applied_slot(),
           round_trips_.Queued(round_trip),
           node_.replica.view().EstimateTime(probed_at_).ts,
+          node_.replica.view().freshness.clock.value_or(ClusterTime{}).ts,
           !node_.shared.environment.store_answers()};
 }
 
@@ -90,20 +91,15 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   MakeRoom(marks_, tuning_.most_uncredited);
   marks_.push_back({reply.confirmed, forwarded, sent_at});
 
-  Freshness& freshness = node_.replica.freshness();
-  freshness.clock = reply.clock;
-  freshness.clock_at = now;
-  freshness.clock_slack = round_trip_ = Elapsed(sent_at, now);
-  freshness.clock_delay = LeastDelay(reply.clock, now);
-  // A leader that has proved nothing for so long may have been frozen and deposed.
-  freshness.clock_unsure =
-      round_trip_ > kMaxLag || (!reply.proved && Elapsed(freshness.proved_at, now) > kMaxLag);
+  round_trip_ = Elapsed(sent_at, now);
+  node_.replica.SetClock(reply.sent_at.epoch, reply.clock, now, round_trip_,
+                         LeastDelay(reply.clock, now));
   round_trips_.Record(now, round_trip_);
   const Instant asked_at = PLANTED_BUG("lag_runs_from_reply") ? now : sent_at;
   MakeRoom(unproved_, tuning_.most_uncredited);
   unproved_.push_back({reply.id, asked_at, reply.confirmed});
   if (reply.proved) {
-    OnProved(reply.id);
+    OnProved(reply.id, reply.store_date);
   } else {
     node_.replica.Prove({Proof::Source::kReply, asked_at, reply.confirmed});
   }
@@ -123,14 +119,14 @@ Duration Prober::LeastDelay(ClusterTime said, Instant now) {
   return delay;
 }
 
-void Prober::OnProved(uint64_t id) {
+void Prober::OnProved(uint64_t id, Timestamp store_date) {
   std::optional<Answer> newest;
   for (; !unproved_.empty() && unproved_.front().id <= id; unproved_.pop_front()) {
     newest = unproved_.front();
   }
   if (!newest) return;
   proved_id_ = newest->id;
-  node_.replica.Prove({Proof::Source::kLeader, newest->sent_at, newest->confirmed});
+  node_.replica.Prove({Proof::Source::kLeader, newest->sent_at, newest->confirmed, store_date});
 }
 
 void Prober::CheckForFreeze(LeaderTime passed) {

@@ -26,7 +26,7 @@ class Prober {
   // Gives the round trip, unless the reply answers no probe.
   std::optional<Duration> OnReply(const ProbeReply& reply);
   // The leader has proved its replies up to this probe's.
-  void OnProved(uint64_t id);
+  void OnProved(uint64_t id, Timestamp store_date);
   void OnLull(const Lull& lull);
   // Makes room in the forwarder's windows, now that the records up to `pushed` have been pushed.
   // Records read from the store do not count, since their pushes are still queued.

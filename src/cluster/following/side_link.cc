@@ -44,7 +44,7 @@ Task<bool> SideLink::Ask() {
   if (!link_) {
     link_ = node_.shared.environment.transport->Dial(address_, PeerService::kSide);
     link_->Start(
-        {.on_message = [this](const Bytes& message) { answer_.Set(Decode<Slot>(message)); },
+        {.on_message = [this](const Bytes& message) { answer_.Set(Decode<SideAnswer>(message)); },
          .on_close =
              [this] {
                link_.reset();
@@ -55,16 +55,16 @@ Task<bool> SideLink::Ask() {
   answer_ = {};
   const Instant asked_at = Now();
   link_->Send(Encode(epoch_));
-  restart_patience_ =
-      GiveUpAfter<Result<Slot>>(node_.shared.tuning.upstream.silence_limit, answer_, TimedOut());
-  const Result<Slot> confirmed = co_await answer_.future();
-  if (!confirmed.ok()) co_return false;
-  confirmed_ = *confirmed;
+  restart_patience_ = GiveUpAfter<Result<SideAnswer>>(node_.shared.tuning.upstream.silence_limit,
+                                                      answer_, TimedOut());
+  const Result<SideAnswer> answer = co_await answer_.future();
+  if (!answer.ok()) co_return false;
+  confirmed_ = answer->confirmed;
   if (behind()) on_behind_();
   while (behind()) co_await applied_.Wait();
   REACHED("side_link.vouched");
   proved_at_ = asked_at;
-  node_.replica.Prove({Proof::Source::kLeader, asked_at, confirmed_});
+  node_.replica.Prove({Proof::Source::kLeader, asked_at, confirmed_, answer->store_date});
   co_return true;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/messages/messages.h"
 
 namespace varve {
 
@@ -31,7 +32,7 @@ class SideLink {
   const Epoch epoch_;
   std::function<void()> on_behind_;
   std::unique_ptr<Link> link_;
-  Promise<Result<Slot>> answer_;
+  Promise<Result<SideAnswer>> answer_;
   std::function<void()> restart_patience_;
   Slot confirmed_;
   Instant proved_at_ = kLongAgo;  // By this link.

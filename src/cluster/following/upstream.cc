@@ -154,7 +154,9 @@ Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
   if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
-  if (const auto* open = std::get_if<GateOpen>(&decoded)) prober_.OnProved(open->id);
+  if (const auto* open = std::get_if<GateOpen>(&decoded)) {
+    prober_.OnProved(open->id, open->store_date);
+  }
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;

@@ -80,6 +80,7 @@ void Downstream::AnnounceLull(Instant end) {
 
 void Downstream::SendProofs() {
   const Instant proved_at = node_.replica.view().freshness.proved_at;
+  const Timestamp store_date = node_.replica.view().freshness.store_date;
   for (Peer& peer : peers_) {
     if (peer.awaits_reply) Reply(peer);
     std::optional<uint64_t> id;
@@ -87,7 +88,7 @@ void Downstream::SendProofs() {
          queue.pop_front()) {
       id = queue.front().first;
     }
-    if (id) Send(peer, Encode(ToFollower(GateOpen{*id})));
+    if (id) Send(peer, Encode(ToFollower(GateOpen{*id, store_date})));
   }
 }
 
@@ -223,10 +224,10 @@ void Downstream::Reply(Peer& peer) {
     // With no read waiting, the next record will do.
     if (peer.report->for_read) node_.shared.probe_demand.Request(now);
   }
-  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
-                                          view->EstimateTime(now),
-                                          tuning_.probes.spacing_per_follower * std::ssize(peers_),
-                                          TimeAt(now), BackedUp(), proved})));
+  Send(peer, Encode(ToFollower(
+                 ProbeReply{peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
+                            tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now),
+                            BackedUp(), proved, view->freshness.StoreDateAt(now)})));
 }
 
 void Downstream::LookAtLinks() {
@@ -361,21 +362,22 @@ Holds Downstream::holds() const {
   return oldest;
 }
 
-std::vector<ClockLead> Downstream::clock_leads(Timestamp now) const {
+std::vector<NodeClock> Downstream::clocks(Timestamp now) const {
   const Duration own = Executor::Current().WallTime() - now;
-  std::vector<ClockLead> leads = {{own, own}};
+  std::vector<NodeClock> leads = {{{own, own}, now}};
   std::set<std::string_view> voters = {node_.shared.self.name};
   for (const Peer& peer : peers_) {
     if (!peer.report || !peer.member) continue;
     // A node that has lately gone quiet abstains. It may be back under another name or address. But
     // it still counts, or the clock of a leader that is cut off would be a majority by itself.
     if (!IsLive(peer) || !voters.insert(peer.member->name).second) {
-      leads.push_back({Duration::min(), Duration::max()});
+      leads.push_back({kUnknownLead});
       continue;
     }
     const Timestamp wall_time = peer.report->wall_time;
-    leads.push_back({.least = wall_time + Elapsed(peer.heard_at, Now()) - now,
-                     .most = wall_time - peer.report->cluster_time});
+    leads.push_back({{.least = wall_time + Elapsed(peer.heard_at, Now()) - now,
+                      .most = wall_time - peer.report->cluster_time},
+                     peer.report->heard_ts});
   }
   return leads;
 }

@@ -51,7 +51,7 @@ class Downstream : public Census {
 
   bool settled() const override;
   Holds holds() const override;
-  std::vector<ClockLead> clock_leads(Timestamp now) const override;
+  std::vector<NodeClock> clocks(Timestamp now) const override;
   Result<std::string> ChooseSuccessor(const std::string& name) const override;
 
  private:

@@ -53,6 +53,11 @@ Leader::Leader(NodeContext& node)
 }
 
 Leader::~Leader() {
+  // Records that are still in flight may land much later, but were stamped by now.
+  if (const View& view = node_.replica.view(); view.freshness.clock_epoch == epoch_) {
+    const Instant now = Now();
+    node_.replica.SetClock(epoch_, view.EstimateTime(now), now);
+  }
   node_.forwarder.Disconnect();
   if (!PLANTED_BUG("lease_outlives_handover")) node_.replica.SetLeading(false);
 }
@@ -68,19 +73,7 @@ void Leader::OnRetire() {
 }
 
 void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
-  Freezes& freezes = node_.shared.freezes;
-  freezes.CheckHostClock();
-  const Instant frozen_at = freezes.long_noticed_at();
-  if (std::exchange(frozen_at_, frozen_at) < frozen_at) sequencer_.OnFrozen();
-  Freshness& freshness = node_.replica.freshness();
-  if (sequencer_.hides_lost_time()) {
-    node_.replica.SetPromise({});
-    return;
-  }
-  freshness.clock = closed;
-  freshness.clock_at = closed_at;
-  freshness.clock_slack = freshness.clock_delay = {};
-  freshness.clock_unsure = false;
+  node_.replica.SetClock(epoch_, closed, closed_at);
   // It replaces the lease before it, even a longer one (F1).
   if (node_.replica.view().leading) {
     node_.replica.SetPromise({confirmation.began, confirmation.began + confirmation.record.lease});
@@ -102,7 +95,6 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   freezes.SetReference(closed, closed_at);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
-    frozen_at_ = freezes.long_noticed_at();
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },
                             WriteGate::Route::kLocal);
   }

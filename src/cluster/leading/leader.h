@@ -38,9 +38,6 @@ class Leader : public Role {
   NodeContext& node_;
   const Epoch epoch_;
   bool established_ = false;
-  // The last long freeze that is accounted for. ClusterClock::Resume sees to those before the
-  // epoch.
-  Instant frozen_at_ = Instant::max();
   // For each process that forwards commands, the last sequence taken, so that repeats are dropped
   // (W4).
   std::map<uint64_t, uint64_t> sequences_;

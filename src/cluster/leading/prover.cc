@@ -34,10 +34,17 @@ Task<Status> Prover::Look() {
   const Storage& storage = node_.shared.environment.storage;
   const Instant sent_at = sent_at_ = Now();
   const Status open = co_await LookAtGate(*storage.store, storage.cluster, epoch_);
-  if ((open.ok() && !sequencer_.hides_lost_time()) || PLANTED_BUG("closed_gate_taken_for_proof")) {
+  if (open.ok() || PLANTED_BUG("closed_gate_taken_for_proof")) {
+    Freezes& freezes = node_.shared.freezes;
+    freezes.CheckHostClock();
+    const Instant frozen_at = freezes.long_noticed_at();
+    if (std::exchange(frozen_at_, frozen_at) < frozen_at && freezes.counted()) {
+      sequencer_.OnFrozen();
+    }
     look_time_ = Elapsed(sent_at, Now());
     node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
-    node_.replica.Prove({Proof::Source::kLeader, sent_at, node_.replica.applied_slot()});
+    node_.replica.Prove(
+        {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), sequencer_.ProofDate()});
     on_proof_();
   }
   co_return open;

@@ -29,7 +29,8 @@ class Prover {
   std::function<void()> on_proof_;
   Instant sent_at_ = kLongAgo;  // Of the newest look.
   Duration look_time_{};
-  int looks_for_reads_ = 0;  // Under way.
+  int looks_for_reads_ = 0;    // Under way.
+  Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/leading/side_answers.h"
 
 #include "base/codec.h"
+#include "cluster/messages/messages.h"
 
 namespace varve {
 namespace {
@@ -45,7 +46,8 @@ Task<> SideAnswers::Answer(Asker& asker) const {
     co_await views.Changed(seen);
   }
   asker.waiting = false;
-  asker.link->Send(Encode(node_.replica.applied_slot()));
+  asker.link->Send(
+      Encode(SideAnswer{node_.replica.applied_slot(), views.Load()->freshness.store_date}));
 }
 
 }  // namespace varve

@@ -44,6 +44,8 @@ struct Probe {
   Duration queued{};
   // The cluster's clock had reached this when `wall_time` was read.
   Timestamp cluster_time;
+  // The leader's word that `cluster_time` counts on from.
+  Timestamp heard_ts;
   // The store does not answer the sender, so it could not take over.
   bool lost_store = false;
   OptionalFields optional_fields;
@@ -101,6 +103,7 @@ struct ProbeReply {
   bool backed_up = false;
   // The leader's clock counts a freeze, so its lease is proof. Otherwise a GateOpen follows.
   bool proved = false;
+  Timestamp store_date;
   OptionalFields optional_fields;
 };
 
@@ -108,6 +111,14 @@ struct ProbeReply {
 // link, which makes them proofs (F3).
 struct GateOpen {
   uint64_t id = 0;
+  Timestamp store_date;
+  OptionalFields optional_fields;
+};
+
+// The leader's proof, on a side link.
+struct SideAnswer {
+  Slot confirmed;
+  Timestamp store_date;
   OptionalFields optional_fields;
 };
 

@@ -12,7 +12,7 @@ void Proofs::Add(const Proof& proof) {
   queue.push_back(proof);
 }
 
-bool Proofs::Credit(Slot applied, bool has_first_batch, Freshness& freshness) {
+bool Proofs::Credit(Slot applied, Freshness& freshness) {
   using enum Proof::Source;
   bool changed = false;
   const auto credit = [&](const Proof& proof) {
@@ -21,8 +21,10 @@ bool Proofs::Credit(Slot applied, bool has_first_batch, Freshness& freshness) {
       changed |= std::exchange(moment, std::max(moment, proof.moment)) < proof.moment;
     };
     if (proof.source == kLeader) raise(freshness.proved_at);
-    if (proof.source == kLeader && has_first_batch) raise(freshness.timed_at);
-    if (proof.source != kReply) raise(freshness.complete_at);
+    if (proof.source != kReply && proof.moment > freshness.complete_at) {
+      raise(freshness.complete_at);
+      freshness.store_date = proof.store_date;
+    }
     if (proof.source == kLeader || proof.source == kReply) raise(freshness.vouched_at);
     if (proof.source != kStore) raise(freshness.fresh_at);
     return true;

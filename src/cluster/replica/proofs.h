@@ -19,6 +19,7 @@ struct Proof {
   Source source = {};
   Instant moment;
   Slot slot;
+  Timestamp store_date;  // As the store gave it after `moment`. A reply has none.
 };
 
 // Holds each proof until its slot has been applied, and then makes the View that fresh (F3).
@@ -28,7 +29,7 @@ class Proofs {
 
   void Add(const Proof& proof);
   // Says whether `freshness` changed.
-  bool Credit(Slot applied, bool has_first_batch, Freshness& freshness);
+  bool Credit(Slot applied, Freshness& freshness);
 
  private:
   size_t most_waiting_;

@@ -91,9 +91,18 @@ CheckpointId Replica::OldestHeld() {
   return adopted_.front().first;
 }
 
+void Replica::SetClock(Epoch epoch, ClusterTime time, Instant at, Duration slack, Duration delay) {
+  Freshness& freshness = view_.freshness;
+  freshness.clock_epoch = epoch;
+  freshness.clock = time;
+  freshness.clock_at = at;
+  freshness.clock_slack = slack;
+  freshness.clock_delay = delay;
+}
+
 void Replica::Prove(const Proof& proof) {
   proofs_.Add(proof);
-  if (proofs_.Credit(applied_slot_, view_.leader_has_written, view_.freshness)) Publish();
+  if (proofs_.Credit(applied_slot_, view_.freshness)) Publish();
 }
 
 void Replica::ServeUntil(Instant until) {
@@ -119,7 +128,7 @@ void Replica::SetDamage(std::optional<Error> damage) {
 }
 
 void Replica::Publish() {
-  proofs_.Credit(applied_slot_, view_.leader_has_written, view_.freshness);
+  proofs_.Credit(applied_slot_, view_.freshness);
   views_.Publish(std::make_shared<const View>(view_));
 }
 
@@ -140,6 +149,7 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   } else if (batch) {
     ApplyBatch(*batch);
     view_.applied_by = read_at;
+    view_.last_batch = {record.position.epoch, record.position.slot};
     Publish();
     handlers_.on_verdicts(batch->verdicts);
     if (batch->cut) handlers_.on_layers_changed();
@@ -156,6 +166,8 @@ void Replica::ApplyBatch(Batch& batch) {
   gap_finder_.NoteRows(rows);
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
+  view_.dated_ts = batch.dated_ts;
+  if (!batch.verdicts.empty()) view_.last_commit_ts = batch.closed.ts;
   view_.leader_has_written = true;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
   if (batch.cut) {
@@ -301,6 +313,9 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   handlers_.on_stamp(cut.time);
   view_.applied = cut.time;
   view_.applied_by = Now();
+  view_.last_batch = {cut.leadership.epoch, cut.slot};
+  view_.last_commit_ts = cut.time.ts;
+  view_.dated_ts = cut.state.timeline.dated_ts();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
     view_.state = std::make_shared<const ClusterState>(cut.state);
   }

@@ -67,7 +67,8 @@ class Replica {
   // These changes appear with the next record, or on Publish.
   void SetPromise(Freshness::Promise promise) { view_.freshness.promise = promise; }
   void ServeUntil(Instant until);
-  Freshness& freshness() { return view_.freshness; }
+  void SetClock(Epoch epoch, ClusterTime time, Instant at, Duration slack = {},
+                Duration delay = {});
   void SetLeading(bool leading);
   void SetDamage(std::optional<Error> damage);
   void Publish();

@@ -1,7 +1,5 @@
 #include "server/commands/arguments.h"
 
-#include <absl/time/time.h>
-
 #include "base/quantities.h"
 
 namespace varve::resp {
@@ -10,14 +8,6 @@ namespace {
 constexpr size_t kLongestWhen = 64;
 // A page's `next` need not be a key, so a bound may be longer than one.
 constexpr size_t kMaxBoundBytes = 2 * kMaxKeyBytes;
-
-std::optional<Timestamp> ParseInstant(const std::string& text) {
-  // The library would also take "infinite-future", and years that overflow a timestamp.
-  if (text.find('-') != std::string_view("YYYY").size()) return std::nullopt;
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return std::nullopt;
-  return Timestamp{std::max<int64_t>(absl::ToUnixMicros(time), 0)};
-}
 
 Result<std::string> TakeBoundKey(Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string_view key, arguments.Text());

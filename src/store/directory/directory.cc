@@ -84,6 +84,10 @@ Result<Bytes> ReadRange(const File& file, const GetOptions& options) {
   return file.Read(options.offset, std::min(options.size, size - options.offset));
 }
 
+Timestamp Modified(const struct stat& status) {
+  return {absl::ToUnixMicros(absl::TimeFromTimespec(status.st_mtim))};
+}
+
 }  // namespace
 
 Directory::Directory(File root) : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)) {}
@@ -111,7 +115,7 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
 }
 
 void Directory::SetClock(const Result<struct stat>& touched) {
-  if (touched.ok()) clock_.Set({absl::ToUnixMicros(absl::TimeFromTimespec(touched->st_mtim))});
+  if (touched.ok()) clock_.Set(Modified(*touched));
 }
 
 Status Directory::Publish(const std::string& temporary, const std::string& name) const {
@@ -182,7 +186,8 @@ Status Directory::MakeDurable(const std::string& name, const File& object) {
   return SetNameInDoubt(copy.file, false);
 }
 
-Result<bool> Directory::Exists(const std::string& name) const {
+Result<bool> Directory::Exists(const std::string& name) {
+  SetClock(staging_.Touch());
   struct stat status{};
   if (fstatat(root_.fd(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
   // Other processes may have made the name in a directory that has taken this one's place.
@@ -194,7 +199,6 @@ Result<bool> Directory::Exists(const std::string& name) const {
 }
 
 Result<Bytes> Directory::Get(const std::string& name, const GetOptions& options) {
-  if (options.dated) SetClock(staging_.Touch());
   ASSIGN_OR_RETURN(const std::shared_ptr<const File> file, OpenObject(name));
   if (options.durable && !PLANTED_BUG("trust_unsynced_object")) {
     RETURN_IF_ERROR(MakeDurable(name, *file));
@@ -256,7 +260,8 @@ Status Directory::ListInto(const std::string& prefix, const std::string& after,
     } else if (name > after) {
       struct stat status{};
       if (fstatat(directory->fd(), entry.name.c_str(), &status, 0) == 0) {
-        objects.push_back({std::move(name), static_cast<uint64_t>(status.st_size)});
+        objects.push_back(
+            {std::move(name), static_cast<uint64_t>(status.st_size), Modified(status)});
       } else if (errno != ENOENT && errno != ESTALE) {
         return SystemError("examine", name);
       }

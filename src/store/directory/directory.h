@@ -22,7 +22,7 @@ class Directory {
   explicit Directory(File root);
 
   Status Create(const std::string& name, std::string_view bytes, Lane lane);
-  Result<bool> Exists(const std::string& name) const;
+  Result<bool> Exists(const std::string& name);
   Result<Bytes> Get(const std::string& name, const GetOptions& options);
   // Never blocks: gives a range of a table or a blob that is open and in the page cache.
   std::optional<Bytes> GetIfResident(const std::string& name, const GetOptions& options);

@@ -4,6 +4,8 @@
 
 #include <pugixml.hpp>
 
+#include "base/quantities.h"
+
 namespace varve {
 namespace {
 
@@ -21,8 +23,9 @@ Result<std::string> ReadPage(const Bytes& page, const std::string& store_prefix,
     const std::string_view key = object.child_value("Key");
     // Consoles make an empty object to stand for each folder.
     if (key.ends_with('/') || !key.starts_with(store_prefix)) continue;
-    objects.push_back(
-        {std::string(key.substr(store_prefix.size())), object.child("Size").text().as_ullong()});
+    objects.push_back({std::string(key.substr(store_prefix.size())),
+                       object.child("Size").text().as_ullong(),
+                       ParseInstant(object.child_value("LastModified"))});
   }
   if (!result.child("IsTruncated").text().as_bool()) return "";
   std::string token = result.child_value("NextContinuationToken");

@@ -56,15 +56,18 @@ def test_cold_starts_do_not_add_up_a_directorys_slow_clock(start_cluster, tmp_pa
         assert node.call("PUT", "k", "v") / 1e6 > sent - 0.6
 
 
-def test_dates_are_refused_while_the_clusters_clock_is_ahead(start_cluster):
+def test_dates_are_right_while_the_clusters_clock_is_ahead(start_cluster):
     cluster = start_cluster(nodes=0)
     nodes, clocks = zip(*(add_node_with_clock(cluster, FIVE_MINUTES) for _ in "abc"), strict=True)
     wait_until(lambda: nodes[0].call("NOW") / 1e6 > time.time() + 200, "a step")
     written = nodes[0].call("PUT", "k", "v")
     for clock in clocks:
         clock.set_wall_error(0)
-    wait_until(lambda: "ahead of most wall clocks" in cluster.leader().log(), "a warning", 20)
-    nodes[0].call("PUT", "later", "v")
+    wait_until(lambda: "ahead of the cluster's" in cluster.leader().log(), "a warning", 20)
+    wait_until(lambda: nodes[0].call("GETAT", true_date(), "k"), "dates to be served")
+    date = true_date()
+    time.sleep(0.05)  # Clocks are compared to 10 ms.
+    assert nodes[0].call("PUT", "k", "later") / 1e6 > time.time() + 200
 
     for restart in (False, True):
         for node in nodes if restart else []:
@@ -73,9 +76,9 @@ def test_dates_are_refused_while_the_clusters_clock_is_ahead(start_cluster):
             if restart:
                 node.start()
             node.call("NOW")
-            for command in (["GETAT", "k"], ["RANGE"], ["DIGEST"], ["PIN", 10]):
-                with pytest.raises(ResponseError, match="the cluster's clock is ahead"):
-                    node.call(command[0], true_date(), *command[1:])
+            ts, entries = node.call("GETAT", date, "k")
+            assert entries == [[b"v", written]]
+            assert node.call("RANGE", date)[0] == node.call("DIGEST", date)[0] == ts
             assert node.call("GETAT", written, "k")[1] == [[b"v", written]]
 
 

@@ -1,7 +1,5 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
 
-#include <gtest/gtest-spi.h>
-
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -63,6 +61,7 @@ TEST_F(Ages, ReachPastAColdStartWithRightClocks) {
 }
 
 TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
   StepAllClocks(500ms);
   cluster_.Put("k", "old");
   cluster_.RunFor(1s);
@@ -79,7 +78,7 @@ TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
 // Restarts one node only, after writes by another, and asks for an age that is 0.4 s past the last.
 std::string ReadByAgeAcrossAColdStart(TestCluster& cluster, TestNode& writer, Duration fast_by) {
   writer.Put("k", "old");
-  cluster.RunFor(2s);
+  cluster.RunFor(3s);
   writer.Put("k", "new");
   const WorldTime written = cluster.world().now();
   cluster.CutPower();
@@ -96,21 +95,18 @@ TEST_F(Ages, GainNothingFromAColdStartWithRightClocks) {
   EXPECT_EQ(ReadByAgeAcrossAColdStart(cluster_, cluster_.leader(), 0s), "old");
 }
 
-// The simulated store does not say that its dates are exact, as S3 cannot.
-TEST_F(Ages, OpenBugGainFromAColdStartByAClockThatIsALittleFast) {
-  const std::string found = ReadByAgeAcrossAColdStart(cluster_, cluster_.leader(), 900ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
+TEST_F(Ages, GainNothingFromAColdStartByAClockThatIsALittleFast) {
+  EXPECT_EQ(ReadByAgeAcrossAColdStart(cluster_, cluster_.leader(), 900ms), "old");
 }
 
-TEST_F(Ages, OpenBugGainFromAColdStartAfterASlowNodeHasRunAlone) {
+TEST_F(Ages, GainNothingFromAColdStartAfterASlowNodeHasRunAlone) {
   TestNode& slow = cluster_.nodes().front();
   cluster_.CutPower();
   cluster_.RunFor(5s);
   slow.StepWallClock(-900ms);
   slow.Restart();
   cluster_.WaitUntil([&] { return slow.serving() && slow.view()->leading; }, "it leads");
-  const std::string found = ReadByAgeAcrossAColdStart(cluster_, slow, 0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "\"new\"");
+  EXPECT_EQ(ReadByAgeAcrossAColdStart(cluster_, slow, 0s), "old");
 }
 
 TEST_F(Ages, AreRightOrRefusedAfterAColdStartWithASlowClock) {
@@ -216,9 +212,8 @@ TEST_F(LoneNode, WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne) {
   EXPECT_EQ(ReadByDateAfterAnEarlyOne(5s), "v");
 }
 
-TEST_F(LoneNode, OpenBugLosesItsDatesIfItsClockIsAboutAsSlow) {
-  const std::string found = ReadByDateAfterAnEarlyOne(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "v"), "ERR");
+TEST_F(LoneNode, KeepsItsDatesIfItsClockIsAboutAsSlow) {
+  EXPECT_EQ(ReadByDateAfterAnEarlyOne(2s), "v");
 }
 
 class TwoNodes : public Ages {
@@ -226,7 +221,7 @@ class TwoNodes : public Ages {
   TwoNodes() : Ages(2) {}
 };
 
-TEST_F(TwoNodes, OpenBugAreDraggedBackByOneSlowClockAndACoarseDate) {
+TEST_F(TwoNodes, AreNotDraggedBackByOneSlowClockAndACoarseDate) {
   const auto lag = [&] {
     const Timestamp written = cluster_.Put("k", "v");
     return TrueDate().ts - written;
@@ -236,8 +231,7 @@ TEST_F(TwoNodes, OpenBugAreDraggedBackByOneSlowClockAndACoarseDate) {
   ASSERT_LT(lag(), 100ms);
   cluster_.leader().StepWallClock(-5s);
   cluster_.RunFor(2min);
-  const Duration error = lag();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 100ms), "error");
+  EXPECT_LT(lag(), 100ms);
 }
 
 TEST_F(TwoNodes, APausedFollowerLeadsWithTheRightTime) {
@@ -274,7 +268,7 @@ TEST_F(TwoNodes, ADistantFollowerKeepsTheTimeThroughALeadInWhichItConfirmsNothin
   cluster_.WaitUntil([&] { return !distant.view()->leading; }, "it gives up");
   cluster_.store().SetStalled(false);
   cluster_.RunFor(10s);
-  EXPECT_EQ(cluster_.times_reached("clock.disputed"), 0);
+  EXPECT_EQ(cluster_.times_reached("clock.at_odds"), 0);
   EXPECT_EQ(distant.Get("k", When::Ago(30s)), "v");
 }
 

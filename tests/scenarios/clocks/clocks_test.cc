@@ -61,7 +61,7 @@ TEST_P(WrongClock, OnTheFirstNodeUpAfterAPowerCutLosesNothing) {
   first.StepWallClock(GetParam());
   first.Restart();
   ExpectNothingLost();
-  EXPECT_EQ(cluster_.times_reached("clock.cold_start_step"), GetParam() > 0s ? 1 : 0);
+  EXPECT_LT(first.Now() - history_, 1min);
   RestartAll(cluster_);
   ExpectNothingLost();
 }

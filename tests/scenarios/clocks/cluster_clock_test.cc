@@ -9,14 +9,15 @@ namespace {
 
 TEST(ClusterClock, TakesNoPauseBetweenItsReadingsForALead) {
   Sandbox box;
-  const View view{.applied = {box.executor().WallTime()}, .applied_by = Now()};
+  const View view{.state = std::make_shared<const ClusterState>(),
+                  .applied = {box.executor().WallTime()},
+                  .applied_by = Now()};
   ClusterClock clock(box.store(), view);
   const Timestamp before = clock.Read().ts;
   box.RunFor(3s);
 
   const Duration lead = box.executor().WallTime() - before;
-  ClusterState state;
-  clock.Follow({{lead, lead}, {lead, lead}}, before, /*may_step=*/true, state);
+  clock.Follow({{{lead, lead}, before}, {{lead, lead}, before}}, before, /*may_step=*/true);
   EXPECT_EQ(clock.Read().ts, box.executor().WallTime());
 }
 

@@ -1,6 +1,4 @@
 // A wall clock that is a little slow should put the cluster's clock behind only once (F7).
-#include <gtest/gtest-spi.h>
-
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -32,9 +30,9 @@ TEST(ColdStarts, ByASlowClockLeaveDatesReadableAtFirst) {
   EXPECT_EQ(ReadByDateAfterColdStarts(1), "v");
 }
 
-TEST(ColdStarts, OpenBugAddUpTheErrorOfASlowClock) {
-  const std::string found = ReadByDateAfterColdStarts(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "v"), "ERR");
+TEST(ColdStarts, DoNotAddUpTheErrorOfASlowClock) {
+  EXPECT_EQ(ReadByDateAfterColdStarts(3), "v");
+  EXPECT_EQ(ReadByDateAfterColdStarts(30), "v");
 }
 
 }  // namespace

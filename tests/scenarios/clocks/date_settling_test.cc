@@ -1,4 +1,4 @@
-// A read by a recent date waits until the log can no longer put that date in doubt.
+// A read by a recent date waits until the log has the evidence for it.
 #include <gtest/gtest.h>
 
 #include "session/read_point.h"
@@ -6,7 +6,7 @@
 namespace varve {
 namespace {
 
-TEST(DateSettling, IsNotPutOffByRecordsThatWaitedThroughAPause) {
+TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
   constexpr Timestamp kDate{1'800'000'000'000'000};
   const Instant began = Instant{} + 1h;
   ReadRequest request{When::Date(kDate), began, began};
@@ -14,10 +14,11 @@ TEST(DateSettling, IsNotPutOffByRecordsThatWaitedThroughAPause) {
             .applied = {kDate + 1s},
             .applied_by = began};
   EXPECT_TRUE(ChooseTimestamp(request, view, began, true).Is(ErrorCode::kNotYet));
-  EXPECT_TRUE(ChooseTimestamp(request, view, began + 200ms, true).Is(ErrorCode::kNotYet));
+  EXPECT_TRUE(ChooseTimestamp(request, view, began + 2s, true).Is(ErrorCode::kNotYet));
 
   view.applied = {kDate + 1100ms};
   view.applied_by = began + 6s;
+  view.dated_ts = kDate;
   EXPECT_TRUE(ChooseTimestamp(request, view, began + 6s, true).ok());
 }
 

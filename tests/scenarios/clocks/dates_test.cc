@@ -106,13 +106,18 @@ TEST_F(Dates, LateProbesDoNotMakeTheClockSeemAhead) {
   ExpectEverywhere(before, "v");
 }
 
-TEST_F(Dates, AreRefusedFromWhenTheClockWasAheadEvenAfterItIsRight) {
-  StepAllClocks(10s);
+TEST_F(Dates, AreRefusedFromWhenEveryClockWasAheadEvenAfterItIsRight) {
+  const auto step = [&](Duration by) {
+    cluster_.store().StepWallClock(by);
+    StepAllClocks(by);
+  };
+  step(10s);
   const Timestamp written = cluster_.Put("k", "v");
   const When after_the_write = TrueDate();
-  StepAllClocks(-10s);
+  cluster_.RunFor(2s);
+  step(-10s);
   ExpectEverywhere(after_the_write, "ERR");
-  ExpectEverywhere(TrueDate(), "ERR");
+  ExpectEverywhere(TrueDate(), "v");
   ExpectEverywhere(When::At(written), "v");
 
   cluster_.RunFor(40min);
@@ -120,6 +125,17 @@ TEST_F(Dates, AreRefusedFromWhenTheClockWasAheadEvenAfterItIsRight) {
   RestartAll(cluster_);
   ExpectEverywhere(after_the_write, "ERR");
   ExpectEverywhere(TrueDate(), "v");
+}
+
+TEST_F(Dates, AreRightWhileTheClustersClockIsAheadOfAllOthers) {
+  StepAllClocks(1h);
+  StepAllClocks(-1h);
+  const Timestamp written = cluster_.Put("k", "old");
+  cluster_.RunFor(100ms);
+  const When date = TrueDate();
+  ASSERT_GT(written, date.ts + 59min);
+  cluster_.Put("k", "new");
+  ExpectEverywhere(date, "old");
 }
 
 }  // namespace

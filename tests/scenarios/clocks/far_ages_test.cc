@@ -1,7 +1,5 @@
 // Reads by age on a node that can learn the time only from the log (F9).
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -23,11 +21,7 @@ std::string AgeOnACutOffFollower(Duration delay) {
 
 TEST(AgeOnACutOffFollower, IsServedFromANearStore) { EXPECT_EQ(AgeOnACutOffFollower(20ms), "v"); }
 
-// See journal/bugs/cut-off-follower-refuses-ages.md.
-TEST(AgeOnACutOffFollower, OpenBugIsRefusedOnAFarStore) {
-  const std::string found = AgeOnACutOffFollower(400ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "v"), "LAGGING");
-}
+TEST(AgeOnACutOffFollower, IsServedFromAFarStore) { EXPECT_EQ(AgeOnACutOffFollower(400ms), "v"); }
 
 }  // namespace
 }  // namespace varve::sim

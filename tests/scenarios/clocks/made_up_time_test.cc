@@ -44,7 +44,7 @@ TEST_F(MadeUpTime, DoesNotMoveTheHorizonEarly) {
 }
 
 TEST_F(MadeUpTime, DelaysNoLaterHistoryHoweverOftenTheLeaderChanges) {
-  for (size_t i = 0; i < 2 * kMostMadeUpSpans; ++i) WriteWhileBehindAndFailOver();
+  for (size_t i = 0; i < Timeline::kMostSpans; ++i) WriteWhileBehindAndFailOver();
   cluster_.RunFor(kRetention);
   const Timestamp later = cluster_.Put("k", "later");
   replaced_at_ = cluster_.world().now();

@@ -1,0 +1,185 @@
+#include "layers/timeline.h"
+
+#include <ranges>
+
+#include "base/hooks.h"
+#include "base/limits.h"
+
+namespace varve {
+namespace {
+
+using Span = Timeline::Span;
+using Spans = std::vector<Span>;
+
+// Outward, so that noise seldom changes the state.
+Lead Rounded(Lead lead) {
+  const auto up = [](Duration d) { return d + (kClockGrain - d % kClockGrain) % kClockGrain; };
+  return {-up(-lead.least), up(lead.most)};
+}
+
+// What to take from a date to get its timestamp. On a clock that is right, they are equal.
+Duration Shift(const Span& span) {
+  return std::chrono::abs(span.date.most) <= kClockGrain ? 0s : span.date.most;
+}
+
+Duration Gained(const Span& earlier, const Span& later) {
+  return earlier.steady.most - later.steady.least;
+}
+
+Span Joined(const Span& a, const Span& b) {
+  return {a.from,
+          b.until,
+          Hull(a.date, b.date),
+          Hull(a.store, b.store),
+          Hull(a.steady, b.steady),
+          std::min(a.leap + b.leap, kMaxLag)};
+}
+
+// Whether `last` can take in `next` and still read its own dates as before, at little loss.
+bool Continues(const Span& last, const Span& next) {
+  constexpr Duration kLittle = 50ms;
+  const Span both = Joined(last, next);
+  return both.leap == 0s && Shift(both) == Shift(last) && both.steady.width() <= kLittle &&
+         both.HasDates() == last.HasDates() && both.HasDates() == next.HasDates() &&
+         Shift(both) - Shift(next) <= std::min<Duration>(std::chrono::abs(Shift(next)), 250ms) &&
+         both.store.width() <= std::min(last.store.width(), next.store.width()) + 500ms;
+}
+
+// Real time never falls behind the steady clock. So an upper bound also holds for all earlier
+// timestamps, and a lower bound for all later ones. `next` has narrow bounds.
+void Reconcile(Spans& spans, const Span& next) {
+  auto undated = std::ranges::find_if(spans.rbegin(), spans.rend(), &Span::HasDates).base();
+  const Span* before = undated == spans.begin() ? nullptr : &undated[-1];
+  for (; undated != spans.end(); ++undated) {
+    Lead& date = undated->date;
+    const Duration earliest = std::min(date.least, undated->store.least);
+    date.most = std::clamp(next.date.most + Gained(*undated, next), earliest, date.most);
+    date.least = std::min(date.least, date.most);
+    if (before == nullptr) continue;
+    const Duration least = before->date.least - Gained(*before, *undated);
+    date.least = std::clamp(std::min(least, next.date.least), date.least, date.most);
+  }
+}
+
+// Clocks that have all gone back were all fast, and nothing shows since when.
+void DoubtIfSetBack(Spans& spans, const Span& next) {
+  const auto belied = [&](const Span& span) {
+    return next.date.most + Gained(span, next) < span.date.least - kClockTolerance;
+  };
+  if (std::ranges::none_of(spans, belied)) return;
+  for (Span& span : spans) span.date.least = kUnknownLead.least;
+}
+
+void JoinCheapest(Spans& spans) {
+  const auto cost = [&](size_t first) {
+    const auto blur = [](const Span& span) {
+      return std::min(span.date.width(), 2 * kClockTolerance) / kClockGrain;
+    };
+    const int64_t joined = blur(Joined(spans[first], spans[first + 1]));
+    int64_t sum = 0;
+    for (const size_t i : {first, first + 1}) {
+      sum += (spans[i + 1].from - spans[i].from) / 1ms * (joined - blur(spans[i]) + 1);
+    }
+    return sum;
+  };
+  const size_t i = std::ranges::min(std::views::iota(size_t{0}, spans.size() - 2), {}, cost);
+  spans[i + 1] = Joined(spans[i], spans[i + 1]);
+  spans.erase(spans.begin() + static_cast<ptrdiff_t>(i));
+}
+
+struct Found {
+  Timestamp ts;
+  // The oldest commit that a read at `ts` can lack, and its span.
+  Timestamp missed;
+  const Span* span = nullptr;
+};
+
+// `limit` gives the newest timestamp that a span's bounds allow. It is asked newest first.
+Found Newest(const Spans& spans, auto limit) {
+  const Span* span = &spans.back();
+  Timestamp ts = limit(*span);
+  while (ts < span->from && span != spans.data()) ts = limit(*--span);
+  if (ts < span->until || span == &spans.back()) return {ts, ts + 1us, span};
+  ++span;
+  return {std::min(ts, span->from - 1us), span->from, span};
+}
+
+}  // namespace
+
+bool Timeline::Span::HasDates() const { return date.width() <= kClockTolerance; }
+
+bool Timeline::Add(Span span) {
+  for (Lead* lead : {&span.date, &span.store, &span.steady}) *lead = Rounded(*lead);
+  span.leap = std::min(span.leap, kMaxLag);
+  if (!span.HasDates()) REACHED("clock.undated");
+  Spans before = spans;
+  before.back().until = span.until;
+  DoubtIfSetBack(spans, span);
+  if (span.date.width() <= kClockTolerance / 2) Reconcile(spans, span);
+  if (Continues(spans.back(), span)) {
+    spans.back() = Joined(spans.back(), span);
+  } else {
+    spans.push_back(span);
+  }
+  if (spans.size() > kMostSpans) JoinCheapest(spans);
+  return spans != before;
+}
+
+Result<Timestamp> Timeline::AtDate(Timestamp date, Timestamp dated_ts) const {
+  const Span& last = spans.back();
+  const Timestamp estimate = date - std::min(std::max(last.date.least, {}), Shift(last));
+  if (estimate > dated_ts) return estimate;
+  const Found found = Newest(spans, [&](const Span& span) { return date - Shift(span); });
+  if (found.missed + found.span->date.least < date - kClockTolerance) return Undated();
+  return found.ts;
+}
+
+Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store_date,
+                                  Timestamp dated_ts) const {
+  const Span& last = spans.back();
+  // Without any step that is not logged yet, so that the last span's lower bounds hold for it.
+  const Timestamp present = now.steady() - last.steady.most;
+  const Timestamp unstepped =
+      now.ts - age - std::min(age / kSlewDivisor, now.gained - stepped.gained);
+  if (unstepped < stepped.ts && present + kClockTolerance < now.ts) return NotYet();
+  Duration leaps{};
+  const Found found = Newest(spans, [&](const Span& span) {
+    if (unstepped >= stepped.ts) return unstepped;
+    // Time with no leader counts only as far as the nodes' clocks and the store's both prove it.
+    leaps += span.leap;
+    const Duration unproved =
+        std::max({{}, span.date.most - last.date.least, span.store.most - last.store.least});
+    return std::max(now.steady() - span.steady.most, present - leaps - unproved) - age;
+  });
+  const Duration by_nodes = present + last.date.most - (found.missed + found.span->date.most);
+  const Duration by_store = store_date + 1s - (found.missed + found.span->store.least);
+  const bool store_set_back = store_date + kMaxLag < present + last.store.least;
+  if (leaps < kMaxLag && std::max(by_nodes, by_store) <= age + kMaxLag && !store_set_back) {
+    return found.ts;
+  }
+  // A new leader has yet to hear the other nodes.
+  const bool is_new = dated_ts < stepped.ts + kClockGrain;
+  if (is_new || store_set_back || store_date > present + last.store.most + kClockTolerance) {
+    return NotYet();
+  }
+  return Error{ErrorCode::kInvalid,
+               "the clocks leapt, stood still or disagreed in that time, so no age can be counted "
+               "across it. Give a shorter age, or a timestamp"};
+}
+
+Timestamp Timeline::Outlived(Duration time, ClusterTime now) const {
+  return Newest(spans, [&](const Span& span) { return now.steady() - time - span.steady.most; }).ts;
+}
+
+void Timeline::Forget(Timestamp horizon) {
+  const auto later = std::ranges::upper_bound(spans, horizon, {}, &Span::from);
+  if (later != spans.begin()) spans.erase(spans.begin(), later - 1);
+}
+
+Error Undated() {
+  return {ErrorCode::kInvalid,
+          "the clocks of the nodes and the store do not show to within 1 s what had been written "
+          "at that date. Give a timestamp"};
+}
+
+}  // namespace varve
