@@ -116,7 +116,7 @@ Result<std::vector<varve::Record>> OldLog::Upgraded() && {
       continue;
     }
     // The whole batch goes in the slot of its last part.
-    BatchPart& part = std::get<BatchPart>(record.body);
+    auto& part = std::get<BatchPart>(record.body);
     parts.append(std::exchange(part.bytes, {}).view());
     if (part.last) {
       const Bytes encoded(std::exchange(parts, {}));

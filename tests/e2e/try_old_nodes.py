@@ -148,9 +148,21 @@ def test_store_that_it_filled(old, start_cluster, tmp_path):
                 puts = [("PUT", f"{batch}/{i}", os.urandom(2000)) for i in range(50)]
                 versions[batch] = node.call("COMMIT", *itertools.chain(*puts))
         node.kill()
+        if not (store / "reserve").exists():
+            pytest.xfail("it has left no room, no filler and no garbage")
         new = cluster.add_node()
         assert all(new.call("GET", f"{batch}/49") for batch in versions)
         new.kill()
+
+
+@pytest.mark.parametrize("checkpoints", [0, 3])
+def test_its_cache_directory_serves_on(old, old_cluster, checkpoints):
+    node, load = old_cluster.add_node(prefix=old), Load()
+    with load.on(node):
+        load.await_more()
+        node.kill()
+    upgrade(old_cluster, load, checkpoints)
+    load.expect_in(old_cluster.add_node(cache_dir=node.cache_dir))
 
 
 def test_live_leader_is_waited_for(old, old_cluster):

@@ -117,7 +117,7 @@ TEST(Migration, WaitsForALastRecordThatCannotBeRead) {
   EXPECT_THAT(cluster.AddNode().Scan(), ElementsAre("a=a"));
 }
 
-TEST(Migration, WaitsForAnOldLeaderToStopAndThenForItsLease) {
+TEST(Migration, WaitsForAnOldLeaderToStop) {
   OldCluster cluster;
   const std::string log = CaptureLog([&] {
     cluster.StartNode();
@@ -129,10 +129,18 @@ TEST(Migration, WaitsForAnOldLeaderToStopAndThenForItsLease) {
   EXPECT_THAT(log, HasSubstr("Stop all such nodes"));
 
   cluster.Append("last");
-  cluster.RunFor(OldCluster::kLease * 21 / 20);
-  EXPECT_EQ(cluster.store().Names(kLogPrefix).back(),
-            RecordName({cluster.end().epoch, cluster.end().slot - 1}));
   EXPECT_THAT(cluster.leader().Scan(), ElementsAre("last=last"));
+}
+
+TEST(Migration, WritesNothingUntilTheLeaseHasRunOutOnASlowClock) {
+  OldCluster cluster;
+  cluster.Append("a");
+  const std::vector<std::string> before = cluster.store().Names();
+  const TestNode& node = cluster.StartNode();
+  cluster.RunFor(OldCluster::kLease * 21 / 20);
+  EXPECT_EQ(cluster.store().Names(), before);
+  cluster.RunFor(200ms);
+  EXPECT_TRUE(node.serving());
 }
 
 TEST(Migration, StartsAgainIfItsFenceLandsInACollectedSlot) {

@@ -147,12 +147,12 @@ TEST(OldNodes, NothingIsDeletedBeforeARootThatTheyRefuse) {
   const format2::Record covered = cluster.Batch();
   cluster.WriteCheckpoint();
   cluster.WriteRecord(covered);
+  SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, std::string(kRootPrefix)}, Fate::kHold);
   cluster.AddNode();
-  const auto is_marked = [&] {
-    return EnvelopeVersion(*cluster.store().Read(cluster.store().Names(kRootPrefix).back())) == 3;
-  };
-  cluster.WaitUntil(is_marked, "a root of format 3");
+  cluster.RunFor(1min);
   EXPECT_TRUE(cluster.store().Read(RecordName(covered.position)));
+  roots.Release();
+  WaitUntilCollected(cluster, RecordName(covered.position));
 }
 
 TEST(OldNotes, RaiseNoFalseAlarm) {

@@ -101,14 +101,13 @@ def test_a_value_is_counted_once_if_its_checkpoint_has_no_root_yet(start_cluster
     store = f"{minio}/{uuid.uuid4().hex}"
     varve("init", "--store", store)
     with running_proxy() as proxy:
-        node = start_cluster(nodes=1, store=store).leader()
-        wait_until(lambda: "2 roots" in varve("verify", "--store", store, check=False).stdout)
         proxy.intercept = refuse_roots
+        node = start_cluster(nodes=1, store=store).leader()
         node.call("PUT", "key", bytes(5000))
         node.call("CHECKPOINT")
         node.kill()
     report = varve("verify", "--store", store).stdout
-    assert "2 roots" in report
+    assert "1 roots" in report
     assert "1 tables of 1 rows, and 1 large values" in report
 
 
