@@ -1,55 +1,46 @@
 #include "net/peer_handshake.h"
 
-#include "net/signature.h"
+#include <algorithm>
 
 namespace varve {
 namespace {
 
-constexpr std::string_view kMagic = "VARVE/5\n";
-constexpr size_t kChallengeBytes = 1 + kSignatureBytes;
-constexpr size_t kGreetingBytes = kMagic.size() + kChallengeBytes;
-constexpr size_t kHandshakeBytes = kGreetingBytes + kSignatureBytes;
+constexpr size_t kFieldBytes = kIntroductionBytes - kSignatureBytes;
+
+std::string Statement(bool by_dialler, std::string_view fields, std::string_view channel_binding) {
+  return fmt::format("{}{}{}", by_dialler ? "dial" : "accept", fields, channel_binding);
+}
 
 }  // namespace
 
-PeerHandshake::PeerHandshake(Role role, std::string secret, std::string channel_binding,
-                             PeerService asked)
-    : role_(role),
-      secret_(std::move(secret)),
-      channel_binding_(std::move(channel_binding)),
-      challenge_(static_cast<char>(asked) + NewSecret()) {}
-
-std::string PeerHandshake::Greeting() const { return std::string(kMagic) + challenge_; }
-
-Result<std::string> PeerHandshake::Receive(std::string_view& input) {
-  const size_t before = received_.size();
-  received_.append(input.substr(0, kHandshakeBytes - before));
-  input.remove_prefix(received_.size() - before);
-  if (!kMagic.starts_with(received_.substr(0, kMagic.size())) ||
-      (received_.size() > kMagic.size() && static_cast<size_t>(service()) >= kPeerServices)) {
-    return Error{ErrorCode::kInvalid, "it does not speak this version of the peer protocol"};
-  }
-
-  std::string reply;
-  const bool dialler = role_ == Role::kDialler;
-  if (dialler && before < kGreetingBytes && received_.size() >= kGreetingBytes) {
-    reply = Sign(secret_, Statement(role_));
-  }
-  if (received_.size() < kHandshakeBytes) return reply;
-  proven_ = IsSignature(received_.substr(kGreetingBytes), secret_,
-                        Statement(dialler ? Role::kAcceptor : Role::kDialler));
-  if (!proven_) return Error{ErrorCode::kInvalid, "it does not know this cluster's secret"};
-  return dialler ? reply : Sign(secret_, Statement(role_));
+std::string PeerHandshake::Write(Introduction own) const {
+  const std::string fields = {static_cast<char>(own.service),
+                              static_cast<char>(own.versions.oldest),
+                              static_cast<char>(own.versions.newest)};
+  return fields + Sign(secret, Statement(role == PeerRole::kDialler, fields, channel_binding));
 }
 
-PeerService PeerHandshake::service() const {
-  return static_cast<PeerService>(received_[kMagic.size()]);
+Result<Introduction> PeerHandshake::Read(std::string_view bytes) const {
+  const std::string_view fields = bytes.substr(0, kFieldBytes);
+  if (!IsSignature(bytes.substr(fields.size()), secret,
+                   Statement(role != PeerRole::kDialler, fields, channel_binding))) {
+    return Error{ErrorCode::kInvalid, "it does not know this cluster's secret"};
+  }
+  const auto field = [fields](size_t index) { return static_cast<uint8_t>(fields[index]); };
+  if (field(0) >= kPeerServices) {
+    return Error{ErrorCode::kInvalid, "it asks for a service that this release does not have"};
+  }
+  return Introduction{static_cast<PeerService>(field(0)), {field(1), field(2)}};
 }
 
-std::string PeerHandshake::Statement(Role prover) const {
-  const std::string other = received_.substr(kMagic.size(), kChallengeBytes);
-  return (prover == Role::kDialler ? "dial" : "accept") +
-         (prover == role_ ? challenge_ + other : other + challenge_) + channel_binding_;
+Result<uint8_t> AgreeOnVersion(PeerVersions own, PeerVersions other) {
+  const uint8_t newest = std::min(own.newest, other.newest);
+  if (newest >= std::max(own.oldest, other.oldest)) return newest;
+  return MakeError(ErrorCode::kInvalid,
+                   "it speaks versions {} to {} of the peer protocol, and this node {} to {}. "
+                   "Upgrade {} first, and skip no release",
+                   other.oldest, other.newest, own.oldest, own.newest,
+                   newest == own.newest ? "this node" : "that node");
 }
 
 }  // namespace varve

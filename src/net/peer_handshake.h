@@ -1,3 +1,12 @@
+// How two nodes that share a TLS session show each other that they know the cluster's secret, and
+// agree on a version. The dialler sends its introduction, and if that is sound the acceptor answers
+// with its own:
+//
+//   3 bytes:   the service, and the oldest and newest version that the sender speaks
+//   32 bytes:  HMAC-SHA256(secret, "dial" or "accept" + those 3 bytes + the TLS channel binding)
+//
+// No two sessions have one binding, so an introduction cannot be replayed or relayed. Every release
+// must keep this layout, since it is read before a version is agreed.
 #pragma once
 
 #include <string>
@@ -5,40 +14,32 @@
 
 #include "base/result.h"
 #include "base/transport.h"
+#include "net/peer_versions.h"
+#include "net/signature.h"
 
 namespace varve {
 
-// How two nodes show each other that they know the cluster's secret, without sending it:
-//
-//   both:      "VARVE/5\n", and a challenge: the service that it asks for, and 32 fresh bytes
-//   dialler:   HMAC-SHA256(secret, "dial" + its challenge + the other's + the TLS channel binding)
-//   acceptor:  the same with "accept", but only if the dialler's signature was right
-//
-// Every part has a fixed size, so a stranger can make a node hold at most 73 bytes.
-class PeerHandshake {
- public:
-  enum class Role : uint8_t { kDialler, kAcceptor };
+enum class PeerRole : uint8_t { kDialler, kAcceptor };
 
-  PeerHandshake(Role role, std::string secret, std::string channel_binding, PeerService asked = {});
-
-  // What to send first.
-  std::string Greeting() const;
-  // Consumes the handshake's part from the front of `input`, and gives what to send in reply.
-  Result<std::string> Receive(std::string_view& input);
-
-  bool proven() const { return proven_; }
-  // What the dialler asked for. Call it at the acceptor, once proven.
-  PeerService service() const;
-
- private:
-  std::string Statement(Role prover) const;
-
-  Role role_;
-  std::string secret_;
-  std::string channel_binding_;
-  std::string challenge_;
-  std::string received_;
-  bool proven_ = false;
+struct Introduction {
+  PeerService service{};
+  PeerVersions versions;
 };
+
+inline constexpr size_t kIntroductionBytes = 3 + kSignatureBytes;
+
+struct PeerHandshake {
+  // What this end sends.
+  std::string Write(Introduction own) const;
+  // Fails with kInvalid unless the other end of this session wrote `bytes` with the same secret.
+  Result<Introduction> Read(std::string_view bytes) const;
+
+  PeerRole role{};
+  std::string secret;
+  std::string channel_binding;
+};
+
+// The newest version that both speak. Fails with kInvalid if there is none.
+Result<uint8_t> AgreeOnVersion(PeerVersions own, PeerVersions other);
 
 }  // namespace varve

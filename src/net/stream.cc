@@ -189,7 +189,7 @@ void Stream::OnReady(uint32_t events) {
     state_ = State::kConnected;
     Await(EPOLLIN);
     DeferToTurnEnd();
-    return;
+    return handler_.OnConnect();
   }
   if ((events & EPOLLOUT) != 0) {
     Await(awaited() & ~EPOLLOUT);
@@ -252,7 +252,10 @@ void Stream::Receive() {
     unread_bytes_ -= std::min<size_t>(unread_bytes_, count);
     thread_local std::string decrypted;
     decrypted.clear();
-    if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) return Fail(read.error());
+    if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) {
+      if (state_ == State::kOpen) handler_.OnDamage();
+      return Fail(read.error());
+    }
     bytes = decrypted;
     if (!bytes.empty()) traffic_at_ = Now();
     DeferToTurnEnd();  // The handshake may have an answer to send, or a goodbye have come.

@@ -32,8 +32,12 @@ class Stream final : private Pollable {
     virtual void OnData(std::string_view bytes) = 0;
     // The stream is closed and nothing more is called. `reason` is for people.
     virtual void OnClose(const Error& reason) = 0;
+    // A dial has reached the other machine. It must not destroy the stream.
+    virtual void OnConnect() {}
     // The connection is made, with its TLS handshake. Comes before any OnData.
     virtual void OnOpen() {}
+    // TLS has refused bytes of an open stream, so OnClose follows. It must not destroy the stream.
+    virtual void OnDamage() {}
     // The network has taken all that was written.
     virtual void OnDrained() {}
     // The other end will send nothing more. To go on writing, return true, and Close later.

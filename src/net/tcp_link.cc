@@ -13,13 +13,15 @@ constexpr size_t kSizeBytes = 4;
 
 Counter sent_bytes("link_sent_bytes", "Bytes of messages sent to other nodes");
 Counter received_bytes("link_received_bytes", "Bytes of messages received from other nodes");
+Counter damaged_links("peer_links_damaged",
+                      "Links to or from peers that ended at bytes that the peer did not send");
 
 }  // namespace
 
 TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity& security,
                  Verdict verdict)
-    : role_(PeerHandshake::Role::kDialler),
-      asked_(service),
+    : role_(PeerRole::kDialler),
+      service_(service),
       security_(security),
       verdict_(std::move(verdict)),
       peer_(address.ToString()),
@@ -28,11 +30,11 @@ TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity
 }
 
 TcpLink::TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdict)
-    : role_(PeerHandshake::Role::kAcceptor),
+    : role_(PeerRole::kAcceptor),
       security_(security),
       verdict_(std::move(verdict)),
-      stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), std::move(socket),
-                                       security.tls ? security.tls->Mutual() : nullptr)) {
+      stream_(
+          std::make_unique<Stream>(static_cast<Handler&>(*this), std::move(socket), security.tls)) {
   peer_ = stream_->RemoteAddress();
   LimitHandshake();
 }
@@ -68,10 +70,13 @@ void TcpLink::Flush() {
 
 size_t TcpLink::queued_bytes() const { return stream_ ? held_bytes_ + stream_->queued_bytes() : 0; }
 
-void TcpLink::OnOpen() {
-  handshake_.emplace(role_, security_.secret, stream_->ChannelBinding(), asked_);
-  stream_->Write(handshake_->Greeting());
+void TcpLink::ReportStep() const {
   if (shared_->handlers.on_opening) shared_->handlers.on_opening();
+}
+
+void TcpLink::OnOpen() {
+  if (role_ == PeerRole::kDialler) Introduce();
+  ReportStep();
 }
 
 void TcpLink::OnData(std::string_view bytes) {
@@ -81,12 +86,28 @@ void TcpLink::OnData(std::string_view bytes) {
   }
 }
 
+bool TcpLink::Fill(std::string_view& bytes, size_t size) {
+  const std::string_view part = bytes.substr(0, size - incoming_.size());
+  incoming_.append(part);
+  bytes.remove_prefix(part.size());
+  return incoming_.size() == size;
+}
+
 void TcpLink::ReceiveHandshake(std::string_view& bytes) {
-  const Result<std::string> reply = handshake_->Receive(bytes);
-  if (!reply.ok()) return OnClose(reply.error());
-  stream_->Write(*reply);
-  if (shared_->handlers.on_opening) shared_->handlers.on_opening();
-  if (!handshake_->proven()) return;
+  if (!Fill(bytes, kIntroductionBytes)) return;
+  const Result<Introduction> other = handshake().Read(std::exchange(incoming_, {}));
+  if (!other.ok()) return OnClose(other.error());
+  if (role_ == PeerRole::kAcceptor) {
+    service_ = other->service;
+    Introduce();
+  }
+  const Result<uint8_t> version = AgreeOnVersion(security_.versions, other->versions);
+  if (!version.ok()) {
+    Flush();  // So that the dialler can give the reason too.
+    return OnClose(version.error());
+  }
+  version_ = *version;
+  ReportStep();
   const Verdict verdict = std::exchange(verdict_, nullptr);
   unproven_.reset();
   held_bytes_ = 0;
@@ -95,14 +116,8 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
 }
 
 void TcpLink::ReceiveMessage(std::string_view& bytes) {
-  const auto fill = [&](size_t size) {
-    const std::string_view part = bytes.substr(0, size - incoming_.size());
-    incoming_.append(part);
-    bytes.remove_prefix(part.size());
-    return incoming_.size() == size;
-  };
   if (!incoming_size_) {
-    if (!fill(kSizeBytes)) return;
+    if (!Fill(bytes, kSizeBytes)) return;
     const size_t size =
         boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(incoming_.data()));
     if (size > kMaxPeerMessageBytes) return OnClose({ErrorCode::kInvalid, "a message is too long"});
@@ -110,10 +125,14 @@ void TcpLink::ReceiveMessage(std::string_view& bytes) {
     incoming_.clear();
     incoming_.reserve(size);
   }
-  if (!fill(*incoming_size_)) return;
+  if (!Fill(bytes, *incoming_size_)) return;
   incoming_size_.reset();
   received_bytes.Add(incoming_.size());
   shared_->handlers.on_message(Bytes(std::exchange(incoming_, {})));
+}
+
+void TcpLink::OnDamage() {
+  if (!verdict_) damaged_links.Add();
 }
 
 void TcpLink::OnClose(const Error& reason) {

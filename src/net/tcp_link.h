@@ -15,13 +15,16 @@ namespace varve {
 
 struct PeerSecurity {
   std::string secret;
+  // If set, each end must also have a certificate that the other trusts.
   TlsContextPtr tls;
   // How long the other end has to prove itself.
   Duration patience = 5s;
+  PeerVersions versions = OwnPeerVersions();
 };
 
-// A link over one stream. After the handshake, each message follows its size, as four bytes with
-// the lowest first.
+// A link over one TLS stream, which ends at the first byte that the other end did not send in just
+// that place. After the PeerHandshake, each message follows its size, as four bytes with the lowest
+// first. `security.tls` must come from TlsContext::ForPeers.
 class TcpLink final : public Link, private Stream::Handler {
  public:
   // Called once, when the other end has proved itself or failed to. It may destroy the link.
@@ -44,8 +47,9 @@ class TcpLink final : public Link, private Stream::Handler {
   void Join() { stream_->Join(std::exchange(moving_socket_, {})); }
 
   const std::string& peer() const { return peer_; }
-  // Once the other end has proved itself.
-  PeerService service() const { return handshake_->service(); }
+  // Both are known once the other end has proved itself.
+  PeerService service() const { return service_; }
+  uint8_t version() const { return version_; }
 
  private:
   // Outlives the link while a handler runs.
@@ -54,27 +58,34 @@ class TcpLink final : public Link, private Stream::Handler {
     bool destroyed = false;
   };
 
+  void OnConnect() override { ReportStep(); }
   void OnOpen() override;
   void OnData(std::string_view bytes) override;
+  void OnDamage() override;
   void OnClose(const Error& reason) override;
 
   void LimitHandshake();
+  void ReportStep() const;
+  PeerHandshake handshake() const { return {role_, security_.secret, stream_->ChannelBinding()}; }
+  void Introduce() { stream_->Write(handshake().Write({service_, security_.versions})); }
+  // Moves the front of `bytes` to `incoming_`, and says whether that now has `size` bytes.
+  bool Fill(std::string_view& bytes, size_t size);
   // Each consumes from the front of `bytes`, and may leave the link closed or destroyed.
   void ReceiveHandshake(std::string_view& bytes);
   void ReceiveMessage(std::string_view& bytes);
 
-  const PeerHandshake::Role role_;
-  const PeerService asked_ = {};
+  const PeerRole role_;
+  PeerService service_ = {};
+  uint8_t version_ = 0;
   const PeerSecurity security_;
   Verdict verdict_;  // Empty once it is given.
   std::shared_ptr<Done> unproven_ =
       std::make_shared<Done>();  // Its timer runs only while this lives.
   std::string peer_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
-  std::optional<PeerHandshake> handshake_;
   std::vector<Bytes> held_;  // Until the handshake is done.
   size_t held_bytes_ = 0;
-  std::string incoming_;  // Part of a size, or of the message after it.
+  std::string incoming_;  // Part of an introduction, a size or a message.
   std::optional<size_t> incoming_size_;
   CongestionControl congestion_;
   Descriptor moving_socket_;

@@ -20,6 +20,7 @@ Counter failed_links("peer_links_failed",
 TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security,
                            EventLoop* cache_loop)
     : security_(std::move(security)), cache_loop_(cache_loop), listener_(std::move(listener)) {
+  security_.tls = TlsContext::ForPeers(security_.tls);
   listener_->Start([this](Descriptor socket) { Admit(std::move(socket)); });
 }
 

@@ -12,7 +12,7 @@
 
 namespace varve {
 
-// Links between nodes over TCP or TLS. Create and use it on one loop. It outlives its links.
+// Links between nodes over TLS. Create and use it on one loop. It outlives its links.
 // If it is given a `cache_loop`, the cache's links are dialled, accepted and used there instead.
 class TcpTransport final : public Transport {
  public:
@@ -34,7 +34,7 @@ class TcpTransport final : public Transport {
   void Offer(std::unique_ptr<TcpLink> link);
   void Complain(const TcpLink& link, const Error& reason);
 
-  const PeerSecurity security_;
+  PeerSecurity security_;
   EventLoop* const cache_loop_;
   std::array<AcceptHandler, kPeerServices> on_accept_;
   std::list<std::unique_ptr<TcpLink>> unproven_;

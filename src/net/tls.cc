@@ -52,14 +52,27 @@ int IsOwnCertificate(int /*verdict*/, X509_STORE_CTX* check) {
   return X509_cmp(X509_STORE_CTX_get0_cert(check), SSL_get_certificate(ssl)) == 0 ? 1 : 0;
 }
 
+std::shared_ptr<SSL_CTX> NewContext() {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  return context;
+}
+
+// Only from TLS 1.3 on is a channel binding always unique to its session. The cipher is its
+// fastest, and no peer resumes a session.
+void SetUpForPeer(SSL* ssl) {
+  SSL_set_min_proto_version(ssl, TLS1_3_VERSION);
+  SSL_set_ciphersuites(ssl, "TLS_AES_128_GCM_SHA256");
+  SSL_set_num_tickets(ssl, 0);
+}
+
 }  // namespace
 
 Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner = NewContext();
   SSL_CTX* context = owner.get();
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   if (!options.certificate_file.empty()) {
     if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
       return CannotLoad("certificate", options.certificate_file);
@@ -78,8 +91,21 @@ Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
   return std::make_shared<const TlsContext>(std::move(owner));
 }
 
-TlsContextPtr TlsContext::Mutual() const {
-  return std::make_shared<const TlsContext>(context_, Trust::kMutual);
+TlsContextPtr TlsContext::ForPeers(const TlsContextPtr& certified) {
+  if (certified)
+    return std::make_shared<const TlsContext>(certified->context_, Trust::kCertifiedPeer);
+  std::shared_ptr<SSL_CTX> context = NewContext();
+  // TLS 1.3 has no session without a certificate, though nobody will check this one.
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
+                                      EVP_PKEY_free);
+  const std::shared_ptr<X509> blank(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(blank.get()), 0);
+  X509_gmtime_adj(X509_getm_notAfter(blank.get()), 0);
+  X509_set_pubkey(blank.get(), key.get());
+  X509_sign(blank.get(), key.get(), nullptr);
+  const int used = SSL_CTX_use_cert_and_key(context.get(), blank.get(), key.get(), nullptr, 0);
+  INVARIANT_EQ(used, 1, "OpenSSL has Ed25519");
+  return std::make_shared<const TlsContext>(std::move(context), Trust::kAnyPeer);
 }
 
 TlsContextPtr TlsContext::TrustingOnlyItself() const {
@@ -110,9 +136,11 @@ Status TlsContext::CheckOwnCertificate(const std::string& host) const {
 TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_host)
     : ssl_(SSL_new(context.context_.get()), SSL_free) {
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  using enum TlsContext::Trust;
+  if (context.trust_ == kCertifiedPeer || context.trust_ == kAnyPeer) SetUpForPeer(ssl_.get());
   if (dialled_host.empty()) {
     SSL_set_accept_state(ssl_.get());
-    if (context.trust_ != TlsContext::Trust::kMutual) return;
+    if (context.trust_ != kCertifiedPeer) return;
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     // A node has one certificate, which need only be fit for a server.
     SSL_set_purpose(ssl_.get(), X509_PURPOSE_SSL_SERVER);
@@ -120,8 +148,9 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
     return;
   }
   SSL_set_connect_state(ssl_.get());
+  if (context.trust_ == kAnyPeer) return;
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER,
-                 context.trust_ == TlsContext::Trust::kOnlyItself ? IsOwnCertificate : nullptr);
+                 context.trust_ == kOnlyItself ? IsOwnCertificate : nullptr);
   SSL_set1_host(ssl_.get(), dialled_host.c_str());
 }
 

@@ -24,14 +24,16 @@ class TlsContext {
  public:
   static Result<std::shared_ptr<const TlsContext>> Load(const TlsOptions& options);
 
-  enum class Trust : uint8_t { kServerChecked, kMutual, kOnlyItself };
+  enum class Trust : uint8_t { kServerChecked, kOnlyItself, kCertifiedPeer, kAnyPeer };
 
   explicit TlsContext(std::shared_ptr<SSL_CTX> context, Trust trust = Trust::kServerChecked)
       : context_(std::move(context)), trust_(trust) {}
 
-  // The same, but an end that accepts a connection demands a trusted certificate too.
-  std::shared_ptr<const TlsContext> Mutual() const;
-  // The same, but an end that dials accepts just its own certificate, whatever that names.
+  // For links between nodes, whose ends prove a secret over the ChannelBinding. With `certified`,
+  // both ends demand a trusted certificate too. If that is null, a new key stands in for one.
+  static std::shared_ptr<const TlsContext> ForPeers(
+      const std::shared_ptr<const TlsContext>& certified);
+  // Like this one, but an end that dials accepts just its own certificate, whatever that names.
   std::shared_ptr<const TlsContext> TrustingOnlyItself() const;
   // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
   // if no trusted authority signed it.

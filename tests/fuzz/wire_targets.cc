@@ -73,33 +73,22 @@ Inputs RespSeeds() {
           "ship*[^a-c]?\\* shipment/x1*\r\n"};
 }
 
-constexpr std::string_view kMagic = "VARVE/5\n";
+const PeerHandshake kDialler{PeerRole::kDialler, "secret", "binding"};
+const PeerHandshake kAcceptor{PeerRole::kAcceptor, "secret", "binding"};
 
-// The first byte chooses the role, and how the rest is split.
 bool RunHandshake(const std::string& input) {
-  if (input.empty()) return false;
-  const auto choice = static_cast<uint8_t>(input[0]);
-  PeerHandshake handshake(static_cast<PeerHandshake::Role>(choice % 2), "secret", "binding");
-  const size_t piece_bytes = 1 + (choice / 2);
-  for (size_t at = 1; at < input.size(); at += piece_bytes) {
-    std::string_view piece = std::string_view(input).substr(at, piece_bytes);
-    const Result<std::string> reply = handshake.Receive(piece);
-    INVARIANT(!handshake.proven(), "only the secret proves a peer");
-    if (!reply.ok()) return false;
-    INVARIANT(choice % 2 == 0 || reply->empty(), "an acceptor proves nothing to a stranger");
-  }
-  INVARIANT(input.size() <= 1 + kMagic.size() ||
-                static_cast<uint8_t>(input[1 + kMagic.size()]) < kPeerServices,
-            "only a known service is taken");
-  return true;
+  INVARIANT(!kDialler.Read(input).ok(), "only the secret makes an acceptor's introduction");
+  const Result<Introduction> read = kAcceptor.Read(input);
+  if (!read.ok()) return false;
+  INVARIANT_EQ(kDialler.Write(*read), input, "only what a dialler wrote is taken");
+  INVARIANT_LT(static_cast<size_t>(read->service), kPeerServices, "only a known service is taken");
+  return AgreeOnVersion(OwnPeerVersions(), read->versions).ok();
 }
 
 Inputs HandshakeSeeds() {
   Inputs seeds;
   for (size_t service = 0; service < kPeerServices; ++service) {
-    const std::string almost_all =
-        std::string(kMagic) + static_cast<char>(service) + std::string(63, 'x');
-    seeds.insert(seeds.end(), {"0" + almost_all, "1" + almost_all});
+    seeds.push_back(kDialler.Write({static_cast<PeerService>(service), OwnPeerVersions()}));
   }
   return seeds;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "net/signature.h"
@@ -9,8 +10,6 @@
 
 namespace varve {
 namespace {
-
-using Role = PeerHandshake::Role;
 
 struct LinkEnd {
   void Start(std::unique_ptr<Link> started) {
@@ -68,7 +67,7 @@ class TransportTest : public NetworkTest {
 
 TEST_F(TransportTest, MessagesArriveWholeAndInOrder) { ExpectMessagesArriveWhole(security_); }
 
-TEST_F(TransportTest, MessagesArriveWholeAndInOrderOverTls) {
+TEST_F(TransportTest, MessagesArriveWholeAndInOrderWithCertificates) {
   ExpectMessagesArriveWhole({security_.secret, SelfSignedFor("127.0.0.1"), security_.patience});
 }
 
@@ -144,53 +143,196 @@ TEST_F(TransportTest, ASilentConnectionIsDroppedInTime) {
 TEST_F(TransportTest, SilentConnectionsAreBoundedAndKeepNoPeerOut) {
   Serve(security_);
   std::deque<Recorder> silent(TcpTransport::kMaxUnproven);
-  for (Recorder& end : silent) end.stream = std::make_unique<Stream>(end, address_);
-  ASSERT_TRUE(RunUntil([&] { return !silent.back().received.empty(); }));
+  const TlsContextPtr tls = TlsContext::ForPeers(nullptr);
+  for (Recorder& end : silent) end.stream = std::make_unique<Stream>(end, address_, tls);
+  ASSERT_TRUE(RunUntil([&] { return silent.back().opened; }));
   Dial(security_);
   EXPECT_TRUE(RunUntil([&] { return accepted_.link && !silent.front().closed.empty(); }));
 }
 
-// Passes `bytes` one at a time, and gives all that `end` says in reply.
-Result<std::string> Feed(PeerHandshake& end, std::string_view bytes) {
-  std::string replies;
-  for (size_t i = 0; i < bytes.size(); ++i) {
-    std::string_view byte = bytes.substr(i, 1);
-    ASSIGN_OR_RETURN(const std::string reply, end.Receive(byte));
-    replies += reply;
+TEST_F(TransportTest, ANodeWithCertificatesHasNoLinkWithOneWithout) {
+  const PeerSecurity certified{security_.secret, SelfSignedFor("127.0.0.1"), security_.patience};
+  for (const bool dialler_has_them : {false, true}) {
+    dialled_ = {};
+    Serve(dialler_has_them ? security_ : certified);
+    Dial(dialler_has_them ? certified : security_);
+    ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+    EXPECT_EQ(accepted_.link, nullptr);
   }
-  return replies;
 }
 
-TEST(PeerHandshake, ProvesBothEndsWithoutSendingTheSecret) {
-  PeerHandshake dialler(Role::kDialler, "the secret", "");
-  PeerHandshake acceptor(Role::kAcceptor, "the secret", "");
-  const std::string sent = dialler.Greeting() + *Feed(dialler, acceptor.Greeting());
-  const std::string answer = *Feed(acceptor, sent);
-  EXPECT_TRUE(acceptor.proven());
-  EXPECT_FALSE(dialler.proven());
-  EXPECT_EQ(*Feed(dialler, answer), "");
-  EXPECT_TRUE(dialler.proven());
-  EXPECT_THAT(sent + acceptor.Greeting() + answer, testing::Not(testing::HasSubstr("the secret")));
+TEST_F(TransportTest, BothEndsUseTheNewestVersionThatTheyShare) {
+  Serve({security_.secret, nullptr, security_.patience, {6, 8}});
+  Dial({security_.secret, nullptr, security_.patience, {7, 9}});
+  dialled_.link->Send(Bytes::Copy("record"));
+  ASSERT_TRUE(RunUntil([&] { return accepted_.messages.size() == 1; }));
+  EXPECT_EQ(dynamic_cast<TcpLink&>(*accepted_.link).version(), 8);
+  EXPECT_EQ(dynamic_cast<TcpLink&>(*dialled_.link).version(), 8);
 }
 
-TEST(PeerHandshake, AProofHoldsOnlyForItsOwnConnectionAndRole) {
-  PeerHandshake dialler(Role::kDialler, "secret", "");
-  const PeerHandshake acceptor(Role::kAcceptor, "secret", "");
-  const std::string signature = *Feed(dialler, acceptor.Greeting());
-  PeerHandshake later_acceptor(Role::kAcceptor, "secret", "");
-  EXPECT_FALSE(Feed(later_acceptor, dialler.Greeting() + signature).ok());
-  EXPECT_FALSE(Feed(dialler, signature).ok());
+TEST_F(TransportTest, EndsThatShareNoVersionGetNoLink) {
+  Serve({security_.secret, nullptr, security_.patience, {6, 7}});
+  Dial({security_.secret, nullptr, security_.patience, {8, 9}});
+  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+  EXPECT_EQ(accepted_.link, nullptr);
 }
 
-TEST(PeerHandshake, BothEndsMustShareOneTlsSession) {
-  PeerHandshake dialler(Role::kDialler, "secret", "one session");
-  PeerHandshake acceptor(Role::kAcceptor, "secret", "another");
-  EXPECT_FALSE(Feed(acceptor, dialler.Greeting() + *Feed(dialler, acceptor.Greeting())).ok());
+// The link's bytes pass through the test, which decides what each end receives.
+class InterceptedLink : public TransportTest {
+ protected:
+  // With `tls`, the test has a session of its own with each end.
+  void Intercept(PeerService service, const TlsContextPtr& tls = nullptr) {
+    accepted_ = {};
+    dialled_ = {};
+    by_dialler_ = std::make_unique<Recorder>();
+    by_acceptor_ = std::make_unique<Recorder>();
+    Serve(security_);
+    acceptor_->OnAccept(service,
+                        [this](std::unique_ptr<Link> link) { accepted_.Start(std::move(link)); });
+    by_acceptor_->stream = std::make_unique<Stream>(*by_acceptor_, address_, tls);
+    listener_ = Listen();
+    listener_->Start([this, tls](Descriptor socket) {
+      by_dialler_->stream = std::make_unique<Stream>(*by_dialler_, std::move(socket), tls);
+    });
+    address_ = listener_->address();
+    Dial(security_, service);
+  }
+
+  // Passes on all bytes as they came, until the condition holds.
+  [[nodiscard]] bool PassUntil(const std::function<bool()>& condition) {
+    return RunUntil([&] {
+      if (!by_dialler_->stream) return false;
+      by_acceptor_->stream->Write(std::exchange(by_dialler_->received, {}));
+      by_dialler_->stream->Write(std::exchange(by_acceptor_->received, {}));
+      return condition();
+    });
+  }
+
+  // The bytes that carry a message, which are held back.
+  std::string Capture(const LinkEnd& sender, Recorder& beside, std::string_view message) {
+    sender.link->Send(Bytes::Copy(message));
+    EXPECT_TRUE(RunUntil([&] { return !beside.received.empty(); }));
+    return std::exchange(beside.received, {});
+  }
+
+  struct Wire {
+    std::string taken;          // A message that the receiver has had.
+    std::string first, second;  // The next two.
+    std::string own;            // The receiver's, as far along its direction as `first`.
+  };
+
+  // Gives the receiver what `alter` makes. It must take none of it, and close the link.
+  void ExpectRefused(PeerService service, bool to_acceptor,
+                     const std::function<std::string(Wire)>& alter) {
+    Intercept(service);
+    dialled_.link->Send({});
+    ASSERT_TRUE(PassUntil([&] { return !accepted_.messages.empty(); }));
+    accepted_.link->Send({});
+    ASSERT_TRUE(PassUntil([&] { return !dialled_.messages.empty(); }));
+
+    const LinkEnd& sender = to_acceptor ? dialled_ : accepted_;
+    LinkEnd& receiver = to_acceptor ? accepted_ : dialled_;
+    Recorder& by_sender = to_acceptor ? *by_dialler_ : *by_acceptor_;
+    Recorder& by_receiver = to_acceptor ? *by_acceptor_ : *by_dialler_;
+    const std::string taken = Capture(sender, by_sender, "taken");
+    by_receiver.stream->Write(taken);
+    receiver.link->Send({});
+    ASSERT_TRUE(PassUntil([&] { return receiver.messages.size() + sender.messages.size() == 4; }));
+    receiver.messages.clear();
+    by_receiver.stream->Write(alter({.taken = taken,
+                                     .first = Capture(sender, by_sender, "first"),
+                                     .second = Capture(sender, by_sender, "second"),
+                                     .own = Capture(receiver, by_receiver, "own")}));
+    ASSERT_TRUE(RunUntil([&] { return receiver.closes == 1; }));
+    EXPECT_TRUE(receiver.messages.empty());
+  }
+
+  // The same for the log's links and the cache's, in both directions.
+  void ExpectRefused(const std::function<std::string(Wire)>& alter) {
+    for (const PeerService service : {PeerService::kLeader, PeerService::kCache}) {
+      for (const bool to_acceptor : {true, false}) ExpectRefused(service, to_acceptor, alter);
+    }
+  }
+
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Recorder> by_dialler_;
+  std::unique_ptr<Recorder> by_acceptor_;
+};
+
+TEST_F(InterceptedLink, EndsAtAFlippedBitInAnyByte) {
+  for (size_t at = 0, size = 1; at < size; ++at) {
+    ExpectRefused([&](Wire wire) {
+      size = wire.first.size();
+      wire.first[at] ^= 1;
+      return wire.first + wire.second + Pattern(256);  // Enough to fill a length that has grown.
+    });
+  }
 }
 
-TEST(PeerHandshake, AnotherProtocolIsRefusedAtItsFirstByte) {
-  PeerHandshake acceptor(Role::kAcceptor, "secret", "");
-  EXPECT_FALSE(Feed(acceptor, "*").ok());
+TEST_F(InterceptedLink, EndsAtAForgedFrame) {
+  ExpectRefused([](const Wire&) { return std::string("\6\0\0\0forged", 10); });
+}
+
+TEST_F(InterceptedLink, EndsAtAReplayedFrame) {
+  ExpectRefused([](const Wire& wire) { return wire.taken; });
+}
+
+TEST_F(InterceptedLink, EndsAtAFrameOfAnEarlierLink) {
+  std::string earlier = "none so far";
+  for (int link = 0; link < 2; ++link) {
+    ExpectRefused(PeerService::kLeader, /*to_acceptor=*/true,
+                  [&](const Wire& wire) { return std::exchange(earlier, wire.first); });
+  }
+}
+
+TEST_F(InterceptedLink, EndsAtAFrameOutOfOrder) {
+  ExpectRefused([](const Wire& wire) { return wire.second + wire.first; });
+}
+
+TEST_F(InterceptedLink, EndsAtAReflectedFrame) {
+  ExpectRefused([](const Wire& wire) { return wire.own; });
+}
+
+TEST_F(InterceptedLink, DoesNotOpenThroughTwoTlsSessions) {
+  Intercept(PeerService::kLeader, TlsContext::ForPeers(nullptr));
+  ASSERT_TRUE(PassUntil([&] { return !by_acceptor_->closed.empty(); }));
+  EXPECT_TRUE(by_dialler_->opened && by_acceptor_->opened);
+  EXPECT_EQ(accepted_.link, nullptr);
+}
+
+const PeerHandshake kDialler{PeerRole::kDialler, "the secret", "session"};
+const PeerHandshake kAcceptor{PeerRole::kAcceptor, "the secret", "session"};
+constexpr Introduction kIntroduction{PeerService::kCache, {6, 7}};
+
+TEST(PeerHandshake, HasTheBytesThatEveryReleaseReads) {
+  EXPECT_EQ(absl::BytesToHexString(kDialler.Write(kIntroduction)),
+            "020607b0eb5fd57300aec2f16ab8f87788977e45c67e8e750b3898ff6dc3bf35e20831");
+  EXPECT_EQ(absl::BytesToHexString(kAcceptor.Write(kIntroduction)),
+            "020607d04094633730da12b265d52bd0a0cc58e2436e98542a57844764ab4f2ae01e8c");
+}
+
+TEST(PeerHandshake, AnIntroductionHoldsOnlyUnchangedAndForItsOwnSessionAndRole) {
+  const std::string sent = kDialler.Write(kIntroduction);
+  EXPECT_EQ(kAcceptor.Read(sent)->service, PeerService::kCache);
+  EXPECT_FALSE(kDialler.Read(sent).ok());
+  EXPECT_FALSE((PeerHandshake{PeerRole::kAcceptor, "the secret", "another"}.Read(sent).ok()));
+  for (size_t at = 0; at < sent.size(); ++at) {
+    std::string changed = sent;
+    changed[at] ^= 1;
+    EXPECT_FALSE(kAcceptor.Read(changed).ok()) << at;
+  }
+}
+
+TEST(PeerHandshake, AnUnknownServiceIsRefused) {
+  EXPECT_FALSE(kAcceptor.Read(kDialler.Write({PeerService{kPeerServices}, {6, 7}})).ok());
+}
+
+TEST(PeerHandshake, SaysWhichNodeIsTooOld) {
+  EXPECT_EQ(AgreeOnVersion({6, 7}, {8, 9}).error().message,
+            "it speaks versions 8 to 9 of the peer protocol, and this node 6 to 7. Upgrade this "
+            "node first, and skip no release");
+  EXPECT_THAT(AgreeOnVersion({8, 9}, {6, 7}).error().message,
+              testing::HasSubstr("Upgrade that node"));
 }
 
 }  // namespace
