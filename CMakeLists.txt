@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(varve VERSION 0.2.0 LANGUAGES CXX)
+project(varve VERSION 0.3.0 LANGUAGES CXX)
 
 option(VARVE_TESTING "Build the tests, with pause points, marked branches and planted bugs" OFF)
 option(VARVE_PEERS "Build the load generator that bench/compare uses" OFF)
@@ -68,6 +68,7 @@ if(NOT VARVE_SANITIZE)
   target_link_libraries(varve PRIVATE PkgConfig::jemalloc)
 endif()
 add_subdirectory(packaging)
+add_subdirectory(tests/next_release)
 
 add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
 target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)

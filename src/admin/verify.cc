@@ -150,7 +150,9 @@ class Verifier {
       const Result<std::vector<Record>> records = std::move(log).Upgraded();
       // The message names its object.
       if (assembler_) CO_RETURN_IF_ERROR(report_.Note("", StatusOf(records)));
-      for (size_t i = 0; records.ok() && i < records->size(); ++i) Inspect((*records)[i]);
+      for (size_t i = 0; records.ok() && i < records->size(); ++i) {
+        CO_RETURN_IF_ERROR(Inspect((*records)[i]));
+      }
 
       if (end.ok() && *end == format2::OldLog::End::kOpen) co_return std::nullopt;
       if (end.ok()) co_return format2::Stopper(last).position;
@@ -164,15 +166,13 @@ class Verifier {
   Task<Status> CheckLog(Root root, LogPosition first) {
     Roots roots(store_, cluster_, root);
     for (;;) {
-      Tailer tailer(store_, cluster_, roots, 0, [this](const Record& record, Instant) {
-        Inspect(record);
-        return kOk;
-      });
+      Tailer tailer(store_, cluster_, roots, 0,
+                    [this](const Record& record, Instant) { return Inspect(record); });
       root.cut_slot = first.slot - 1;
       tailer.Restart(root, first.epoch);
       const Status followed = co_await Follow(tailer);
       // Only their leader knew that these were confirmed, and it may have acknowledged them.
-      for (const auto& last : tailer.unconfirmed()) Inspect(last.record);
+      for (const auto& last : tailer.unconfirmed()) CO_RETURN_IF_ERROR(Inspect(last.record));
       const LogPosition bad = tailer.next();
       CO_RETURN_IF_ERROR(report_.Note(RecordName(bad), followed));
       if (followed.ok()) co_return kOk;
@@ -235,11 +235,11 @@ class Verifier {
     }
   }
 
-  void Inspect(const Record& record) {
+  // Damage goes in the report, so this fails only if the record starts a format that is too new.
+  Status Inspect(const Record& record) {
     ++report_.records;
-    if (assembler_) {
-      std::ignore = report_.Note(RecordName(record.position), InspectBatch(record, *assembler_));
-    }
+    if (!assembler_) return kOk;
+    return report_.Note(RecordName(record.position), InspectBatch(record, *assembler_));
   }
 
   Status InspectBatch(const Record& record, BatchAssembler& assembler) {

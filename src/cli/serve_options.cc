@@ -20,8 +20,8 @@ void AddTlsOptions(CLI::App& command, TlsOptions& tls) {
   const auto add = [&command](const char* flag, std::string& file, const char* help) {
     return FromEnvironment(command.add_option(flag, file, help))->type_name("FILE");
   };
-  CLI::Option* certificate =
-      add("--tls-cert", tls.certificate_file, "A PEM certificate: use TLS with clients and peers");
+  CLI::Option* certificate = add("--tls-cert", tls.certificate_file,
+                                 "A PEM certificate: use TLS with clients, as with peers");
   CLI::Option* key = add("--tls-key", tls.key_file, "The certificate's private key");
   add("--tls-ca", tls.authority_file, "Who signs the other nodes' certificates")
       ->needs(certificate);

@@ -28,6 +28,12 @@ std::string Ago(Timestamp ts, Timestamp now) {
   return fmt::format("{}h ago", seconds / 1h);
 }
 
+std::string DescribeFormat(const client::Info& info) {
+  const std::string format = info.Text("varve_format");
+  const std::string newest = info.Text("varve_newest_format");
+  return format == newest ? format : fmt::format("{} (reads {})", format, newest);
+}
+
 TableRow Describe(const NodeReport& node, Timestamp now) {
   if (!node.info.ok()) return {node.name, node.address, node.info.error().message};
   const client::Info& info = *node.info;
@@ -41,13 +47,15 @@ TableRow Describe(const NodeReport& node, Timestamp now) {
           Ago({info.Integer("varve_horizon_ts")}, now),
           FormatSize(info.Integer("varve_ingest_bytes")),
           hit_rate ? fmt::format("{:.1f}%", 100 * *hit_rate) : "-",
-          oldest_pin == Timestamp() ? "-" : Ago(oldest_pin, now)};
+          oldest_pin == Timestamp() ? "-" : Ago(oldest_pin, now),
+          info.Text("varve_version"),
+          DescribeFormat(info)};
 }
 
 // A row's last cell may run past its column.
 void PrintTable(const ClusterReport& report) {
   std::vector<TableRow> rows = {{"NAME", "ADDRESS", "ROLE", "LAG", "CHECKPOINT", "HORIZON",
-                                 "INGEST", "CACHE HITS", "OLDEST PIN"}};
+                                 "INGEST", "CACHE HITS", "OLDEST PIN", "VERSION", "FORMAT"}};
   for (const NodeReport& node : report.nodes) rows.push_back(Describe(node, report.now));
   std::vector<size_t> widths(rows.front().size());
   for (const TableRow& row : rows) {

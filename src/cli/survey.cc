@@ -68,9 +68,11 @@ Json ToJson(const NodeReport& node) {
     return json;
   }
   json["role"] = node.info->Text("varve_role");
+  json["version"] = node.info->Text("varve_version");
   json["lagging"] = node.lagging();
-  for (const std::string field : {"epoch", "lag_ms", "applied_ts", "horizon_ts", "checkpoint_id",
-                                  "checkpoint_ts", "checkpoints_adopted", "ingest_bytes"}) {
+  for (const std::string field :
+       {"epoch", "lag_ms", "applied_ts", "horizon_ts", "checkpoint_id", "checkpoint_ts",
+        "checkpoints_adopted", "ingest_bytes", "format", "newest_format"}) {
     json[field] = node.info->Integer("varve_" + field);
   }
   const std::optional<double> hit_rate = node.cache_hit_rate();

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/envelope.h"
+#include "layers/check_format.h"
 #include "layers/format2.h"
 #include "store/create.h"
 #include "store/object_id.h"
@@ -65,6 +66,7 @@ Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref) {
   CO_ASSIGN_OR_RETURN(const Bytes object, co_await storage.store->Get(name, {}));
   CO_ASSIGN_OR_RETURN(Manifest manifest,
                       (Unseal<Manifest, format2::Manifest>(storage.cluster, name, object)));
+  CO_RETURN_IF_ERROR(CheckFormat(manifest.cut.state.format));
   if (manifest.ref != ref) {
     co_return MakeError(ErrorCode::kCorrupt, "{} calls itself {}", name,
                         ManifestName(manifest.ref));

@@ -6,6 +6,7 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
+#include "layers/check_format.h"
 
 namespace varve {
 
@@ -56,6 +57,7 @@ Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch",
                      RecordName(record.position));
   }
+  if (const auto& state = batch->state) RETURN_IF_ERROR(CheckFormat(state->format));
   return *std::move(batch);
 }
 

@@ -65,7 +65,7 @@ std::vector<RowView> RowsOf(const Batch& batch, Space space);
 class BatchAssembler {
  public:
   // The batch that `record` completes, if any. It is valid until the next call. Fails with
-  // kCorrupt.
+  // kCorrupt, or as CheckFormat does.
   Result<std::optional<Batch>> Add(const Record& record);
 
  private:

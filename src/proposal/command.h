@@ -95,7 +95,14 @@ struct HandOver {
   OptionalFields optional_fields;
 };
 
-using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver>;
+// Raises the cluster's format, which shuts out the releases that cannot read it.
+struct RaiseFormat {
+  FormatNumber format = 0;
+  OptionalFields optional_fields;
+};
+
+using Command =
+    std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver, RaiseFormat>;
 
 // Fails with kInvalid if the command breaks a limit, or writes a key twice.
 Status Validate(const Command& command);

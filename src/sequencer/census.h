@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format.h"
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/holds.h"
@@ -30,6 +31,9 @@ class Census {
   // The named node if it may lead, or for an empty name any other node that may. Fails with
   // kNoLeader if there is none so far, but the census is not settled.
   virtual Result<std::string> ChooseSuccessor(const std::string& name) const = 0;
+  // Fails with kInvalid, naming a node, if one that was lately heard from cannot read this format.
+  // Otherwise fails with kNoLeader if the census is not settled.
+  virtual Status CheckAllRead(FormatNumber format) const = 0;
 };
 
 }  // namespace varve

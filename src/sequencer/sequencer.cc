@@ -194,6 +194,13 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
     RETURN_IF_ERROR(Apply(*remove, now, state_));
   } else if (const auto* configure = std::get_if<Configure>(&command)) {
     ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, *configure));
+  } else if (const auto* raise = std::get_if<RaiseFormat>(&command)) {
+    if (raise->format < state_.format) {
+      return MakeError(ErrorCode::kInvalid, "the cluster is in format {}, and cannot go back",
+                       state_.format);
+    }
+    if (raise->format > state_.format) RETURN_IF_ERROR(census_.CheckAllRead(raise->format));
+    state_.format = raise->format;
   }
   return receipt;
 }

@@ -98,6 +98,9 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
 
   Section varve(fields, "Varve");
   varve.Add("varve_version", VARVE_VERSION, "Varve's release");
+  varve.Add("varve_format", int64_t{view->state->format}, "The format that the cluster is in");
+  varve.Add("varve_newest_format", int64_t{NewestFormat()},
+            "The newest format that this node reads");
   varve.Add("varve_cluster_id", fmt::format("{:016x}", view->checkpoint->storage().cluster.value),
             "The id that the cluster drew when it was made");
   if (const std::optional<Origin>& origin = service.options.origin) {

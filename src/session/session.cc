@@ -27,11 +27,11 @@ Task<> WaitForView(Gateway& gateway, absl::FunctionRef<bool(const View&, Instant
   }
 }
 
-// A new leader refuses until it has heard from a successor.
-Task<Result<Receipt>> AskForHandover(WritePipeline& writes, std::string successor) {
+// A new leader refuses until it has heard from the nodes that the command concerns.
+Task<Result<Receipt>> AskSettledLeader(WritePipeline& writes, Command command) {
   const Instant deadline = Now() + kRequestTimeout;
   for (Backoff backoff(5ms, 200ms);; co_await backoff.Wait()) {
-    Result<Receipt> receipt = co_await writes.Submit(HandOver{successor});
+    Result<Receipt> receipt = co_await writes.Submit(command);
     if (!receipt.Is(ErrorCode::kNoLeader) || Now() >= deadline) co_return receipt;
   }
 }
@@ -132,10 +132,16 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
                   "this node saw no new checkpoint; the leader's log says why"};
 }
 
+Task<Status> Session::Upgrade(FormatNumber format) {
+  CO_RETURN_IF_ERROR(co_await AskSettledLeader(writes_, RaiseFormat{format}));
+  co_return kOk;
+}
+
 Task<Status> Session::StepDown(std::string successor) {
   co_await writes_.Drain();
   const Leadership before = *gateway_.TakeView()->leadership;
-  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await AskForHandover(writes_, successor));
+  CO_ASSIGN_OR_RETURN(const Receipt receipt,
+                      co_await AskSettledLeader(writes_, HandOver{successor}));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {

@@ -93,6 +93,9 @@ class Session {
   Task<Result<CheckpointId>> Checkpoint();
   // Succeeds once another node leads: `successor`, unless that is empty.
   Task<Status> StepDown(std::string successor);
+  // Raises the cluster's format. Fails with kInvalid if it is higher, or a node cannot read this
+  // one.
+  Task<Status> Upgrade(FormatNumber format);
 
  private:
   Instant arrival() const { return arrived_ ? *arrived_ : Now(); }

@@ -17,7 +17,8 @@ def serve_command(binary: Path | str, /, *words: str, **options: object) -> list
 
 
 class LocalNode:
-    """One `varve serve` on loopback, run under `prefix`. `options` may be changed between runs."""
+    """One `varve serve` on loopback, run under `prefix`. `options` and `binary` may be changed
+    between runs."""
 
     def __init__(
         self,
@@ -34,12 +35,13 @@ class LocalNode:
         self.url = f"http://{LOOPBACK}:{port + HTTP_OFFSET}"
         self.log_file = directory / f"{name}.log"
         self.options: dict[str, object] = {"name": name, "listen": self.address, **options}
+        self.binary = BINARY
         self.process: Process | None = None
         self._prefix = prefix
 
     def launch(self) -> None:
         """Does not wait for it to serve. It dies with the thread that calls this."""
-        command = [*self._prefix, *serve_command(BINARY, **self.options)]
+        command = [*self._prefix, *serve_command(self.binary, **self.options)]
         # In the caller's session, a paused node would get SIGHUP if the caller's shell exited.
         self.process = spawn(command, self.log_file, start_new_session=True)
 

@@ -28,6 +28,16 @@ constexpr size_t kLargePushBytes = 32 * kKiB;
 // record are no sign of a slow follower, and a new link would be sent them again.
 constexpr size_t kLeastQueueBytes = 1 * kKiB;
 
+Error NotSettled() {
+  return {ErrorCode::kNoLeader, "the leader is new, and has not yet heard from every node"};
+}
+
+Status CheckReads(const Member& member, FormatNumber format) {
+  if (format <= member.newest_format) return kOk;
+  return MakeError(ErrorCode::kInvalid, "{} reads up to format {}, not {}. Upgrade it first",
+                   member.name, member.newest_format, format);
+}
+
 }  // namespace
 
 Downstream::Downstream(NodeContext& node, Handlers handlers)
@@ -399,15 +409,22 @@ Result<std::string> Downstream::ChooseSuccessor(const std::string& name) const {
     if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }
   if (best != nullptr && best->member) return best->member->name;
-  if (!settled()) {
-    return Error{ErrorCode::kNoLeader, "the leader is new, and has not yet heard from every node"};
-  }
+  if (!settled()) return NotSettled();
   if (name.empty())
     return Error{ErrorCode::kInvalid, "no other live node may lead and reaches the store"};
   return MakeError(
       ErrorCode::kInvalid,
       "no live node named {} may lead and reaches the store; NODES lists the live ones",
       Quoted(name));
+}
+
+Status Downstream::CheckAllRead(FormatNumber format) const {
+  RETURN_IF_ERROR(CheckReads(node_.shared.self, format));
+  for (const Peer& peer : peers_) {
+    if (peer.member) RETURN_IF_ERROR(CheckReads(*peer.member, format));
+  }
+  if (!settled()) return NotSettled();
+  return kOk;
 }
 
 }  // namespace varve

@@ -53,6 +53,7 @@ class Downstream : public Census {
   Holds holds() const override;
   std::vector<NodeClock> clocks(Timestamp now) const override;
   Result<std::string> ChooseSuccessor(const std::string& name) const override;
+  Status CheckAllRead(FormatNumber format) const override;
 
  private:
   struct Peer {

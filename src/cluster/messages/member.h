@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/format.h"
 #include "base/optional_fields.h"
 #include "base/result.h"
 
@@ -14,6 +15,7 @@ struct Member {
   std::string client_address;  // HOST:PORT
   std::string peer_address;
   bool may_lead = true;
+  FormatNumber newest_format = NewestFormat();
   OptionalFields optional_fields;
 };
 

@@ -58,6 +58,13 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
   co_return checkpoint;
 }
 
+// Passes on the result of reading a batch or a manifest, whose only kInvalid is CheckFormat's.
+template <typename T>
+Result<T> StopIfTooOld(const NodeEnvironment& environment, Result<T> read) {
+  if (read.Is(ErrorCode::kInvalid)) environment.on_fatal(read.error());
+  return read;
+}
+
 }  // namespace
 
 Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views,
@@ -134,7 +141,7 @@ void Replica::Publish() {
 
 Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
-  ASSIGN_OR_RETURN(std::optional<Batch> batch, assembler_.Add(record));
+  ASSIGN_OR_RETURN(std::optional<Batch> batch, StopIfTooOld(environment_, assembler_.Add(record)));
   if (batch && !CanFollow(*batch, view_.applied_ts())) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
                      RecordName(record.position), view_.applied_ts());
@@ -253,7 +260,8 @@ Task<Result<Replica::Rooted>> Replica::LoadNewest() {
   CO_ASSIGN_OR_RETURN(Root root, co_await roots_.Newest());
   for (int missed = 0; missed < kMostCheckpointsMissed; ++missed) {
     if (view_.checkpoint && root.checkpoint.id <= view_.checkpoint->id()) co_return Rooted{root};
-    const auto checkpoint = co_await Load(root.checkpoint, /*warm=*/false);
+    const auto checkpoint =
+        StopIfTooOld(environment_, co_await Load(root.checkpoint, /*warm=*/false));
     if (checkpoint.ok()) co_return Rooted{root, *checkpoint};
     if (!checkpoint.Is(ErrorCode::kNotFound)) co_return checkpoint.error();
 

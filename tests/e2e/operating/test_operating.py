@@ -35,7 +35,8 @@ def test_status_has_a_row_for_each_node(cluster):
     assert header[:4] == ["NAME", "ADDRESS", "ROLE", "LAG"]
     assert [row[:2] for row in rows] == [[node.name, node.address] for node in cluster.nodes]
     assert sorted(row[2] for row in rows) == ["follower", "follower", "leader"]
-    assert all(row[-1] == "ago" for row in rows)
+    version = varve("--version").stdout.split()[1]
+    assert all(row[-3:] == ["ago", version, "3"] for row in rows)
 
 
 def test_status_json_gives_checkpoints_and_pins(cluster):

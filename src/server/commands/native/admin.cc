@@ -1,6 +1,7 @@
 // Pins, settings and the running of the cluster.
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include <absl/strings/ascii.h>
 
@@ -98,6 +99,16 @@ Task<Status> RunStepDown(Call call) {
     successor = call.request[1];
   }
   CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor)));
+  call.reply.Ok();
+  co_return kOk;
+}
+
+Task<Status> RunUpgrade(Call call) {
+  CO_ASSIGN_OR_RETURN(const int64_t format, ParseNumber(call.request[1]));
+  if (format < 1 || !std::in_range<FormatNumber>(format)) {
+    co_return Invalid("a format is a number from 1 to 255, not {}", format);
+  }
+  CO_RETURN_IF_ERROR(co_await call.client.session.Upgrade(static_cast<FormatNumber>(format)));
   call.reply.Ok();
   co_return kOk;
 }
@@ -206,6 +217,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"pins", 1, RunPins},
     {"checkpoint", 1, RunCheckpoint},
     {"stepdown", -1, RunStepDown, kChanges},
+    {"upgrade", 2, RunUpgrade, kChanges},
     {"nodes", 1, RunNodes},
     {"info", -1, RunInfo, kQueues},
     {"config", -2, RunConfig, 0, {}, RefineConfig},
