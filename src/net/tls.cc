@@ -15,8 +15,6 @@ namespace {
 
 constexpr size_t kRecordBytes = 16 * kKiB;
 constexpr size_t kEncryptAheadBytes = 256 * kKiB;
-// A buffer for output never shrinks, so one that has held more than this is not kept.
-constexpr size_t kKeptOutputBytes = 1 * kKiB;
 // What the other end may make this one say, in handshakes and alerts, and leave unread.
 constexpr size_t kMostUnsentBytes = 64 * kKiB;
 
@@ -66,6 +64,21 @@ void SetUpForPeer(SSL* ssl) {
   SSL_set_min_proto_version(ssl, TLS1_3_VERSION);
   SSL_set_ciphersuites(ssl, "TLS_AES_128_GCM_SHA256");
   SSL_set_num_tickets(ssl, 0);
+}
+
+// As much of the front of `plain` as a record holds. Short pieces are gathered in `room`, since
+// a record costs far more than a copy.
+std::string_view NextRecord(const WriteQueue& plain, std::span<char> room) {
+  const auto text = [](iovec part) {
+    return std::string_view(static_cast<const char*>(part.iov_base), part.iov_len);
+  };
+  std::array<iovec, 16> peeked;  // NOLINT(*-member-init)
+  const std::span<iovec> parts = plain.Peek(peeked);
+  if (parts.size() == 1 || parts[0].iov_len >= room.size())
+    return text(parts[0]).substr(0, room.size());
+  size_t size = 0;
+  for (const iovec part : parts) size += text(part).copy(room.data() + size, room.size() - size);
+  return {room.data(), size};
 }
 
 }  // namespace
@@ -135,7 +148,8 @@ Status TlsContext::CheckOwnCertificate(const std::string& host) const {
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_host)
     : ssl_(SSL_new(context.context_.get()), SSL_free) {
-  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* pipe = NewPipe();
+  SSL_set_bio(ssl_.get(), pipe, pipe);
   using enum TlsContext::Trust;
   if (context.trust_ == kCertifiedPeer || context.trust_ == kAnyPeer) SetUpForPeer(ssl_.get());
   if (dialled_host.empty()) {
@@ -154,62 +168,74 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
   SSL_set1_host(ssl_.get(), dialled_host.c_str());
 }
 
+BIO* TlsSession::NewPipe() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "varve");
+    BIO_meth_set_read(method, [](BIO* pipe, char* out, int most) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(pipe))->input_;
+      if (input.empty()) return -1;
+      const size_t count = input.copy(out, most);
+      input.remove_prefix(count);
+      return static_cast<int>(count);
+    });
+    BIO_meth_set_write(method, [](BIO* pipe, const char* bytes, int count) {
+      WriteQueue& output = static_cast<TlsSession*>(BIO_get_data(pipe))->output_;
+      output.Append(Bytes::Copy(std::string_view(bytes, count)));
+      return count;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, int64_t, void*) -> int64_t {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  BIO* pipe = BIO_new(kMethod);
+  BIO_set_data(pipe, this);
+  BIO_set_retry_read(pipe);  // A read that fails only means that the input has run out for now.
+  return pipe;
+}
+
 bool TlsSession::established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
 bool TlsSession::heard_goodbye() const {
   return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
 }
 
-// OpenSSL reads `wire` in place. It stops short of the end only when it will never read again.
+// Each read takes a whole record. OpenSSL stops short of the end only if it will never read again.
 Status TlsSession::Decrypt(std::string_view wire, std::string& plain) {
   ERR_clear_error();
-  BIO* input = BIO_new_mem_buf(wire.data(), static_cast<int>(wire.size()));
-  BIO_set_mem_eof_return(input, -1);
-  SSL_set0_rbio(ssl_.get(), input);
+  input_ = wire;
   std::array<char, kRecordBytes> record;  // NOLINT(*-member-init)
-  int count = 0;
-  while ((count = SSL_read(ssl_.get(), record.data(), record.size())) > 0) {
+  int count = 1;
+  while (!input_.empty() && (count = SSL_read(ssl_.get(), record.data(), record.size())) > 0) {
     plain.append(record.data(), count);
   }
+  input_ = {};
   RETURN_IF_ERROR(Check(count));
   // A hello fits in a record. For one that goes on, OpenSSL would hold 170 KiB.
-  if (SSL_get_state(ssl_.get()) == TLS_ST_SR_CLNT_HELLO ||
-      BIO_ctrl_pending(SSL_get_wbio(ssl_.get())) > kMostUnsentBytes) {
+  if (SSL_get_state(ssl_.get()) == TLS_ST_SR_CLNT_HELLO || output_.size() > kMostUnsentBytes) {
     return Error{ErrorCode::kUnavailable, "TLS failed: the handshake is too long"};
   }
   return kOk;
 }
 
 Status TlsSession::Encrypt(WriteQueue& plain, WriteQueue& wire) {
-  ERR_clear_error();
+  if (!established() || !plain.empty()) ERR_clear_error();
   if (!established()) RETURN_IF_ERROR(Check(SSL_do_handshake(ssl_.get())));
-  do {
-    if (established() && !plain.empty()) {
-      std::array<iovec, 1> part{};
-      plain.Peek(part);
-      const int count = SSL_write(ssl_.get(), part[0].iov_base,
-                                  static_cast<int>(std::min(part[0].iov_len, kRecordBytes)));
-      if (count <= 0) return Check(count);
-      plain.Consume(count);
-    }
-    TakeOutput(wire);
-  } while (established() && !plain.empty() && wire.size() < kEncryptAheadBytes);
+  std::array<char, kRecordBytes> room;  // NOLINT(*-member-init)
+  while (established() && !plain.empty() && output_.size() < kEncryptAheadBytes) {
+    const std::string_view record = NextRecord(plain, room);
+    const int count = SSL_write(ssl_.get(), record.data(), static_cast<int>(record.size()));
+    if (count <= 0) return Check(count);
+    plain.Consume(count);
+  }
+  wire.Splice(output_);
   return kOk;
 }
 
 void TlsSession::SayGoodbye(WriteQueue& wire) {
   if (!established() || (SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) != 0) return;
   SSL_shutdown(ssl_.get());
-  TakeOutput(wire);
-}
-
-void TlsSession::TakeOutput(WriteQueue& wire) {
-  BIO* output = SSL_get_wbio(ssl_.get());
-  char* bytes = nullptr;
-  const size_t size = BIO_get_mem_data(output, &bytes);
-  wire.Append(std::string_view(bytes, size));
-  std::ignore = BIO_reset(output);
-  if (size > kKeptOutputBytes) SSL_set0_wbio(ssl_.get(), BIO_new(BIO_s_mem()));
+  wire.Splice(output_);
 }
 
 std::string TlsSession::ChannelBinding() const {

@@ -54,6 +54,7 @@ class TlsSession {
  public:
   // With a `dialled_host`, this end is the client and checks that host's certificate.
   TlsSession(const TlsContext& context, const std::string& dialled_host);
+  TlsSession(TlsSession&&) = delete;
 
   // Appends to `plain` what the bytes from the wire complete. It keeps at most one record's worth,
   // and ignores what follows the other end's goodbye.
@@ -69,9 +70,12 @@ class TlsSession {
   std::string ChannelBinding() const;
 
  private:
+  // What OpenSSL has in place of a socket: it reads `input_`, and appends to `output_`.
+  BIO* NewPipe();
   Status Check(int result) const;
-  void TakeOutput(WriteQueue& wire);
 
+  std::string_view input_;  // Only during Decrypt.
+  WriteQueue output_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 
