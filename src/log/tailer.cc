@@ -124,8 +124,9 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
     Result<Record> record = co_await read;
     if (record.ok()) bytes += record->bytes();
     Result<Found> found = co_await Accept(position, std::move(record), asked_at, reached_then);
+    // A log that has been seen to grow will have as many more by the next poll.
     if (const int64_t records = position.slot.value - first.slot.value;
-        records > 0 && found.ok() && *found == Found::kTail) {
+        records > 0 && found.ok() && *found == Found::kTail && fresh_at_ != kLongAgo) {
       read_ahead_ = NextReadAhead(records, bytes, Elapsed(asked_at, Now()));
     }
     if (!found.ok() || *found != Found::kMore) co_return found;

@@ -25,34 +25,45 @@ class LinkWindow {
     return tuning_.window.probes_per_window * (sent_ - mark) >= size();
   }
 
-  void OnSent(size_t bytes) { sent_ += bytes; }
+  void OnSent(size_t bytes, Instant now) {
+    if (sent_ == carried_) waiting_since_ = now;
+    sent_ += bytes;
+  }
 
   void OnCarried(uint64_t mark, Duration least_round_trip, Instant now) {
-    if (mark > carried_) recent_.push_back({now, std::exchange(carried_, mark)});
+    if (mark > carried_) {
+      recent_.push_back({std::exchange(waiting_since_, now), now, std::exchange(carried_, mark)});
+    }
     const Duration span = tuning_.window.link_queues * tuning_.queue_time + 2 * least_round_trip;
-    while (!recent_.empty() && recent_.front().at + span < now) recent_.pop_front();
+    while (!recent_.empty() && recent_.front().ended + span < now) recent_.pop_front();
+    lately_ = 0;
+    if (recent_.empty()) return;
+    // A burst is reported all at once, but only part of a slow one crossed within the span.
+    const Duration took = std::max(span, Elapsed(recent_.front().began, recent_.back().ended));
+    lately_ = (carried_ - recent_.front().carried_before) * (span / 1us) / (took / 1us);
   }
 
   void OnNewLink() {
     carried_ = sent_;
+    lately_ = 0;
     recent_.clear();
   }
 
  private:
   struct Step {
-    Instant at;
+    Instant began;
+    Instant ended;
     uint64_t carried_before = 0;
   };
 
   // What the link has lately carried, and a little more. So it grows while the link keeps up.
-  uint64_t size() const {
-    const uint64_t lately = recent_.empty() ? 0 : carried_ - recent_.front().carried_before;
-    return lately + 2 * tuning_.window_spare_bytes;
-  }
+  uint64_t size() const { return lately_ + 2 * tuning_.window_spare_bytes; }
 
   const Tuning& tuning_;
   uint64_t sent_ = 0;
   uint64_t carried_ = 0;
+  uint64_t lately_ = 0;
+  Instant waiting_since_;  // For the bytes after `carried_`.
   std::deque<Step> recent_;
 };
 

@@ -76,7 +76,7 @@ void WriteGate::Add(Submission submission, Instant now) {
     held_bytes_ += bytes;
     held_.push_back(std::move(entry));
   } else {
-    Pass(std::move(entry));
+    Pass(std::move(entry), now);
   }
 }
 
@@ -109,7 +109,7 @@ void WriteGate::Release() {
         shed_writes.Add();
         window_.OnShed(now);
         Refuse(oldest, Overloaded("the cluster is offered more writes than it can take"));
-        if (PLANTED_BUG("shed_write_sent_anyway")) Pass(std::move(oldest));
+        if (PLANTED_BUG("shed_write_sent_anyway")) Pass(std::move(oldest), now);
         break;
       case Ruling::kPassOver:
         REACHED("forwarder.passed_over");
@@ -126,7 +126,7 @@ void WriteGate::Send(Entry held, bool takes_room, Instant now) {
   if (!passed_over_.empty()) last_sent_[held.submission.proposal.session] = held.order;
   held.in_window = !WillBeParked(held) && takes_room;
   if (held.in_window) held.bytes_ahead = window_used_ += held.bytes;
-  Pass(std::move(held));
+  Pass(std::move(held), now);
 }
 
 bool WriteGate::WillBeParked(const Entry& entry) {
@@ -138,9 +138,9 @@ bool WriteGate::WillBeParked(const Entry& entry) {
   return lookups_.contains(next.session);
 }
 
-void WriteGate::Pass(Entry entry) {
+void WriteGate::Pass(Entry entry, Instant now) {
   passed_bytes_ += entry.bytes;
-  link_window_.OnSent(entry.bytes);
+  link_window_.OnSent(entry.bytes, now);
   handlers_.pass(std::move(entry));
 }
 
@@ -182,7 +182,7 @@ void WriteGate::OnConnected(Route route) {
   for (const Decided& decided : std::exchange(decided_, {})) window_used_ -= decided.bytes;
   window_.OnNewLink();
   link_window_.OnNewLink();
-  link_window_.OnSent(passed_bytes_);
+  link_window_.OnSent(passed_bytes_, Now());
 }
 
 void WriteGate::OnSent(Entry& entry, Instant now, Timestamp cluster_now) const {

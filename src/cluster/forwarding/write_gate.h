@@ -73,7 +73,7 @@ class WriteGate {
   // so the write window counts it on top.
   void SetPushDelay(Duration delay) { push_delay_ = delay; }
   // Lets this many bytes pass a full window. The leader's window shrinks faster than its
-  // followers', so it is given as much as the average follower has sent.
+  // followers', so it is given a little more than the average follower has sent.
   void AddShare(size_t bytes);
 
   // ---- On a follower.
@@ -114,7 +114,7 @@ class WriteGate {
   // Whether the leader will set this commit aside, to look up its keys or those of an earlier
   // commit of its connection. That wait is no sign of overload, and must hold up nobody else (W3).
   bool WillBeParked(const Entry& entry);
-  void Pass(Entry entry);
+  void Pass(Entry entry, Instant now);
   void Refuse(const Entry& held, Error error);
   void RefuseDue(std::deque<Entry>& entries, Instant due_by);
   // Holds again the commits that were passed over and would now be in time, as after a stall.

@@ -103,7 +103,8 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
 void Leader::OnFollowersForward(Forward forward) {
   size_t bytes = 0;
   for (const Proposal& proposal : forward.proposals) bytes += proposal.bytes();
-  const size_t share = bytes / downstream_.links();
+  // With exactly the average, the leader would be under it whenever a queue of pushes drains.
+  const size_t share = (bytes + bytes / 4) / downstream_.links();
   OnForward(std::move(forward));
   node_.forwarder.gate().AddShare(share);
 }
