@@ -23,6 +23,8 @@ constexpr uint64_t kRecordFootprint = 4 * kKiB;
 constexpr uint64_t kMostFillerBytes = 8 * kMiB;
 // One upload at a time would be slower than the log.
 constexpr size_t kHurriedUploads = 4;
+// But commits wait for them all, so a narrow link gets only as many as it carries in this time.
+constexpr Duration kHurriedTime = 500ms;
 
 // A file system may run out of inodes first, and each record takes one. So once the log is this
 // long, crumbs hold room for a minute of heartbeats.
@@ -335,16 +337,20 @@ Task<Result<bool>> Reserve::TakeRoom() {
 
 Task<Status> Reserve::Grow(uint64_t missing) {
   const uint64_t piece = PieceBytes();
-  if (!hurried_) co_return co_await filler_.Add(piece, Lane::kBulk, background_);
+  const Lane lane = hurried_ ? Lane::kClient : Lane::kBulk;
+  const size_t most =
+      std::clamp<size_t>(kHurriedTime / piece_time_, 1, hurried_ ? kHurriedUploads : 1);
+  const Instant began = Now();
   TaskScope scope;
   std::vector<Future<Status>> uploads;
-  while (uploads.size() < kHurriedUploads && uploads.size() * piece < missing) {
-    uploads.push_back(Start(scope, filler_.Add(piece, Lane::kClient, background_)));
+  while (uploads.size() < most && uploads.size() * piece < missing) {
+    uploads.push_back(Start(scope, filler_.Add(piece, lane, background_)));
   }
   Status all = kOk;
   for (const Future<Status>& upload : uploads) {
     if (const Status added = co_await upload; !added.ok()) all = added;
   }
+  piece_time_ = std::max<Duration>(Elapsed(began, Now()) / std::ssize(uploads), 1us);
   co_return all;
 }
 

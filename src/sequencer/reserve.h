@@ -100,6 +100,7 @@ class Reserve {
   bool commits_wait_ = false;
   // Commits have waited lately, so filler must not go at the pace of background uploads.
   bool hurried_ = false;
+  Duration piece_time_ = 1us;  // How long the last uploads took, divided by their number.
   uint64_t delete_allowance_ = 0;
   // What deletes may take beyond that. It is renewed once the horizon has passed the last to use
   // it.

@@ -1,4 +1,6 @@
 // A node's requests share a narrow link to the store.
+#include <cstring>
+
 #include <gtest/gtest-spi.h>
 
 #include "sim/world/random.h"
@@ -14,7 +16,10 @@ class NarrowStore : public testing::Test {
     Commit commit;
     for (int i = 0; i < rows; ++i) {
       std::string value(3000, '\0');
-      for (char& byte : value) byte = static_cast<char>(random_.Below(256));
+      for (size_t at = 0; at < value.size(); at += sizeof(uint64_t)) {
+        const uint64_t word = random_.Below(UINT64_MAX);
+        std::memcpy(&value[at], &word, sizeof(word));
+      }
       commit.ops.push_back(Write(OpKind::kPut, Shipment(rows_++), value).ops.front());
     }
     return commit;
@@ -104,11 +109,14 @@ TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
 }
 
-// The link is narrow from the start, and the load goes on.
+// The link is narrow from the start, and the load goes on until a checkpoint crowds it.
 TEST_F(NarrowStore, OpenBugRefusesReadsAndMovesTheLeadAt8Megabits) {
   const int64_t epoch = EpochOf(leader_);
+  cluster_.Set("checkpoint-interval", 10s);
   NarrowAll(1'000'000);
-  for (int round = 0; round < 60; ++round) Load(10, 30);
+  for (int round = 0; round < 1000 && (failed_reads_ == 0 || EpochOf(leader_) == epoch); ++round) {
+    Load(10, 30);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(leader_), epoch), "epoch");
 }
@@ -118,7 +126,7 @@ TEST_F(NarrowStore, OpenBugMovesTheLeadAt20Megabits) {
   const int64_t epoch = EpochOf(leader_);
   cluster_.Set("checkpoint-interval", 10s);
   NarrowAll(2'500'000);
-  for (int round = 0; round < 80 && EpochOf(leader_) == epoch; ++round) Load(60, 30);
+  for (int round = 0; round < 400 && EpochOf(leader_) == epoch; ++round) Load(60, 30);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(leader_), epoch), "epoch");
 }
 
