@@ -70,8 +70,11 @@ Task<Status> Campaign::Claim() {
   stage_ = Stage::kClaimSent;
   campaigns.Add();
   const Instant began = Now();
+  const std::string name = ClaimName(cluster_, epoch_.number);
+  const Bytes claim = ClaimBytes(cluster_, epoch_);
   const Status created =
-      co_await store_.CreateOnce(ClaimName(cluster_, epoch_.number), ClaimBytes(cluster_, epoch_));
+      co_await (PLANTED_BUG("claim_resent") ? store_.Create(name, claim, Lane::kLog)
+                                            : store_.CreateOnce(name, claim));
   if (created.Is(ErrorCode::kExists)) {
     REACHED("election.number_taken");
     stage_ = Stage::kLost;
@@ -142,7 +145,9 @@ Task<Result<std::vector<Bytes>>> Campaign::ReadSkippedClaims(LogPosition end) {
   std::vector<Future<Result<Bytes>>> reads;
   for (int64_t number = end.epoch.number + 1; number < epoch_.number; ++number) {
     REACHED("election.number_skipped");
-    reads.push_back(store_.Get(ClaimName(cluster_, number), {.lane = Lane::kLog, .durable = true}));
+    reads.push_back(
+        store_.Get(ClaimName(cluster_, number),
+                   {.lane = Lane::kLog, .durable = !PLANTED_BUG("skipped_claim_not_synced")}));
   }
   std::vector<Bytes> claims;
   for (const auto& read : reads) {
@@ -156,6 +161,8 @@ Task<Result<std::vector<Bytes>>> Campaign::ReadSkippedClaims(LogPosition end) {
 // The tailer's gets are not enough: they may date from before the claim, and a store with a failing
 // drive can answer a get with "not found".
 Task<Result<bool>> Campaign::EndsAt(LogPosition end) {
+  if (PLANTED_BUG("absence_taken_from_get"))
+    co_return !(co_await store_.Get(RecordName(end), {})).ok();
   std::vector<Future<Result<bool>>> looks;
   looks.push_back(store_.Exists(RecordName(end), Lane::kLog));
   for (int64_t number = end.epoch.number + 1; number < epoch_.number; ++number) {
@@ -181,9 +188,11 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
     started_ = true;
     PAUSE_POINT("election.started");
   }
-  const Status open = co_await LookAtGate(store_, cluster_, epoch_);
-  if (open.Is(ErrorCode::kExists)) co_return Outcome::kLost;
-  CO_RETURN_IF_ERROR(open);
+  if (!PLANTED_BUG("start_confirmed_behind_gate")) {
+    const Status open = co_await LookAtGate(store_, cluster_, epoch_);
+    if (open.Is(ErrorCode::kExists)) co_return Outcome::kLost;
+    CO_RETURN_IF_ERROR(open);
+  }
   co_return tailer_.ConfirmOwn(start) ? Outcome::kWon : Outcome::kReadOn;
 }
 

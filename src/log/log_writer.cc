@@ -123,6 +123,10 @@ Task<Status> LogWriter::Write(Attempt& attempt) {
       co_return written;
     } else {
       REACHED("store.create_retried");
+      if (PLANTED_BUG("record_resent_with_other_bytes")) {
+        attempt.confirmation.record.confirmed = confirmed_;
+        attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 #include "log/rollback.h"
 
+#include "base/hooks.h"
 #include "log/epochs.h"
 #include "log/roots.h"
 
@@ -23,7 +24,7 @@ Task<Result<bool>> IsLeftOutBySeal(Store& store, ClusterId cluster, LogPosition 
 
 Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed) {
   CO_ASSIGN_OR_RETURN(const bool held, co_await store.Exists(RecordName(confirmed), Lane::kLog));
-  if (held) co_return false;
+  if (held || PLANTED_BUG("rollback_unnoticed")) co_return false;
   Roots roots(store, cluster);
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
   if (confirmed.slot > root.cut_slot) co_return true;

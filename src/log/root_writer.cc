@@ -18,7 +18,9 @@ Task<Result<Root>> RootWriter::Settle(Root root) {
     const bool is_own = last_written_ == newest.number;
     if (!is_own) CO_RETURN_IF_ERROR(co_await MakeDurable(newest));
     if (newest.settled && newest.checkpoint.id >= root.checkpoint.id) co_return newest;
-    CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, epoch_));
+    if (!PLANTED_BUG("root_written_behind_gate")) {
+      CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, epoch_));
+    }
     if (newest.checkpoint.id > root.checkpoint.id) root = newest;
     root.number = newest.number + 1;
     root.settled = is_own || PLANTED_BUG("contested_root_allows_deletes");

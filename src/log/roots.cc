@@ -100,7 +100,9 @@ Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
   }
   std::vector<std::string> names;
   for (const int64_t number : numbers | std::views::drop(last_spared + 1)) {
-    if (MayBeDeleted(number, newest)) names.push_back(RootName(number, owner));
+    if (PLANTED_BUG("milestone_deleted") ? number < newest : MayBeDeleted(number, newest)) {
+      names.push_back(RootName(number, owner));
+    }
   }
   if (!names.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(names)));
   co_return marked;
@@ -187,7 +189,7 @@ Task<Result<Root>> Roots::Advance() {
     }
     CO_ASSIGN_OR_RETURN(const bool exists, co_await store_.Exists(NameOf(number), Lane::kLog));
     answered_at_ = Now();
-    if (exists) {
+    if (exists && (!ending || !PLANTED_BUG("next_milestone_ignored"))) {
       // On a slow store the caller may give up, and its next search must not start all over.
       present = number;
       found_ = std::max(found_, present);

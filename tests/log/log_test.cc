@@ -281,26 +281,49 @@ TEST_F(LogTest, CollectionSoonListsTheWholeLogAgainAfterOneListingThatStalled) {
   EXPECT_THAT(box_.objects().Names("log/"), IsEmpty());
 }
 
-TEST_F(LogTest, WriterConfirmsInOrderAndReadersWaitForItsLongestLease) {
-  std::vector<Record> confirmed;
-  LogWriter writer(
-      box_.store(), kCluster, {kOld, {1}},
+class LogWriterTest : public LogTest {
+ protected:
+  std::vector<Confirmation> confirmed_;
+  LogWriter writer_{
+      box_.store(),
+      kCluster,
+      {kOld, {1}},
       {.record_bytes = kMiB,
        .records_in_flight = 2,
-       .look_at_gate = [&] { return LookAtGate(box_.store(), kCluster, kOld); },
-       .on_confirmed = [&](const Confirmation& next) { confirmed.push_back(next.record); }});
-  SimStore::Trap first(box_.objects(), {.op = StoreOp::kCreate, .limit = 1}, Fate::kHold);
-  writer.Append(Bytes("a"), 10s);
-  writer.Append(Bytes("b"), 1s);
+       .look_at_gate = [this] { return LookAtGate(box_.store(), kCluster, kOld); },
+       .on_confirmed = [this](const Confirmation& next) { confirmed_.push_back(next); }}};
+};
+
+TEST_F(LogWriterTest, SecondCopyHasTheBytesAndTheLeaseOfTheFirst) {
+  box_.objects().conditions().replace_rate = 1;
+  const std::string name = RecordName({kOld, {2}});
+  SimStore::Trap lost(box_.objects(), {StoreOp::kCreate, name}, Fate::kLoseReply);
+  const Instant began = Now();
+  writer_.Append(Bytes("a"), 1s);
+  writer_.Append(Bytes("b"), 1s);
+  ASSERT_TRUE(box_.world().RunUntil([&] { return box_.objects().Read(name).has_value(); }, 1s));
+  const Bytes first_copy = *box_.objects().Read(name);
   box_.RunFor(1s);
-  EXPECT_THAT(confirmed, IsEmpty());
+  lost.Release();
+  box_.RunFor(1s);
+  EXPECT_EQ(box_.objects().Read(name), first_copy);
+  ASSERT_EQ(confirmed_.size(), 2U);
+  EXPECT_EQ(confirmed_[1].began, began);
+}
+
+TEST_F(LogWriterTest, ConfirmsInOrderAndReadersWaitForItsLongestLease) {
+  SimStore::Trap first(box_.objects(), {.op = StoreOp::kCreate, .limit = 1}, Fate::kHold);
+  writer_.Append(Bytes("a"), 10s);
+  writer_.Append(Bytes("b"), 1s);
+  box_.RunFor(1s);
+  EXPECT_THAT(confirmed_, IsEmpty());
   first.Release();
   box_.RunFor(1s);
-  ASSERT_EQ(confirmed.size(), 2U);
-  EXPECT_EQ(confirmed[1].confirmed, Slot{0});
+  ASSERT_EQ(confirmed_.size(), 2U);
+  EXPECT_EQ(confirmed_[1].record.confirmed, Slot{0});
   ASSERT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_GT(tailer_.tail().lease.over_at(), Now() + 10s);
-  writer.Append(Bytes("c"), 1s);
+  writer_.Append(Bytes("c"), 1s);
   box_.RunFor(100ms);
   ASSERT_EQ(*ReadToEnd(), Found::kTail);
   EXPECT_LT(tailer_.tail().lease.over_at(), Now() + 2s);

@@ -64,7 +64,7 @@ TEST_P(Conformance, LookSeesWhatAnotherProcessHasJustDoneInEveryLane) {
 TEST_P(Conformance, RacingCreatesHaveOneWinner) {
   BlockingStore other({.url = url_});
   for (int slot = 0; slot < 20; ++slot) {
-    const std::string name = fmt::format("log/{}/fence", slot);
+    const std::string name = fmt::format("log/{}/record", slot);
     std::vector<Future<Status>> creates;
     creates.reserve(6);
     for (int racer = 0; racer < 6; ++racer) {

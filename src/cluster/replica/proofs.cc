@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hooks.h"
+
 namespace varve {
 
 void Proofs::Add(const Proof& proof) {
@@ -16,7 +18,7 @@ bool Proofs::Credit(Slot applied, Freshness& freshness) {
   using enum Proof::Source;
   bool changed = false;
   const auto credit = [&](const Proof& proof) {
-    if (proof.slot > applied) return false;
+    if (proof.slot > applied && !PLANTED_BUG("proof_credited_before_its_slot")) return false;
     const auto raise = [&](Instant& moment) {
       changed |= std::exchange(moment, std::max(moment, proof.moment)) < proof.moment;
     };

@@ -183,7 +183,7 @@ INSTANTIATE_TEST_SUITE_P(
     All, DamagedObject,
     testing::Combine(testing::Values("tables/", "blobs/", "manifests/", "roots/", "log/"), kHarms));
 
-TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
+TEST(SimulationFindings, DamagedRecordBeyondASealDoesNotGetTheGateOpened) {
   TestCluster cluster({.settings = {.checkpoint_interval = 200ms}});
   TestNode& deposed = cluster.leader();
   const Epoch epoch = deposed.view()->leadership->epoch;
@@ -191,6 +191,7 @@ TEST(SimulationFindings, DamagedRecordPastAFenceDoesNotGetTheFenceCollected) {
   cluster.store().Write(RecordName({epoch, {1000}}), Bytes::Copy("a damaged late create"));
   const Timestamp ts = cluster.Put("k", "new");
   cluster.RunFor(20s);
+  EXPECT_TRUE(cluster.store().Read(ClaimName(cluster.cluster_id(), epoch.number + 1)));
   deposed.Thaw();
   cluster.RunFor(1s);
   EXPECT_FALSE(deposed.view()->leading);

@@ -218,9 +218,10 @@ TEST(Succession, LeavesANearSuccessorNoMoreTimeForOneOldSlowComplaint) {
   cluster.RunFor(20s);
   ASSERT_EQ(EpochOf(cluster.leader()), 1);
 
-  const SimStore::Trap fence(cluster.store(), Creates("log/", heir), Fate::kHold);
+  const SimStore::Trap claim(cluster.store(), Creates(ClaimName(cluster.cluster_id(), 2), heir),
+                             Fate::kHold);
   leader.Isolate();
-  WaitUntilCaught(cluster, fence);
+  WaitUntilCaught(cluster, claim);
   heir.Kill();
   cluster.RunFor(1500ms);
   EXPECT_TRUE(leader.view()->leading);
