@@ -155,6 +155,11 @@ class Node(LocalNode):
         self.kill()
         self.start()
 
+    def change_store(self, store):
+        """From its next start on. With its old cache directory it would refuse the cluster."""
+        self.cache_dir = self.options["cache_dir"] = self.cache_dir.with_suffix(".new")
+        self.options["store"] = store
+
     def pause(self):
         pause(self.process)
 

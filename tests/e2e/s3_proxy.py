@@ -1,9 +1,12 @@
 """A proxy before MinIO, with which a test can answer or hold up chosen requests."""
 
 import contextlib
+import hashlib
+import hmac
 import http.client
 import http.server
 import os
+import re
 import threading
 from urllib.parse import urlsplit
 
@@ -13,6 +16,31 @@ from harness import PATIENCE
 
 def failure(status, code):
     return status, f"<Error><Code>{code}</Code></Error>".encode()
+
+
+def strip_header(request, header):
+    """Takes a header out of a request that has no query, and signs the rest again."""
+    headers = request.headers
+    key_id, scope, signed = re.search(
+        r"Credential=([^/]+)/([^,]+),SignedHeaders=([^,]+)", headers["Authorization"]
+    ).groups()
+    names = [name for name in signed.split(";") if name != header.lower()]
+    signed = ";".join(names)
+    lines = [request.command, request.path, "", *(f"{name}:{headers[name]}" for name in names)]
+    lines += ["", signed, headers["x-amz-content-sha256"]]
+    digest = hashlib.sha256("\n".join(lines).encode()).hexdigest()
+    mac = f"AWS4{os.environ['AWS_SECRET_ACCESS_KEY']}".encode()
+    for part in [
+        *scope.split("/"),
+        f"AWS4-HMAC-SHA256\n{headers['x-amz-date']}\n{scope}\n{digest}",
+    ]:
+        mac = hmac.digest(mac, part.encode(), "sha256")
+    del headers[header]
+    headers.replace_header(
+        "Authorization",
+        f"AWS4-HMAC-SHA256 Credential={key_id}/{scope},SignedHeaders={signed},"
+        f"Signature={mac.hex()}",
+    )
 
 
 class _Forward(http.server.BaseHTTPRequestHandler):

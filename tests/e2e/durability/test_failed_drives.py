@@ -97,7 +97,7 @@ def test_a_locked_slot_is_explained(proxied_store, proxy, start_cluster):
     wait_until(lambda: follower.call("PUT", "key", "value"), "a write")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a fence needs the locked name")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a locked name may hold a record")
 def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_cluster):
     with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
         expect_to_lead(follower)

@@ -7,6 +7,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import redis
 import s3_proxy
 from harness import varve, wait_until
@@ -48,10 +49,16 @@ def test_a_resent_create_waits_for_a_sync_of_a_full_minio(
     wait_until(lambda: node.call("GET", "key") == b"unconfirmed", "the write")
 
 
-def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluster, monkeypatch):
+STEPS = (".door", ".claim", ".start")  # A candidate knocks at a door before it claims.
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_a_follower_waits_for_a_sync_of_minio(
+    proxied_store, proxy, start_cluster, monkeypatch, step
+):
     handler = proxy.RequestHandlerClass
     ask_store, sent, landed = handler.ask_store, threading.Event(), threading.Event()
-    healed = threading.Event()
+    healed, tries = threading.Event(), []
 
     def confirm_no_create_from_the_write_on(request, body):
         """Records still show, as they do before MinIO has synced them."""
@@ -59,12 +66,14 @@ def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluste
             sent.set()
         if request.command != "PUT" or not sent.is_set() or healed.is_set():
             return ask_store(request, body)
-        if request.path.endswith((".twin", ".bid")):
-            # Or the candidate would never get to its fence. Nor would it after a second copy
-            # was told that the twin exists, since it then waits for another create's answer.
+        if request.path.endswith(STEPS[: STEPS.index(step)]):
+            # Or the candidate would never get to that step. Nor would it after a second copy
+            # was told that the door exists, since it then waits for another create's answer.
             status, answer = ask_store(request, body)
-            return (200, b"") if status == 412 else (status, answer)
-        if "/log/" in request.path:
+            return (200, b"") if request.path.endswith(".door") else (status, answer)
+        if request.path.endswith(step):
+            tries.append(request.path)
+        if "/log/" in request.path or "/epochs/" in request.path:
             ask_store(request, body)
             if b"unconfirmed" in body:
                 landed.set()
@@ -83,9 +92,8 @@ def test_a_follower_waits_for_a_sync_of_minio(proxied_store, proxy, start_cluste
     follower = cluster.add_node(never_lead=True)
     monkeypatch.setattr(handler, "ask_store", confirm_no_create_from_the_write_on)
     wait_until(write, "the record")
-    leader.kill()  # The fence of the other node, which is not confirmed either, follows the record.
-    enough = candidate.info()["varve_campaigns"] + 4
-    wait_until(lambda: shows(follower) or candidate.info()["varve_campaigns"] > enough, "fences")
+    leader.kill()
+    wait_until(lambda: shows(follower) or tries, "a campaign")
     time.sleep(3)  # Three leases.
     assert (shows(follower), shows(candidate)) == (False, False)
     healed.set()

@@ -151,7 +151,7 @@ def test_a_node_replays_the_log_before_it_takes_clients(start_cluster):
     node.kill()
     node.options["store_delay"] = "20ms"
     node.start(wait=False)
-    # Only the next leader's fence confirms the last record (L1).
+    # Only the next leader's start confirms the last record (L1).
     assert wait_until(node.info)["varve_applied_ts"] >= written[-2]
 
 

@@ -20,7 +20,7 @@ def test_another_cluster_at_a_nodes_address_is_passed_over(
     with varve.connect([taken.address, cluster.leader().address], patience=PATIENCE) as db:
         version = db.put("k", "v")
         taken.kill()
-        taken.options["store"] = new_store()
+        taken.change_store(new_store())
         run("init", "--store", taken.options["store"])
         if password:
             taken.options["password_file"] = tmp_path / "password"
@@ -33,7 +33,7 @@ def test_another_cluster_at_a_nodes_address_is_passed_over(
 def test_a_client_with_only_another_clusters_node_says_so(start_cluster, new_store):
     [node] = start_cluster(1).nodes
     with varve.connect(node.address, patience=0) as db:
-        node.options["store"] = new_store()
+        node.change_store(new_store())
         run("init", "--store", node.options["store"])
         node.restart()
         with pytest.raises(varve.UnreachableError, match="another cluster"):

@@ -99,7 +99,7 @@ def test_import_refuses_the_output_of_an_export_that_failed_part_way(start_clust
     command = [BINARY, "export", f"--node={node.address}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as export:
         first = export.stdout.readline()
-        node.options["store"] = new_store()
+        node.change_store(new_store())
         varve("init", "--store", node.options["store"])
         node.restart()
         output = first + export.stdout.read()

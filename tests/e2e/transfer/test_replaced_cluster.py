@@ -9,7 +9,7 @@ from rig.nodes import BINARY
 
 def replace_cluster(node, store):
     varve("init", "--store", store)
-    node.options["store"] = store
+    node.change_store(store)
     node.restart()
 
 
