@@ -33,15 +33,15 @@ def test_a_last_record_that_gets_do_not_find_is_waited_for(
     proxied_store, proxy, replaced, start_cluster, monkeypatch
 ):
     handler = proxy.RequestHandlerClass
-    ask_store, hidden, denied = handler.ask_store, set(), []
+    ask_store, hidden, denied, killed = handler.ask_store, [], [], threading.Event()
 
     def hide_the_write(request, body):
         if request.command == "GET" and request.path in hidden:
             denied.append(request.path)
             return failure(404, "NoSuchKey")
         if b"precious" in body:
-            hidden.add(request.path)
-        elif hidden and request.command == "PUT" and not denied:
+            hidden.append(request.path)
+        elif body and hidden and request.path > hidden[0] and not killed.is_set():
             return failure(500, "InternalError")  # So that the record stays its leader's last.
         return ask_store(request, body)
 
@@ -50,6 +50,7 @@ def test_a_last_record_that_gets_do_not_find_is_waited_for(
     monkeypatch.setattr(handler, "ask_store", hide_the_write)
     leader.call("PUT", "key", "precious")
     leader.kill()
+    killed.set()
     heir = cluster.add_node(wait=False)
     wait_until(lambda: denied, "a get of the record")
     time.sleep(4)  # Four leases.
@@ -62,7 +63,7 @@ def test_a_last_record_that_gets_do_not_find_is_waited_for(
 
 @contextlib.contextmanager
 def inserting(nodes):
-    """Every node tries to insert the same keys. Gives the acknowledged keys, with their values."""
+    """Every node tries to insert the same keys, fifty a second. Gives the acknowledged rows."""
     acknowledged, stop = [], threading.Event()
 
     def insert(node):
@@ -70,7 +71,8 @@ def inserting(nodes):
         for attempt in itertools.count():
             if stop.wait(0.005):
                 return
-            key, value = f"lock/{len(acknowledged)}", f"{node.name}/{attempt}".encode()
+            key = f"lock/{int(time.monotonic() * 50)}"
+            value = f"{node.name}/{attempt}".encode()
             with contextlib.suppress(redis.RedisError):
                 if client.set(key, value, nx=True):
                     acknowledged.append((key, value))
