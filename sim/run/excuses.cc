@@ -220,10 +220,9 @@ void Excuses::AddFills() {
 
 void Excuses::AddElections(const History& history, const Plan& plan) {
   std::map<int64_t, const Candidacy*> winners;
-  Duration lease = history.first_settings.lease;
+  const Duration lease = history.longest_lease;
   for (const auto& [nonce, candidacy] : history.candidacies) {
     if (candidacy.won && !candidacy.tries.empty()) winners[candidacy.epoch] = &candidacy;
-    lease = std::max(lease, candidacy.lease);
   }
   // A follower may take 3/8 of a lease to find the last record in the store. Then comes F2's wait,
   // on a clock that may be slow.

@@ -140,6 +140,7 @@ struct DateSighting {
 
 struct History {
   Settings first_settings;
+  Duration longest_lease{};  // Of the settings that nodes have had.
   // Both in the order first sent.
   std::deque<Operation> operations;
   std::deque<Write> writes;

@@ -139,6 +139,9 @@ Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
       stage_.store(), {StoreOp::kCreate, RecordName({slot->epoch, slot->slot + 1}), victim.name()},
       Fate::kFail);
   co_await FreezeWithClock(victim, std::max(length, stage_.plan.settings.lease));
+  for (const Instant deadline = Now() + 10s; rivals.caught().empty() && Now() < deadline;) {
+    co_await Sleep(5ms);
+  }
   const Duration last_moments = random_.Between(0s, 8 * stage_.plan.store.most_latency);
   scope_.Spawn(Isolate(victim, last_moments));
   if (random_.Chance(0.5)) rivals.Release();

@@ -150,6 +150,7 @@ Task<> Stage::Watch() {
 
 void Stage::Inspect(Machine& machine) {
   const ViewPtr view = machine.view();
+  history.longest_lease = std::max(history.longest_lease, view->state->settings.lease);
   const auto garbled = [&](const Trouble& trouble) {
     return trouble.harm == Harm::kGarbled && trouble.node == machine.name();
   };

@@ -257,7 +257,6 @@ Candidacy* StoreRecorder::NoteRecord(const std::string& node, const std::string&
   const LogPosition* const position = &record->position;
   const LogPosition next = record->next();
   Candidacy& candidacy = history_.candidacies[position->epoch.nonce];
-  candidacy.lease = std::max(candidacy.lease, record->lease);
   const std::pair sent(now(), record->handover.has_value());
   if (sent_.try_emplace({next.epoch.nonce, next.slot}, sent).second) {
     last_sent_[candidacy.epoch] = sent;

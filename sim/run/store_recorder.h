@@ -12,7 +12,7 @@
 namespace varve::sim {
 
 // Stands between the nodes and the store, and notes in the history each fault that a request really
-// met, whatever set it off. It also sees processes come and go, and who leads under what lease.
+// met, whatever set it off. It also sees processes come and go, and who leads.
 class StoreRecorder {
  public:
   StoreRecorder(Deployment& deployment, const Plan& plan, History& history)

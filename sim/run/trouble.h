@@ -71,8 +71,6 @@ struct Candidacy {
   // When the last record before its claim was first sent, and whether that was a handover.
   WorldTime last_record;
   bool handed_over = false;
-  // The longest that any of the epoch's records states.
-  Duration lease{};
 };
 
 }  // namespace varve::sim

@@ -1,11 +1,14 @@
 #include "log/campaign.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "log/epochs.h"
 #include "store/create.h"
+#include "store/find.h"
 
 namespace varve {
 namespace {
@@ -41,17 +44,11 @@ Task<Result<Campaign::Outcome>> Campaign::Run() {
       (newest.number >= epoch_.number && newest != epoch_)) {
     co_return Outcome::kLost;
   }
-  if (stage_ == Stage::kOverwritten) {
-    // The rival may have found the door shut, and then nobody has won. The last claim of each round
-    // drops out or wins, so going straight on to the next number soon ends.
-    REACHED("election.claim_overwritten");
-    epoch_ = {epoch_.number + 1, Executor::Current().Random()};
-    stage_ = Stage::kNew;
-  }
   if (stage_ == Stage::kNew) CO_RETURN_IF_ERROR(co_await Claim());
   if (stage_ == Stage::kClaimSent) CO_RETURN_IF_ERROR(co_await CheckClaim());
   if (stage_ != Stage::kLost && !end_) CO_RETURN_IF_ERROR(co_await Seal());
   if (stage_ == Stage::kLost) co_return Outcome::kLost;
+  if (stage_ == Stage::kOverwritten) co_return Outcome::kOverwritten;
   if (!end_) co_return Outcome::kReadOn;
   co_return co_await Begin(*end_);
 }
@@ -80,7 +77,9 @@ Task<Status> Campaign::Claim() {
     stage_ = Stage::kLost;
     co_return kOk;
   }
+  if (created.Is(ErrorCode::kFull)) stage_ = Stage::kLost;
   CO_RETURN_IF_ERROR(created);
+  spdlog::info("this node has claimed epoch {}", epoch_.number);
   pace_.Note(began);
   stage_ = Stage::kClaimed;
   PAUSE_POINT("election.claimed");
@@ -88,8 +87,7 @@ Task<Status> Campaign::Claim() {
 }
 
 Task<Status> Campaign::CheckClaim() {
-  const Result<Bytes> claim = co_await store_.Get(ClaimName(cluster_, epoch_.number),
-                                                  {.lane = Lane::kLog, .durable = true});
+  const Result<Bytes> claim = co_await FindObject(store_, ClaimName(cluster_, epoch_.number));
   if (!claim.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(claim);
   if (!claim.ok() || *claim != ClaimBytes(cluster_, epoch_)) {
     stage_ = claim.ok() && stage_ == Stage::kPastDoor ? Stage::kOverwritten : Stage::kLost;
@@ -142,12 +140,12 @@ Task<Status> Campaign::Seal() {
 
 // The first of them is what closed the last leader's gate. They may never have been synced.
 Task<Result<std::vector<Bytes>>> Campaign::ReadSkippedClaims(LogPosition end) {
+  TaskScope scope;
   std::vector<Future<Result<Bytes>>> reads;
   for (int64_t number = end.epoch.number + 1; number < epoch_.number; ++number) {
     REACHED("election.number_skipped");
-    reads.push_back(
-        store_.Get(ClaimName(cluster_, number),
-                   {.lane = Lane::kLog, .durable = !PLANTED_BUG("skipped_claim_not_synced")}));
+    if (PLANTED_BUG("skipped_claim_not_synced")) continue;
+    reads.push_back(Start(scope, FindObject(store_, ClaimName(cluster_, number))));
   }
   std::vector<Bytes> claims;
   for (const auto& read : reads) {

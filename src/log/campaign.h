@@ -19,7 +19,8 @@ class Campaign {
   enum class Outcome : uint8_t {
     kReadOn,  // The log has moved. Go on once the tailer is at its end again.
     kLost,
-    kWon,  // The start has been confirmed, and delivered by the tailer.
+    kOverwritten,  // The store let a rival's claim replace this one. Perhaps neither has won.
+    kWon,          // The start has been confirmed, and delivered by the tailer.
   };
 
   // The name and address are both empty if the epoch is to have no leader.
@@ -30,6 +31,9 @@ class Campaign {
   // cancelled, another call goes on from where this one stopped.
   Task<Result<Outcome>> Run();
 
+  int64_t number() const { return epoch_.number; }
+  // After a failure, whether there is nothing to go on with.
+  bool lost() const { return stage_ == Stage::kLost; }
   // How quick the store's creates were.
   const StorePace& pace() const { return pace_; }
 
@@ -52,7 +56,7 @@ class Campaign {
   Tailer& tailer_;
   const std::string name_;
   const std::string peer_address_;
-  Epoch epoch_;
+  const Epoch epoch_;
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
   Instant lease_over_at_;

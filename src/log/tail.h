@@ -14,11 +14,14 @@ inline constexpr Duration kLeastTimeForRival = 1s;
 // What a reader has seen at the end of the log. Elections are timed by it.
 struct Tail {
   void OnRecord(const Record& record, Instant now) {
-    moved_at = now;
+    const int64_t number = record.position.epoch.number;
+    // A late record of a deposed leader is no step of the campaign that deposed it.
+    if (number >= last_claim) moved_at = now;
+    last_claim = std::max(last_claim, number);
+    last_start = number;
     lease.OnRecord(record, now);
-    last_claim = std::max(last_claim, record.position.epoch.number);
     if (record.start() != nullptr) return;
-    last_writer = record.position.epoch.number;
+    last_writer = number;
     handover = record.handover;
     campaigns_outwaited = 0;
   }
@@ -39,6 +42,7 @@ struct Tail {
   Instant moved_at = kLongAgo;
   // The numbers of epochs.
   int64_t last_writer = 0;
+  int64_t last_start = 0;
   int64_t last_claim = 0;
   // How many of those campaigns this reader saw stand still until the next began.
   int64_t campaigns_outwaited = 0;

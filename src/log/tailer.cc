@@ -53,7 +53,10 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   while (!ahead_.empty() && ahead_.begin()->second.position.epoch != epoch) TakeFirstAhead();
   confirmed_ = std::max(root.cut_slot, ahead_.empty() ? Slot{} : ahead_.rbegin()->first);
   // The record that committed the checkpoint is still to be read, and will state the lease.
-  tail_ = {.moved_at = Now(), .last_writer = epoch.number, .last_claim = epoch.number};
+  tail_ = {.moved_at = Now(),
+           .last_writer = epoch.number,
+           .last_start = epoch.number,
+           .last_claim = epoch.number};
   unconfirmed_.clear();
   starts_.clear();
   absences_.clear();

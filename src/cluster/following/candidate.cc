@@ -57,12 +57,14 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     if (!HasTimeLeft(node_.replica.view().applied)) {
       co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
     }
+    campaign_began_ = now;
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
                       leader.peer_address);
   }
   Status done = kOk;
   if (campaign_) done = co_await GoOn(*campaign_);
+  if (campaign_ && campaign_->lost()) campaign_.reset();
   if (vacancy_) done = co_await LeaveVacant(*vacancy_);
   if (done.Is(ErrorCode::kFull)) {
     REACHED("election.made_room");
@@ -72,6 +74,7 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
 }
 
 Task<Status> Candidate::GoOn(Campaign& campaign) {
+  const Slot last_batch = tailer_.last_batch();
   CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign.Run());
   if (outcome == Campaign::Outcome::kWon && node_.shared.self.may_lead) {
     node_.election_pace = campaign.pace();
@@ -80,9 +83,12 @@ Task<Status> Candidate::GoOn(Campaign& campaign) {
   } else if (outcome == Campaign::Outcome::kWon) {
     REACHED("election.left_vacant");
     vacancy_ = tailer_.next();
+  } else if (outcome == Campaign::Outcome::kOverwritten) {
+    REACHED("election.claim_overwritten");
+    election_.OnOverwritten(campaign.number(), campaign_began_, Now());
   }
   if (outcome != Campaign::Outcome::kReadOn) campaign_.reset();
-  if (outcome == Campaign::Outcome::kWon) co_return co_await salvage_.OnWon();
+  if (outcome == Campaign::Outcome::kWon) co_return co_await salvage_.OnWon(last_batch);
   co_return kOk;
 }
 

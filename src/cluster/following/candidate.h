@@ -36,6 +36,7 @@ class Candidate {
   Salvage salvage_;
   const Duration stagger_;
   std::optional<Campaign> campaign_;
+  Instant campaign_began_;
   // Where the record that confirms a vacant epoch's start has yet to be written.
   std::optional<LogPosition> vacancy_;
   bool elected_ = false;

@@ -34,6 +34,15 @@ void Election::OnKnocked(Instant began, Instant now) {
   knock_time_ = Elapsed(began, now);
 }
 
+void Election::OnOverwritten(int64_t number, Instant began, Instant now) {
+  overwritten_number_ = number;
+  claim_again_at_ = now + std::min(2 * Elapsed(began, now), kLeastTimeForRival);
+}
+
+bool Election::WasOverwritten(const Tail& tail) const {
+  return tail.last_claim == overwritten_number_ && tail.last_start < overwritten_number_;
+}
+
 Election::Step Election::Next(const Tail& tail, const Circumstances& given, Instant looked_at,
                               Instant now) const {
   if (now < Due(tail, given)) return Step::kWait;
@@ -47,12 +56,14 @@ Instant Election::Due(const Tail& tail, const Circumstances& given) const {
 }
 
 bool Election::NeedsKnock(const Tail& tail) const {
-  return !IsVacant(tail) && knocked_at_ <= tail.moved_at;
+  return !IsVacant(tail) && !WasOverwritten(tail) && knocked_at_ <= tail.moved_at;
 }
 
-// Early enough for the knock and the look after it to delay no claim.
+// Early, so that on a slow store the knock and the look after it delay the claim little.
 Instant Election::KnockTime(const Tail& tail, const Circumstances& given) const {
-  return ClaimTime(tail, given) - kRequestsToTakeOver * given.request;
+  const Instant claim_time = ClaimTime(tail, given);
+  return claim_time -
+         std::min(kRequestsToTakeOver * given.request, Elapsed(tail.moved_at, claim_time) / 4);
 }
 
 Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) const {
@@ -63,6 +74,7 @@ Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) con
 
 Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const {
   if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
+  if (WasOverwritten(tail)) return claim_again_at_ + given.stagger;
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
   // A rival waits for the lease too, before it writes its start.
   const Instant lease_over_at = tail.lease.over_at();

@@ -29,6 +29,10 @@ class Election {
   explicit Election(std::string name) : name_(std::move(name)) {}
 
   void OnKnocked(Instant began, Instant now);
+  // This node's claim of `number` was replaced. If the rival has not started that epoch after twice
+  // as long as this campaign took, it has probably lost too, and this node claims the next. The
+  // last claim of each round wins or drops out, so that soon ends.
+  void OnOverwritten(int64_t number, Instant began, Instant now);
 
   // What to do, now that a look which began at `looked_at` has found that the log ends at `tail`.
   Step Next(const Tail& tail, const Circumstances& given, Instant looked_at, Instant now) const;
@@ -36,6 +40,7 @@ class Election {
   Instant Due(const Tail& tail, const Circumstances& given) const;
 
  private:
+  bool WasOverwritten(const Tail& tail) const;
   bool NeedsKnock(const Tail& tail) const;
   Instant KnockTime(const Tail& tail, const Circumstances& given) const;
   // When a create of the leader's that was held up with the knock has had time to land.
@@ -45,6 +50,8 @@ class Election {
   std::string name_;
   Instant knocked_at_ = kLongAgo;
   Duration knock_time_{};
+  int64_t overwritten_number_ = 0;
+  Instant claim_again_at_;
 };
 
 }  // namespace varve

@@ -15,7 +15,7 @@ constexpr size_t kCrumbsAtOnce = 3;
 }  // namespace
 
 Task<> Salvage::MakeRoom() {
-  lacked_room_ = true;
+  lacked_room_after_ = node_.replica.tailer().last_batch();
   co_await filler_.Release(0);
   co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, kLastCrumbs);
   if (tasks_.empty()) tasks_.Spawn(CollectAndRest());
@@ -38,8 +38,8 @@ Task<Status> Salvage::CollectByNewestRoot() {
   co_return co_await CollectBy(std::make_shared<const Checkpoint>(storage, std::move(manifest)));
 }
 
-Task<Status> Salvage::OnWon() {
-  if (!std::exchange(lacked_room_, false)) co_return kOk;
+Task<Status> Salvage::OnWon(Slot last_batch) {
+  if (std::exchange(lacked_room_after_, {}) != last_batch) co_return kOk;
   const Storage& storage = node_.shared.environment.storage;
   const View& view = node_.replica.view();
   RootWriter writer(*storage.store, storage.cluster, node_.roots, view.leadership->epoch);

@@ -19,7 +19,8 @@ class Salvage {
 
   // In a full store, leaders that die young collect nothing, and in the end leave no room for a
   // record. So a winner that lacked room writes a root, and collects by it before it leads.
-  Task<Status> OnWon();
+  // `last_batch` is what the tailer gave just before the win.
+  Task<Status> OnWon(Slot last_batch);
 
  private:
   Task<> CollectAndRest();
@@ -28,7 +29,7 @@ class Salvage {
 
   NodeContext& node_;
   Filler filler_;
-  bool lacked_room_ = false;
+  std::optional<Slot> lacked_room_after_;  // The last batch in the log then.
   TaskScope tasks_;
 };
 
