@@ -4,6 +4,7 @@
 
 #include "cluster/following/salvage.h"
 #include "compaction/jobs.h"
+#include "migration/lost_history.h"
 #include "migration/migrate.h"
 #include "migration/old_record.h"
 
@@ -33,6 +34,10 @@ Task<Result<bool>> ApplyOldLog(NodeContext& node) {
                                         *storage.store, storage.cluster, node.roots, tailer.next(),
                                         [&] { return MakeRoom(node, salvage); }));
   if (!records) co_return false;
+  const CheckpointPtr checkpoint = node.replica.view().checkpoint;
+  const Status marked = co_await format2::MarkLostHistory(*checkpoint, *records);
+  if (marked.Is(ErrorCode::kUnavailable)) co_return false;
+  CO_RETURN_IF_ERROR(marked);
   for (Record& record : *records) {
     const LogPosition position = record.from();
     if (record.start() != nullptr) {

@@ -43,9 +43,9 @@ Status CheckRetained(Timestamp asked, const ClusterState& state) {
   const TimeSpan& lost = state.lost_history;
   if (!lost.Contains(asked)) return kOk;
   return MakeError(ErrorCode::kTooOld,
-                   "timestamp {} lies between the backup that this cluster was restored from, at "
-                   "{}, and its own start. Use that one, or a later one",
-                   asked, lost.from - 1us);
+                   "timestamp {} lies between the backup that this cluster was or may have been "
+                   "restored from, and its own start. Use {}, or a later one",
+                   asked, lost.until == Timestamp::Max() ? lost.from - 1us : lost.until);
 }
 
 Error TooNew(Timestamp asked, Timestamp now) {

@@ -1,6 +1,4 @@
 // Stores that release 0.1.0 restored. It did not record which history they had lost.
-#include <gtest/gtest-spi.h>
-
 #include "layers/checkpoint.h"
 #include "log/identity.h"
 #include "log/roots.h"
@@ -31,18 +29,6 @@ class OldRestore : public testing::Test {
                                       backup_, {});
   }
 
-  Task<Status> PublishCheckpoint() {
-    const ClusterId id = cluster_.cluster_id();
-    const Manifest manifest{.ref = {{1}, 1},
-                            .cut = {.time = {restore_ + 1s},
-                                    .state = {.settings = {.retention = 1h}, .horizon = backup_}}};
-    CO_RETURN_IF_ERROR(co_await SaveManifest({.store = store_.get(), .cluster = id}, manifest));
-    CO_ASSIGN_OR_RETURN(const Root first, co_await LoadRoot(*store_, id, 1));
-    Roots roots(*store_, id, first);
-    CO_RETURN_IF_ERROR(co_await roots.Publish({.checkpoint = manifest.ref}));
-    co_return kOk;
-  }
-
   TestCluster cluster_{{.nodes = 0}};
   const std::unique_ptr<Store> store_ = cluster_.store().Connect(cluster_.outside());
   const Timestamp restore_ = cluster_.outside().WallTime();
@@ -68,14 +54,6 @@ TEST_F(OldRestore, RefusesTheTimeFromItsBackupToItsFirstLeader) {
 
 TEST_F(OldRestore, RefusesTheTimeBeforeItsRestoreWithNoLeader) {
   EXPECT_EQ(cluster_.AddNode({.may_lead = false}).Get("k", backup_ + 1us), "TOOOLD");
-}
-
-// A later checkpoint by that release keeps no trace of when the cluster began. See
-// journal/bugs/old-restore-already-served.md.
-TEST_F(OldRestore, OpenBugRefusesLostTimeAfterThatReleaseHasCheckpointed) {
-  Await(PublishCheckpoint());
-  const std::string answer = cluster_.AddNode().Get("k", backup_ + 1us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "TOOOLD"), "(absent)");
 }
 
 }  // namespace

@@ -1,0 +1,75 @@
+// Stores that a release before 0.2.0 may have restored, and then served (G3).
+#include "base/envelope.h"
+#include "table/table_builder.h"
+#include "tests/migration/old_cluster.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Timestamp kBackup = World::kGenesis - 10min;
+constexpr Timestamp kFirstWrite = World::kGenesis - 1min;
+
+class ServedRestore : public testing::Test {
+ protected:
+  // One table, which a compaction has made of the restored row and two later ones. Only reading it
+  // shows when the first of those was written.
+  TestNode& Upgrade(Timestamp horizon, std::vector<format2::Pin> pins = {}) {
+    cluster_.WriteCheckpoint();
+    const ClusterId id = cluster_.cluster_id();
+    const Storage storage{.cluster = id};
+    TableBuilder builder(storage, {World::kGenesis, 1});
+    builder.Add({"k", kFirstWrite + 1s, RowKind::kInline, "second"});
+    builder.Add({"k", kFirstWrite, RowKind::kInline, "first"});
+    builder.Add({"k", kBackup - 1s, RowKind::kInline, "restored"});
+    const BuiltTable built = std::move(builder).Finish();
+    const TableInfo& table = built.info;
+    cluster_.store().Write(ObjectName(ObjectKind::kTable, table.id), built.bytes);
+
+    const std::string name = ManifestName({CheckpointId{1}, 1});
+    auto manifest =
+        *Unseal<format2::Manifest>(id, name, cluster_.store().Read(name).value_or(Bytes()));
+    manifest.cut.state.horizon = horizon;
+    manifest.cut.state.pins = std::move(pins);
+    manifest.row_runs = {{.tables = {{table.id, table.size, table.root_size, "k", "k",
+                                      table.oldest_ts, table.newest_ts, table.rows}}}};
+    cluster_.store().Write(name, Seal(id, name, manifest, 1));
+    return cluster_.AddNode();
+  }
+
+  OldCluster cluster_;
+};
+
+TEST_F(ServedRestore, RefusesFromItsHorizonToItsFirstWriteAndNoMore) {
+  TestNode& node = Upgrade(kBackup + 1min);
+  for (int round = 0; round < 2; ++round) {
+    for (const Timestamp lost : {kBackup + 1min, kBackup + 5min, kFirstWrite - 1us}) {
+      EXPECT_EQ(node.Get("k", lost), "TOOOLD");
+    }
+    EXPECT_EQ(node.Get("k", kFirstWrite), "first");
+    EXPECT_EQ(node.Get("k", kFirstWrite + 2s), "second");
+    cluster_.Cycle();
+    node.Restart();
+  }
+}
+
+TEST_F(ServedRestore, RefusesNothingIfAPinShowsThatItWasRunning) {
+  const Timestamp pinned = kBackup + 1min;
+  TestNode& node = Upgrade(pinned, {{(pinned + 5ms).value, pinned, World::kGenesis + 1h}});
+  EXPECT_EQ(node.Get("k", pinned), "restored");
+  EXPECT_EQ(node.Get("k", kFirstWrite - 1us), "restored");
+}
+
+TEST_F(ServedRestore, TakesNoPinOfThePastForSuchASign) {
+  const Timestamp pinned = kBackup + 1min;
+  TestNode& node = Upgrade(pinned, {{kFirstWrite.value, pinned, World::kGenesis + 1h}});
+  EXPECT_EQ(node.Get("k", pinned), "TOOOLD");
+}
+
+TEST_F(ServedRestore, RefusesNothingIfItStillHasAllItsWrites) {
+  TestNode& node = Upgrade(kBackup - 1min);
+  EXPECT_EQ(node.Get("k", kBackup - 30s), kAbsent);
+  EXPECT_EQ(node.Get("k", kBackup + 5min), "restored");
+}
+
+}  // namespace
+}  // namespace varve::sim
