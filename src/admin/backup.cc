@@ -176,7 +176,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   if (lead > 2 * kClockTolerance) {
     spdlog::warn(
         "the cluster's clock is {} ms ahead of this machine's or the backup store's, so a restored "
-        "cluster would start that far ahead and refuse reads by date. If a clock here is slow, set "
+        "cluster would start that far ahead. If a clock here is slow, set "
         "it and back up again",
         lead / 1ms);
   }

@@ -192,7 +192,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   if (const Duration lead = reached - EarlierDate(store); lead > 2 * kClockTolerance) {
     spdlog::warn(
         "the clocks of this machine, the stores and the old cluster differ by {} ms. The new "
-        "cluster starts from the latest, and refuses reads by date while it is ahead. If a clock "
+        "cluster starts from the latest, so its timestamps may be ahead of the date. If a clock "
         "is wrong, set it and restore again{}",
         lead / 1ms,
         old_lead > kClockTolerance ? ". If the old cluster's was right, add --backup-clock-was-slow"

@@ -6,6 +6,7 @@
 
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "log/lease.h"
 
 namespace varve {
 namespace {
@@ -95,31 +96,30 @@ bool Dater::Settle(ClusterTime now, bool more, Timeline& timeline) {
   return changed;
 }
 
+// `nodes` and `store` are from the readings after the span.
 Timeline::Span Dater::Dated(const Open& open, Lead nodes, Lead store) const {
-  // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
-  // where they came too slowly to bear the nodes out. To call them fast takes a whole second.
-  const bool store_is_later = store.least > nodes.most + kClockGrain;
-  const Lead date{store.most + (1s - resolution_),
-                  std::max(nodes.most, store.most - (store_is_later ? 0s : 2 * kClockTolerance))};
-  const Duration slowest = std::min({nodes.most, store.most, -open.span.steady.least});
-  const Duration fastest = std::max({nodes.least, store.least, -open.span.steady.most});
-  if (fastest > slowest + kClockTolerance && open.span.from > inherited_.ts) {
-    REACHED("clock.at_odds");
-  }
-  Duration missed = open.missed;
-  if (last_record_lead_ && open.span.until <= inherited_.ts) {
-    missed = std::max(missed, store.least - *last_record_lead_);
-  }
-  // A steady clock that runs a little fast was further behind at the span's start.
-  const Duration drift = (open.span.until - open.span.from) / 20;
-  const auto between = [&](Lead before, Duration after) {
-    const Duration most = std::max(after - missed, std::min(before.least, after + drift));
-    return Lead{std::min({before.least, after, most}), most};
-  };
   Timeline::Span span = open.span;
-  span.store = between(open.before[kStore], store.most) + span.steady;
-  span.date =
-      Hull(between(open.before[kNodes], nodes.most), date + Lead{-missed, -missed}) + span.steady;
+  const bool inherited = span.until <= inherited_.ts;
+  const Duration slowest = std::min({nodes.most, store.most, -span.steady.least});
+  const Duration fastest = std::max({nodes.least, store.least, -span.steady.most});
+  if (!inherited && fastest > slowest + kClockTolerance) REACHED("clock.at_odds");
+
+  Duration missed = open.missed;
+  if (inherited && last_record_lead_) missed = std::max(missed, store.least - *last_record_lead_);
+  // A steady clock that runs a little fast was further behind at the span's start.
+  const Duration drift = (span.until - span.from) / kDriftDivisor;
+  const auto between = [&](Duration before, Duration after) {
+    const Duration most = std::max(after - missed, std::min(before, after + drift));
+    return Lead{std::min({before, after, most}), most} + span.steady;
+  };
+  span.store = between(open.before[kStore].least, store.most);
+
+  // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
+  // where they came too slowly to bear the nodes out. To call the nodes fast takes a whole second.
+  const bool store_is_later = store.least > nodes.most + kClockGrain;
+  const Duration earlier = std::min(open.before[kStore].most, store.most) + 1s - resolution_;
+  const Duration later = store.most - (store_is_later ? 0s : 2 * kClockTolerance);
+  span.date = between(std::min(open.before[kNodes].least, earlier), std::max(nodes.most, later));
   spdlog::trace("from {} to {}, the date led by {} to {} ms, and the store's clock by {} to {}",
                 span.from, span.until, span.date.least / 1ms, span.date.most / 1ms,
                 span.store.least / 1ms, span.store.most / 1ms);

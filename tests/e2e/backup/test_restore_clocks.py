@@ -58,7 +58,7 @@ def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
     time.sleep(3)
     lost = wait_until(lambda: node.call("PUT", "stock", 50), "a write")
     time.sleep(1.1)  # The backup measures the lead only so well.
-    assert "refuses reads by date" in varve("restore", "--from", backups, "--store", store).stderr
+    assert "ahead of the date" in varve("restore", "--from", backups, "--store", store).stderr
 
     [first] = start_cluster(nodes=1, store=store).nodes
     wait_until(lambda: first.call("NOW") > lost, "its clock to pass the lost write")

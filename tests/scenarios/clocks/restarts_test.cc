@@ -1,0 +1,115 @@
+// Dates, ages and the horizon across the death of a leader, and of every node (F9).
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+using testing::AnyOf;
+
+class Restarts : public testing::TestWithParam<StoreDates> {
+ protected:
+  Restarts() { cluster_.store().conditions().dates = GetParam(); }
+
+  When TrueDate() { return When::Date(cluster_.outside().WallTime()); }
+  When AgeOf(When date) { return When::Ago(TrueDate().ts - date.ts); }
+  TestNode& AddNodes(int count) {
+    for (int i = 0; i < count; ++i) cluster_.AddNode({.trust_clock = false});
+    cluster_.Put("k", "old");
+    cluster_.RunFor(5s);
+    return cluster_.leader();
+  }
+
+  TestCluster cluster_{{.nodes = 0, .settings = {.retention = 24h, .checkpoint_interval = 1s}}};
+};
+
+TEST_P(Restarts, ShowNoWriteOfALeaderThatDiedAsItThawedAtAnEarlierDate) {
+  TestNode& leader = AddNodes(1);
+  const When frozen = TrueDate();
+  leader.FreezeWithClock();
+  leader.StepWallClock(-30s);
+  cluster_.RunFor(30s);
+  leader.Thaw();
+  ASSERT_LT(leader.Put("k", "new"), frozen.ts + 1s);
+  leader.Kill();
+  TestNode& heir = cluster_.AddNode();
+  cluster_.RunFor(5s);
+  for (Duration since = 0s; since < 30s; since += 500ms) {
+    EXPECT_THAT(heir.Get("k", When::Date(frozen.ts + since)), AnyOf("old", "ERR"));
+  }
+  EXPECT_EQ(heir.Get("k", When::Date(frozen.ts + 33s)), "new");
+}
+
+TEST_P(Restarts, LeaveTheTimeWithNoLeaderReadableHoweverSoonEachDies) {
+  TestNode& node = AddNodes(1);
+  std::vector<When> dates;
+  for (int i = 0; i < 10; ++i) {
+    node.Put("k", std::to_string(i));
+    node.Kill();
+    cluster_.RunFor(30s);
+    dates.push_back(TrueDate());
+    cluster_.RunFor(30s);
+    node.Restart();
+    node.Put("other", "v");
+    cluster_.RunFor(300ms);
+  }
+  for (size_t i = 0; i < dates.size(); ++i) {
+    EXPECT_EQ(node.Get("k", dates[i]), std::to_string(i));
+    EXPECT_EQ(node.Get("k", AgeOf(dates[i])), std::to_string(i));
+  }
+}
+
+TEST_P(Restarts, NeitherStopTheHorizonNorHurryIt) {
+  TestNode& node = AddNodes(1);
+  cluster_.Set("retention", 7s);
+  std::vector<Timestamp> written;
+  for (size_t i = 0; i < 100; ++i) {
+    written.push_back(node.Put("k", "v"));
+    cluster_.RunFor(2s);
+    if (i >= 1) ASSERT_LE(node.view()->horizon(), written[i - 1]);
+    if (i >= 3) ASSERT_GT(node.view()->horizon(), written[i - 3]);
+    node.Kill();
+    cluster_.RunFor(1min);
+    node.Restart();
+  }
+}
+
+TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoDateOrAge) {
+  for (const Duration slower : {1050ms, 150ms}) {
+    cluster_.store().StepWallClock(-slower);
+    AddNodes(cluster_.nodes().empty() ? 3 : 0);
+    const When before = TrueDate();
+    cluster_.CutPower();
+    cluster_.RunFor(10s);
+    RestartAll(cluster_);
+    for (int i = 0; i < 100; ++i, cluster_.RunFor(100ms)) cluster_.Put("other", "v");
+    EXPECT_LT(TrueDate().ts - cluster_.Put("other", "v"), kClockTolerance);
+    for (Duration since = 0s; since < 20s; since += 250ms) {
+      const When date = When::Date(before.ts + since);
+      // Whole seconds, once their edges are found, show the nodes to be over 1 s off the store.
+      if (GetParam() == StoreDates::kExact)
+        EXPECT_EQ(cluster_.follower().Get("k", date), "old") << since / 1ms;
+      EXPECT_EQ(cluster_.follower().Get("k", AgeOf(date)), "old") << since / 1ms;
+    }
+  }
+}
+
+TEST_P(Restarts, AreNotNeededToForgetOneWrongDateFromTheStore) {
+  TestNode& leader = AddNodes(3);
+  for (const Duration error : {1h, -1h}) {
+    const When before = TrueDate();
+    cluster_.store().StepWallClock(error);
+    leader.Put("other", "v");
+    cluster_.store().StepWallClock(-error);
+    for (Duration since = -2s; since < 3s; since += 100ms, cluster_.RunFor(100ms)) {
+      ASSERT_EQ(cluster_.follower().Get("k", AgeOf(before)), "old");
+      ASSERT_EQ(cluster_.follower().Get("k", When::Date(before.ts + since)), "old");
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, Restarts,
+                         testing::Values(StoreDates::kExact, StoreDates::kWholeSeconds));
+
+}  // namespace
+}  // namespace varve::sim

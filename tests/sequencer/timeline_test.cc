@@ -1,0 +1,190 @@
+// The timeline against true time (F9): made-up leaders feed it through Dater, among freezes,
+// pauses, restarts and wrong clocks, and every answer is checked against when each commit was
+// really made.
+#include "layers/timeline.h"
+
+#include <map>
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "layers/format2.h"
+#include "sequencer/dater.h"
+
+namespace varve {
+namespace {
+
+constexpr Timestamp kStart{1'800'000'000'000'000};
+
+enum class Wrong : uint8_t { kNobody, kStore, kNodes };
+
+class Story {
+ public:
+  Story(uint64_t seed, Wrong wrong, bool whole_seconds)
+      : random_(seed), wrong_(wrong), whole_seconds_(whole_seconds) {
+    timeline_.spans = {{.until = kStart}};
+  }
+
+  void Reign() {
+    const Timestamp last_record = StoreDate();
+    Pass(Draw(Chance(2) ? 2s : 1h), /*counted=*/false);
+    const View view{.state = std::make_shared<ClusterState>(ClusterState{.timeline = timeline_}),
+                    .applied = clock_,
+                    .last_commit_ts = made_.rbegin()->first,
+                    .dated_ts = timeline_.dated_ts()};
+    // Nothing may rest on how far a leader steps.
+    Gain(Chance(4) ? Draw(2h) : std::max(now_ - clock_.ts, {}));
+    Pass(1us);
+    timeline_.stepped = clock_;
+    Dater dater(view, clock_, {}, whole_seconds_ ? 1s : kClockGrain);
+    dater.OnLastRecord(last_record);
+    for (int64_t left = Draw(60us).count(), round = 0; round <= left; ++round) {
+      Round(dater, /*first=*/round == 0);
+    }
+  }
+
+  int asked = 0;
+  int dates_served = 0;
+  int ages_served = 0;
+
+ private:
+  Duration Draw(Duration most) { return Duration(random_() % most.count()); }
+  bool Chance(uint64_t one_in) { return random_() % one_in == 0; }
+  void Pass(Duration time, bool counted = true) {
+    now_ = now_ + time;
+    if (counted) clock_.ts = clock_.ts + time;
+  }
+  void Gain(Duration time) { clock_ = {clock_.ts + time, clock_.gained + time}; }
+  Timestamp StoreDate() const {
+    const Timestamp date = now_ + (wrong_ == Wrong::kStore ? error_ : 0s);
+    return whole_seconds_ ? date - Duration(date.value) % 1s : date;
+  }
+
+  void Round(Dater& dater, bool first) {
+    const ClusterTime from = clock_;
+    for (int i = 0; i < 4 && !first; ++i) {
+      if (Chance(150)) Pass(Draw(Chance(2) ? 1s : 1min), /*counted=*/Chance(2));
+      Pass(Draw(120ms) + 1us);
+      made_[clock_.ts] = now_;
+    }
+    if (!first && Chance(100))
+      error_ = Chance(2) ? 0s : Draw(Chance(2) ? 2s : 1h) * (Chance(2) ? 1 : -1);
+    const auto listen = [&](Duration delay) {
+      const ClusterTime asked_at = clock_;
+      Pass(delay);
+      const Timestamp date = StoreDate();
+      Pass(delay);
+      dater.HearStore(date, asked_at, clock_);
+      const Duration lead = now_ + (wrong_ == Wrong::kNodes ? error_ : 0s) - clock_.steady();
+      dater.HearNodes({lead, lead}, asked_at.ts);
+    };
+    if (first) listen({});
+    dater.Close(from, clock_, {});
+    listen(Draw(20ms) + 1us);
+    dater.Settle(clock_, /*more=*/true, timeline_);
+    ASSERT_TRUE(IsSound(ClusterState{.timeline = timeline_}));
+    for (int i = 0; i < 10; ++i, ++asked) {
+      const Timestamp near =
+          std::prev(made_.end(),
+                    1 + static_cast<ptrdiff_t>(random_() % std::min<size_t>(made_.size() - 1, 300)))
+              ->second;
+      CheckDate(near + Draw(4s) - 2s);
+      CheckAge(now_ - near + Draw(2s));
+    }
+  }
+
+  // When the newest commit that a read at `ts` sees was made, and the oldest that it does not.
+  Timestamp Seen(Timestamp ts) const { return std::prev(made_.upper_bound(ts))->second; }
+  Timestamp Missed(Timestamp ts) const {
+    const auto next = made_.upper_bound(ts);
+    return next == made_.end() ? Timestamp::Max() : next->second;
+  }
+
+  void CheckDate(Timestamp date) {
+    const Result<Timestamp> ts = timeline_.AtDate(date, timeline_.dated_ts());
+    if (!ts.ok() || *ts > timeline_.dated_ts()) return;
+    ++dates_served;
+    // The store bears out wrong nodes that are within the spread of its own readings.
+    const bool by_store = wrong_ == Wrong::kNodes;
+    const Duration spread = whole_seconds_ ? 1050ms : 70ms;
+    ASSERT_LE(Seen(*ts).value, (date + (by_store ? spread : kClockGrain)).value);
+    ASSERT_GE(Missed(*ts).value, (date - kClockTolerance - (by_store ? 1050ms : 0ms)).value);
+  }
+
+  void CheckAge(Duration age) {
+    ASSERT_LE(Seen(timeline_.Outlived(age, clock_)).value, (now_ - age).value);
+    const Result<Timestamp> ts = timeline_.AtAge(age, clock_, StoreDate(), timeline_.dated_ts());
+    if (!ts.ok()) return;
+    ++ages_served;
+    ASSERT_LE(Seen(*ts).value, (now_ - age).value);
+    // Only the store's clock can tell of a freeze that has just ended.
+    if (wrong_ != Wrong::kStore) ASSERT_GE(Missed(*ts).value, (now_ - age - kMaxLag).value);
+  }
+
+  std::mt19937_64 random_;
+  const Wrong wrong_;
+  const bool whole_seconds_;
+  Timestamp now_ = kStart;
+  Duration error_{};
+  ClusterTime clock_{kStart};
+  std::map<Timestamp, Timestamp> made_ = {{Timestamp{INT64_MIN}, Timestamp{}}, {kStart, kStart}};
+  Timeline timeline_;
+};
+
+class TimelineAndTrueTime : public testing::TestWithParam<std::tuple<Wrong, bool>> {};
+
+TEST_P(TimelineAndTrueTime, NoAnswerIsTooNewOrTooOldAndMostAreGiven) {
+  int asked = 0;
+  int dates = 0;
+  int ages = 0;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    Story story(seed, std::get<Wrong>(GetParam()), std::get<bool>(GetParam()));
+    for (int reign = 0; reign < 30; ++reign) ASSERT_NO_FATAL_FAILURE(story.Reign()) << seed;
+    asked += story.asked;
+    dates += story.dates_served;
+    ages += story.ages_served;
+  }
+  RecordProperty("dates_served_percent", 100 * dates / asked);
+  RecordProperty("ages_served_percent", 100 * ages / asked);
+  EXPECT_GT(dates, asked / 3);
+  EXPECT_GT(ages, asked / 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, TimelineAndTrueTime,
+                         testing::Combine(testing::Values(Wrong::kNobody, Wrong::kStore,
+                                                          Wrong::kNodes),
+                                          testing::Bool()));
+
+TEST(Timeline, NeedsNoNewStateWhileTheClocksKeepTime) {
+  Timeline timeline;
+  int changes = 0;
+  for (Timestamp from = kStart; from < kStart + 1h; from = from + 250ms) {
+    const Duration noise(from.value / 7 % 3000);
+    changes += timeline.Add({from, from + 249ms, {-noise, noise}, {-200ms, 200ms + noise}}) ? 1 : 0;
+  }
+  EXPECT_LE(changes, 3);
+  EXPECT_EQ(*timeline.AtDate(kStart + 1min, timeline.dated_ts()), kStart + 1min);
+}
+
+TEST(Timeline, KeepsTheDoubtsOfAnOldFormat) {
+  format2::ClusterState old;
+  old.added->earlier_doubts = {{kStart + 10s, kStart + 20s}};
+  old.added->doubtful_dates = {kStart + 30s, kStart + 40s};
+  old.added->disputed_since = kStart + 50s;
+  Timeline timeline = format2::Upgrade(old, kStart + 1min).timeline;
+  const Timestamp now = kStart + 2min;
+  timeline.Add({kStart + 61s, now});
+  for (const Duration served : {5s, 25s, 45s, 65s}) {
+    EXPECT_EQ(*timeline.AtDate(kStart + served, now), kStart + served);
+  }
+  for (const Duration refused : {10s, 19s, 30s, 39s, 50s, 60s}) {
+    EXPECT_TRUE(timeline.AtDate(kStart + refused, now).Is(ErrorCode::kInvalid));
+  }
+  EXPECT_EQ(*timeline.AtAge(50s, {now}, now, now), now - 50s);
+  EXPECT_TRUE(timeline.AtAge(75s, {now}, now, now).Is(ErrorCode::kInvalid));
+  EXPECT_LT(timeline.Outlived(75s, {now}), kStart);
+}
+
+}  // namespace
+}  // namespace varve
