@@ -1,5 +1,7 @@
 #include "log/record.h"
 
+#include <algorithm>
+
 #include <zstd.h>
 
 #include "base/envelope.h"
@@ -67,6 +69,8 @@ std::optional<LogPosition> ParseRecordName(std::string_view name) {
   const auto field = [name](size_t index) {
     return HexField(name, kLogPrefix.size() + 17 * index).value_or(0);
   };
+  // No log gets so far, and a reader that counted on from such a name would overflow.
+  if (std::max(field(0), field(2)) > INT64_MAX / 2) return std::nullopt;
   const LogPosition position{{static_cast<int64_t>(field(0)), field(1)},
                              {static_cast<int64_t>(field(2))}};
   if (RecordName(position) != name) return std::nullopt;

@@ -265,6 +265,14 @@ TEST(Verify, ReadsAnOldLogAndWritesNothing) {
   EXPECT_EQ(cluster.store().requests(StoreOp::kCreate), creates);
 }
 
+TEST(Verify, IgnoresARecordThatNoLogCanReach) {
+  OldCluster cluster;
+  format2::Record stray = cluster.Batch();
+  stray.position.epoch.number = INT64_MAX - 1;
+  cluster.WriteRecord(stray);
+  EXPECT_THAT(cluster.Damaged(), IsEmpty());
+}
+
 TEST(Verify, ReadsOnFromAnOldLogIntoTheNew) {
   OldCluster cluster;
   WriteStory(cluster);
