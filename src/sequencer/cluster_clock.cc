@@ -110,7 +110,8 @@ void ClusterClock::Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, 
 
   std::vector<Lead> votes(nodes.size());
   std::ranges::transform(nodes, votes.begin(), &NodeClock::lead);
-  // Fewer than three clocks cannot outvote a wrong one. The store's seconds this node's if it can.
+  // Fewer than three clocks cannot outvote a wrong one. So the store's votes too, and sides with
+  // this node's if it may be the same.
   if (const Lead own = votes.front(); votes.size() < 3) {
     votes.push_back(Hull(own, StoreLead()) == StoreLead() ? own : StoreLead());
   }

@@ -67,7 +67,11 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed = [this](const Error& why) { OnDeposed(why); }}) {
   const ViewPtr view = views.Load();
-  state_.timeline.spans.back().until = std::max(view->dated_ts, state_.timeline.dated_ts());
+  Timeline::Span& inherited = state_.timeline.spans.back();
+  inherited.until = std::max(inherited.until, view->dated_ts);
+  // Before the first batch there is no history for a step to put at risk.
+  const Duration gained = clock_.Read().gained;
+  if (view->last_batch.slot == Slot{}) inherited.steady = {-gained, -gained};
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_changed_ = true;
 }

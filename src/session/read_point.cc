@@ -37,14 +37,16 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
   if (counts_freezes || PLANTED_BUG("frozen_clock_trusted")) {
     return {.latest = proved || arrived < freshness.promise.until,
             .recent = in_touch && (complete || Elapsed(freshness.complete_at, now) <= kMaxLag),
-            .timed = freshness.complete_at != kLongAgo};
+            .timed = freshness.fresh_at != kLongAgo};
   }
-  return {.latest = proved, .recent = in_touch && complete, .timed = complete};
+  return {.latest = proved, .recent = in_touch && complete, .timed = in_touch && complete};
 }
 
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
 Result<Timestamp> AtAge(const ReadRequest& request, const View& view) {
+  // Until a new leader has written, the newest batch is as old as the failover was long.
+  if (view.last_batch.epoch != view.leadership->epoch) return NotYet();
   ClusterTime time = view.applied;
   time.ts = time.ts + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
   // The leader's clock may have stood still after a word that is older than that batch.
