@@ -1,6 +1,6 @@
 # A write that a stock client gave up on committed minutes later
 
-State: partly fixed
+State: fixed for writes with `NOTAFTER`; no server can fix the rest
 
 Cost: a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s
 
@@ -11,7 +11,7 @@ The node read a socket's bytes before its close or reset, and kept a silent conn
 
 A reset drops the unread input. A close that came after 0.1 s or more with no traffic either way is a timeout, so the
 waiting writes get `LAGGING`. The kernel's own times of the last data and the last packet tell that even after a
-pause. A close straight after the data is a pipeline's half-close, and is served.
+pause. A close straight after the data is a pipeline's half-close, and is served. That rule was [later narrowed](good-writes-taken-for-abandoned.md) to nodes that meet a fault.
 
 An idle connection is probed every second, and reset after 6 s of silence, so the late bytes meet a reset. The kernel does
 not probe while replies are in flight, so the node's inspection makes the same test then. A handshake that was cut short
@@ -37,28 +37,19 @@ stop sending, but a later close still counts as giving up.
 
 ## What no server can close
 
-Let a client send `SET`, send nothing until the reply, and close if none comes in time. Take two runs. In the first the
-`SET` is sent at time t and arrives at once. In the second it is sent a minute earlier, the client closes and writes a
-newer value by another connection, and something on the way delivers the `SET` at t and holds the close, which lies
-behind it. The server must commit in the first run without hearing more from the client, since the client is waiting for
-it. Up to that commit it has received the same bytes at the same times in both runs, since RESP carries no time of sending.
-So it commits in both. Only a sign of the delay can tell the runs apart, and a proxy that answers probes leaves none. Nor
-does a cut that falls between two probes.
-
-Once a write has left for the leader the same argument holds between the two nodes: a recall travels behind the write.
-There the write carries a deadline, which bounds the window.
+[The proof](../late-writes.md#a-stock-clients-abandoned-write-lands-late) is with the decision to add `NOTAFTER`.
 
 | What remains | The write can be judged until |
 | --- | --- |
 | It had left for the leader when the node saw the close | 2.9 s after its turn, and 0.5 s more for each MiB |
 | A cut of under 2.5 s, or of under 5 s if a pause of under 2.5 s hid it. Kernels probe in whole seconds, and the node looks once a second. | As long after the resend, which comes within twice the cut's length |
 | A cut of under 6 s, or [9 s in a pause](pause-hides-a-longer-cut.md), if the client gives up without closing | The same |
-| The client closed within 0.1 s of traffic and [0.5 s of a reply](busy-connection-gives-up-unseen.md), so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
+| The client closed within [0.5 s of a reply](busy-connection-gives-up-unseen.md), and within 0.1 s of traffic or with no fault, so it looked like a half-close | A reply has met the closed socket, and its reset has come back |
 | A pipeline that takes over 1 s to arrive after the fault, or lay behind a full window in a pause of under 1 s | A reply has met the closed socket, and its reset has come back |
 | A cut while the client's machine had no room for replies, if it ends before three probes have gone unanswered. They are up to 2 min apart. | As long after the resend |
 | A proxy | As long after the proxy lets it go, so with no bound |
 
-In each case the client was never given an outcome, and the history stays linearizable. `IFVERSION` and `READAT` put the
+In each case the client was never given an outcome, and the history stays linearizable. `NOTAFTER`, `IFVERSION` and `READAT` put the
 missing time into the request.
 
 ## Tried, and not kept

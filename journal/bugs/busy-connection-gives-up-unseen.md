@@ -17,7 +17,6 @@ away lost its last write, so after such a wait the writes that can leave within 
 
 **What is left** is among [the late writes](abandoned-write-commits-later.md). A client that closes sooner sends the same bytes at the same times as one that half-closes a pipeline and waits.
 
-**Tests.** `test_a_busy_connection_that_closes_in_a_pause_has_given_up`, `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up` and
-`test_a_half_close_behind_a_slow_commit_is_not_giving_up` in `tests/e2e/writes/test_late_writes.py`. The second leaves room for a busy machine, and has one try.
-`test_a_wait_of_half_a_second_is_long_and_its_writes_stop_a_tenth_later` closes after 0.52 s, and lets the write go 0.12 s later. It tries until the refusal comes within 0.8 s.
+**Tests.** `test_a_busy_connection_that_closes_in_a_pause_has_given_up` and `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up`
+in `tests/e2e/writes/test_late_writes.py`. `LateWriteGuard.WaitOfHalfASecondIsLongAndItsWritesStopATenthLater` has the exact times.
 `test_a_write_that_a_busy_connection_soon_gave_up_does_not_land_on_a_newer_one` is expected to fail.

@@ -8,10 +8,9 @@ The independent review of the command-line tools suspended an import while it wa
 later. The batch was applied again, over a newer write.
 
 `Client::Retry` looked at the clock after a reply, and not after its backoff. It now checks last of all, against the
-start of the first try that is in doubt, on `CLOCK_BOOTTIME`. A copy can also wait behind the login, or leave slowly, so
-each resent one has a deadline at which its connection is reset. The loop runs its timers before it sends, so after a
-stop the reset comes first. What is left is a stop in the microseconds between a turn's timers and its send, which no
-client can close.
+start of the first try that is in doubt, on `CLOCK_BOOTTIME`. A copy can also wait behind the login, or leave slowly. At first
+its connection was reset when its time was up, which left a gap between a turn's timers and its send. Each copy now
+carries [a deadline](../late-writes.md) that the first one's token outlives, and the reset is gone.
 
-Tests: `tests/e2e/transfer/test_import_resends.py`, and `DeadlineOfAnyRequestResetsTheConnection` in
+Tests: `tests/e2e/transfer/test_import_resends.py`, and `NoDeadlineOutlastsTheTokenOfACopyThatMayHaveCommitted` in
 `tests/client/client_test.cc`.

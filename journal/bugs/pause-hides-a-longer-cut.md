@@ -1,8 +1,8 @@
 # A pause of the node hides a cut of up to 9 s, and a write that was given up commits
 
-State: partly fixed
+State: fixed for a client that closes; no server can fix the rest
 
-Cost: after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up.
+Cost: after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted
 
 **Found by** a tester of [the fix for resets in a cut](reset-in-a-cut.md), which raised the bound from 6 s.
 
@@ -22,11 +22,10 @@ connection's first write after a pause. The kernel's counts of segments show mis
 them, so they were not used. A pause of under 2.5 s can still hide a cut of under 5 s.
 
 A request that had reached the paused node before the cut was taken for the resend, and ended the suspicion. A write that was resent later, with its close, then committed.
-So a connection with input waiting now stays suspect for the whole 12 s.
-A tester showed that this is not enough for a client that closes only its half. The earlier input has used up the wait, so a write whose close comes in a later segment still commits,
-as it did in 35 of 36 tries. A full close was safe in 24. Not tried: ending the wait only for input that was not there at the thaw.
+Keeping such a connection suspect for the whole 12 s was not enough for a client that closes only its half: the earlier input had used up the wait, so a write whose close
+came in a later segment committed in 35 of 36 tries. Now only input that was not there at the thaw ends the suspicion, and it has a wait of its own.
 
 **Tests**, in `tests/e2e/writes/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
 `test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh` for the regression. In
 `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.
-`test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting` covers the earlier input, and its second form is expected to fail.
+`test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting` covers the earlier input.

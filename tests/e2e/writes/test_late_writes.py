@@ -482,14 +482,16 @@ def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
     wait_for_clients(lone, 1, timeout=90)
 
 
-def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(start_cluster, connect):
-    wire = connect(start_cluster(1, store_delay="150ms", lease="10s").nodes[0])
-    assert wire("SET", "n", 0) == "OK"
-    wire.send(frames([["MULTI"], ("INCR", "n"), ["EXEC"]] * 10))
-    assert wire.read() == "OK"
-    time.sleep(0.12)  # Long enough for a client's timeout, and less than one commit takes.
+def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(lone, connect):
+    wire, value = connect(lone), bytes(16 << 20)
+    assert wire("SET", "large", value) == "OK"
+    # The transactions wait until the first reply is read, however slow this machine is.
+    wire.send(frames([("GET", "large"), *[["MULTI"], ("INCR", "n"), ["EXEC"]] * 10]))
+    wait_until(lambda: window_is_shut(lone.port, wire), "the window to shut")
+    time.sleep(1)  # Long enough for a client's timeout.
     wire.socket.shutdown(socket.SHUT_WR)
-    assert [wire.read() for _ in range(29)][1::3] == [[count] for count in range(1, 11)]
+    assert wire.read() == value
+    assert [wire.read() for _ in range(30)][2::3] == [[count] for count in range(1, 11)]
 
 
 def test_a_pause_casts_no_doubt_on_a_connection_that_has_since_been_heard_from(lone, connect):
