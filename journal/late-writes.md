@@ -67,7 +67,7 @@ copy with `NOTAFTER 0`, which cannot commit and so casts no doubt, and which sti
 
 "Never twice" rests only on timestamps, within one call. "Never after the call has ended" also needs the cluster's clock to keep running, which fails if the leader's machine is frozen with all its clocks.
 
-A `put` costs the Python client 241 to 271 µs of CPU, against 231 to 238 before (three alternating runs of 3,000, on a busy machine). NARROW
+A `put` costs the Python client 241 to 271 µs of CPU, against 231 to 238 before (three alternating runs of 3,000, on a busy machine). An import of 12 MiB over 2 Mbit/s took 56 to 60 s in three runs, and 62 s in one run before.
 
 The benchmark's traffic has no tokens and never resends. Its deadline is 50 s after the newest timestamp that the driver has seen, which is also how long a rerun waits for a killed run's writes.
 
@@ -79,7 +79,8 @@ backlogs, in place of a copy of those rules. They have no kernel, so only the un
 Two guesses were narrowed, and none was added.
 
 **A close after 0.1 s of quiet.** Dropping the rule would let a client with a timeout of 0.25 s have its write committed by the next leader. Refusing at the first reply that takes 0.5 s would leave too little room for a transaction on a
-store 150 ms away. So the close only marks the connection, and a pause, a new link to a leader or a stall of 2 s then ends its writes.
+store 150 ms away. So the close only marks the connection, and a pause, a new link to a leader or a stall of 2 s then ends its writes. The first version counted a
+node's first link too, and refused all ten transactions again on a node that had just started.
 
 **The doubt after a pause.** The first idea was to end it when the client's machine answers a probe. That is wrong: a cut can heal, and the probe be answered, seconds before the kernel's next resend. But the answer does bound the cut, and a resend follows within
 the cut's length plus its first wait. So that is how long the doubt lasts. Input that was not there at the thaw ends it sooner, since TCP delivers in order. That also closed [a known hole](bugs/pause-hides-a-longer-cut.md).

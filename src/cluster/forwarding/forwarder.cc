@@ -47,6 +47,7 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
 void Forwarder::Connect(Channel channel, WriteGate::Route route) {
   channel_ = std::move(channel);
   connected_at_ = Now();
+  ++connections_;
   gate_.OnConnected(route);
   SendFrom(0);
 }
@@ -68,7 +69,9 @@ void Forwarder::SendFrom(uint64_t sequence) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_;) {
       auto& [entry, sent] = next->second;
-      if (const auto& wait = entry.submission.client_wait) wait->NoteLink(connected_at_);
+      if (const auto& wait = entry.submission.client_wait; wait && connections_ > 1) {
+        wait->NoteReconnection(connected_at_);
+      }
       const Duration left = Elapsed(now, entry.submission.JudgeBy(freezes_));
       // One that was sent before goes again however late, to be refused in its place in the order.
       if (left <= 0s && !sent) {

@@ -64,6 +64,7 @@ class Forwarder {
   PendingMap pending_;
   Channel channel_;
   Instant connected_at_;
+  uint64_t connections_ = 0;
   Signal submitted_;
   WriteGate gate_;
   TaskScope tasks_;

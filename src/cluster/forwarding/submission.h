@@ -11,9 +11,10 @@ namespace varve {
 
 // Whether a connection's client still waits. Its session and all its commands share one.
 struct ClientWait {
-  // The node reached its leader at `linked_at`. A client that had closed by then has given up.
-  void NoteLink(Instant linked_at) {
-    if (closed_at.load() < linked_at) gave_up = true;
+  // The node had lost its leader, and reached one `at` that time. A client that had closed by then
+  // has given up.
+  void NoteReconnection(Instant at) {
+    if (closed_at.load() < at) gave_up = true;
   }
 
   std::atomic<bool> gave_up = false;

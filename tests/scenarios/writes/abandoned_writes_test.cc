@@ -48,6 +48,19 @@ TEST(AbandonedWrite, IsAssumedAfterACloseOnlyIfTheLeaderChanges) {
   EXPECT_EQ(follower.Get("stock"), "served");
 }
 
+TEST(AbandonedWrite, IsNotAssumedWhenANodeReachesItsFirstLeader) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  SimStore::Trap slow(cluster.store(), {StoreOp::kCreate, "log/"}, Fate::kHold);
+  node.Restart();
+  TestClient client = node.Connect();
+  auto answer = client.Call([](Session& session) { return SubmitAfterClose(session, "served"); });
+  cluster.RunFor(100ms);
+  ASSERT_FALSE(answer.ready());
+  slow.Release();
+  EXPECT_EQ(Outcome(answer.get()), "OK");
+}
+
 TEST(AbandonedWrite, IsRefusedIfItWasWaitingForItsUpload) {
   TestCluster cluster;
   cluster.Put("stock", "kept");
