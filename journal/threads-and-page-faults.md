@@ -39,7 +39,7 @@ that thread unmaps, and it touches by writing, so no lock on the mappings is hel
 
 An idle node holds 34 MiB against 44, and starts no slower. The price is memory after a peak. A node that had flushed
 300,000 rows fell from 373 MiB to 177 in a minute, and before from 359 to between 100 and 143. The pool returns only
-whole huge pages.
+whole huge pages. That second of delay in jemalloc later proved to make [memory grow without bound](level-memory.md), and is gone.
 
 Serving threads still take 60 to 140 small faults a second while the heap grows. Of 4,910 faults that were traced on serving
 and protocol threads, all but two were in jemalloc's own tables, which now use small pages. Stacks are not touched ahead

@@ -37,4 +37,4 @@ cells and columns as typed, or a message with its line. An empty file of JSON Li
 **Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_line_that_may_not_be_data_is_for_the_user_to_settle` and
 `test_whatever_is_skipped_is_reported` in `tests/e2e/transfer/test_import_export.py`. Release 0.2.0 fails 18 of their 20 cases.
 Neither parser had been fuzzed. The target `csv` also writes its input as a table, and demands every row back or an error. The target
-`json_lines` also sends its input through an export and an import.
+`json_lines` also sends its input through an export and an import. Five minutes of each, with 124,000 and 569,000 inputs, found no fault.
