@@ -32,10 +32,11 @@ TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded
   CollectWithoutStragglers(cluster);
 
   deposed.Isolate();
-  auto write = writer.SubmitAsync(Write(OpKind::kPut, "k", "from the deposed"));
   auto read = reader.GetAsync("k");
   sweep.Release();
   deposed.Thaw();
+  // It has yet to run. A write from before the thaw would be refused as stale, and test nothing.
+  auto write = writer.SubmitAsync(Write(OpKind::kPut, "k", "from the deposed"));
   EXPECT_THAT(Outcome(write.get()), AnyOf("UNKNOWN", "NOLEADER"));
   EXPECT_EQ(read.get(), "LAGGING");
   cluster.Heal();
