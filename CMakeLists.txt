@@ -63,10 +63,7 @@ varve_library(admin varve_compaction varve_client csv)
 varve_library(cli varve_heap varve_admin varve_server varve_bench CLI11::CLI11)
 
 add_executable(varve src/cli/main.cc)
-target_link_libraries(varve PRIVATE varve_cli)
-if(NOT VARVE_SANITIZE)
-  target_link_libraries(varve PRIVATE PkgConfig::jemalloc)
-endif()
+target_link_libraries(varve PRIVATE varve_cli ${allocator})
 add_subdirectory(packaging)
 add_subdirectory(tests/next_release)
 

@@ -16,7 +16,7 @@ endfunction()
 
 varve_tests(base varve_base)
 varve_tests(flow varve_flow)
-varve_tests(heap varve_heap $<$<NOT:$<BOOL:${VARVE_SANITIZE}>>:PkgConfig::jemalloc>)
+varve_tests(heap varve_heap ${allocator})
 varve_tests(net varve_net)
 varve_tests(store varve_store varve_net)
 varve_tests(world varve_sim_world)
