@@ -17,7 +17,7 @@ PYTEST_TOTALS = re.compile(r"^=+ (\d+ .*) in [\d.]+s.* =+\n\Z", re.MULTILINE)
 # What ninja and ctest print for each step that went well.
 PROGRESS = re.compile(r"\[\d+/\d+\] | +Start +\d+: |.* Passed +[\d.]+ sec$")
 # How pytest, ninja, the fuzzers, scripts/lint and ctest name what failed.
-FAILURE = re.compile(r"(\S+ )?(FAILED|ERROR|Failed)[: ]|\t *\d+ - .*\((?!Skipped)[\w ]+\)$")
+FAILURE = re.compile(r"(FAILED|ERROR|Failed)[: ]|\S+ FAILED:|\t *\d+ - .*\((?!Skipped)[\w ]+\)$")
 
 
 @dataclass(frozen=True, order=True)
