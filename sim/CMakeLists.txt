@@ -44,9 +44,9 @@ else()
   add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
   set_tests_properties(Simulation.FailingMinio Simulation.LargeCluster PROPERTIES COST 100)
 endif()
-set_tests_properties(Simulation.FixedSeeds PROPERTIES PROCESSORS 4)
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed-seeds.txt)
-add_test(NAME Simulation.SeedsThatOnceFailed COMMAND varve-sim --jobs 1 ${failed_seeds})
+add_test(NAME Simulation.SeedsThatOnceFailed COMMAND varve-sim --jobs 4 ${failed_seeds})
 # ctest starts the costliest tests first, and has no times of its own in a new build.
-set_tests_properties(Simulation.FixedSeeds Simulation.SeedsThatOnceFailed PROPERTIES COST 100)
+set_tests_properties(Simulation.FixedSeeds Simulation.SeedsThatOnceFailed
+                     PROPERTIES PROCESSORS 4 COST 100)

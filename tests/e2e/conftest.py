@@ -29,10 +29,10 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.stem not in LONGEST)
 
 
-@pytest.fixture(scope="session", autouse=True)
-def _keep_files_only_after_a_failure(request, tmp_path_factory):
-    """A run leaves several GiB, and pytest would keep those of the last three runs."""
-    yield
+@pytest.fixture(scope="session")
+def tmp_path_factory(request, tmp_path_factory):
+    """Keeps the files only after a failure. A run leaves several GiB, and pytest keeps three."""
+    yield tmp_path_factory
     if not request.session.testsfailed:
         shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
 
