@@ -8,6 +8,10 @@ from audit.checker.timeline import Timeline
 
 # A date is exact to within this many seconds.
 TOLERANCE = 1
+# While the clocks are right, it shows no write that was sent this long after it.
+GRAIN = 0.01
+# The log has the evidence for it this much later.
+SETTLING = 2
 
 
 class Dates:

@@ -19,7 +19,7 @@ def stale_value(f: Forgery) -> None:
 
 @breaks("exact-timestamp")
 def read_moved_up_to_the_horizon(f: Forgery) -> None:
-    read = f.read("GETAT", "at")
+    read = f.read("GETAT", "at", lambda read: not read.dated)
     f.rewind(read, read.request.reply[0] + 1)
 
 
@@ -149,7 +149,9 @@ def horizon_moves_back(f: Forgery) -> None:
 
 @breaks("retention")
 def young_timestamp_refused(f: Forgery) -> None:
-    read = f.read("GETAT", "at", lambda r: f.real.young(r.ts or 0, r.request.received + 0.5))
+    read = f.read(
+        "GETAT", "at", lambda r: not r.dated and f.real.young(r.ts or 0, r.request.received + 0.5)
+    )
     f.fail(read.request, "TOOOLD")
 
 

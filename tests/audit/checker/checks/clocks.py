@@ -1,6 +1,6 @@
 """Promises about the cluster's clock, judged by the recorder's, which is right."""
 
-from audit.checker.dates import TOLERANCE
+from audit.checker.dates import GRAIN, TOLERANCE
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.writes import Outcome
@@ -31,7 +31,8 @@ def dates_are_right(e: Evidence, v: Verdict) -> None:
             time = e.dates.time(read.asked)
             if read.ts is not None:
                 misses = read.ts < e.order.acknowledged.before(time - TOLERANCE)
-                foresees = e.order.birth(read.ts) > time + TOLERANCE
+                slack = GRAIN if e.dates.sure(read.asked, read.request.received) else TOLERANCE
+                foresees = e.order.birth(read.ts) > time + slack
                 v.expect(not misses and not foresees, time, read, tested=e.dates.in_doubt(time))
             elif read.request.error == "ERR":
                 v.expect(True)

@@ -43,8 +43,9 @@ def exact_points(e: Evidence, v: Verdict) -> None:
 
 @promise()
 def exact_timestamp(e: Evidence, v: Verdict) -> None:
+    """`dates-are-right` judges the timestamp that a date was read at."""
     for read, ts in e.served():
-        if read.when == "at":
+        if read.when == "at" and not read.dated:
             v.expect(ts == read.asked, read)
 
 

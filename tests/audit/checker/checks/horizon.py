@@ -16,7 +16,9 @@ def _said_to_be_gone(e: Evidence) -> Iterator[tuple[Request, int]]:
     """Each reply that put a timestamp below the horizon."""
     for read in e.reads:
         if read.when == "at" and read.asked and read.request.error == "TOOOLD":
-            yield read.request, read.asked
+            # The error names the timestamp that a date stood for.
+            named = int(read.request.reply["error"].split()[2]) if read.dated else read.asked
+            yield read.request, named
     for write in e.writes:
         if write.read_at:
             yield from ((copy, write.read_at) for copy in write.copies if copy.error == "TOOOLD")

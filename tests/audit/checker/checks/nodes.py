@@ -5,6 +5,7 @@ from collections import defaultdict
 from audit import keys
 from audit.checker import causes
 from audit.checker.checks.failures import needs_the_store
+from audit.checker.dates import SETTLING
 from audit.checker.evidence import Evidence
 from audit.checker.order import HighWater
 from audit.checker.promise import Verdict, promise
@@ -161,7 +162,8 @@ def past_reads_go_on(e: Evidence, v: Verdict) -> None:
         request = read.request
         if read.when != "at" or read.name == "PIN" or not read.asked:
             continue
-        if read.asked <= applied[e.timeline.life(request)].before(request.sent):
+        needed = read.asked + (SETTLING * 10**6 if read.dated else 0)
+        if needed <= applied[e.timeline.life(request)].before(request.sent):
             leaderless = any(
                 c.node == request.node and c.start < request.sent < c.end for c in cuts
             ) or any(0 < request.sent - death.start < e.settings.lease / 2 for death in deaths)
