@@ -135,7 +135,7 @@ void Prober::CheckForFreeze(LeaderTime passed) {
   freezes.CheckHostClock();
   if (leader_clock_.asked_at() <= freezes.noticed_at()) leader_clock_ = {};
   const Duration lost = Elapsed(Now(), leader_clock_.NoLaterThan(passed));
-  if (lost <= 0s || PLANTED_BUG("freeze_unnoticed")) return;
+  if (lost <= 0s || PLANTED_BUG("freeze_unnoticed") || PLANTED_BUG("lull_runs_from_reply")) return;
   REACHED("freezes.shown_by_leaders_clock");
   freezes.Report(lost);
   leader_clock_ = {};

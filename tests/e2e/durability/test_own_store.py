@@ -145,8 +145,8 @@ def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, tmp
     varve("init", "--store", store, "--checkpoint-interval=1h")
     node = start_cluster(nodes=1, store=store).nodes[0]
     node.call("SET", "k", "old")
-    first_record = f"log/*/{2:016x}"
-    wait_until(lambda: not any(store.glob(first_record)), "the new leader's checkpoint")
+    # Its first two roots name the checkpoint that it inherited (L10).
+    wait_until(lambda: len(list(store.glob("roots/*"))) > 3, "the new leader's checkpoint")
     kept = set(store.glob("log/*/*"))
     node.call("SET", "k", "new")
     wait_until_noted(node, store)

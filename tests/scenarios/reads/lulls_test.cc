@@ -97,6 +97,24 @@ TEST_F(Lulls, ASuccessorCommitsNothingUntilTheLullIsOver) {
   EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
 }
 
+TEST_F(Lulls, AReplyThatWasHeldUpLengthensNone) {
+  cluster_.Block(leader_, reader_);
+  cluster_.RunFor(Tuning().probes.idle_interval + 10ms);
+  cluster_.Block(reader_, leader_);
+  const uint64_t heard = cluster_.times_reached("prober.vouched_ahead");
+  cluster_.RunFor(kLull);
+  other_.Get("shipment/7");
+  cluster_.WaitUntil([&] { return cluster_.times_reached("prober.vouched_ahead") > heard; },
+                     "the next lull");
+  cluster_.Heal();
+  cluster_.Block(reader_, leader_);
+  cluster_.RunFor(10ms);
+  CutOffReader();
+  EXPECT_EQ(reader_.Get("shipment/7"), "loaded");
+  leader_.Put("shipment/7", "delivered");
+  EXPECT_EQ(reader_.Get("shipment/7"), "LAGGING");
+}
+
 TEST_F(Lulls, TheyStopWhenTheReadsDo) {
   cluster_.RunFor(2 * kLull);
   auto write = leader_.SubmitAsync(Write(OpKind::kPut, "shipment/7", "delivered"));

@@ -156,5 +156,20 @@ TEST(SimulationFindings, StalledListingKeepsAPinThatWasRenewedMeanwhile) {
   EXPECT_EQ(pins.get()->size(), 1);
 }
 
+TEST(Collection, WaitsABoundedTimeForANodeThatHoldsAnOldCheckpoint) {
+  TestCluster cluster;
+  TestNode& reader = cluster.follower();
+  cluster.Put("k", "old");
+  cluster.RunFor(3s);  // A new leader waits for nodes that it has not heard from, too.
+  cluster.Cycle();
+  const std::string manifest = ManifestName(reader.view()->checkpoint->manifest().ref);
+  const ViewPtr held = reader.view();
+  cluster.Put("k", "new");
+  cluster.Cycle(3);
+  EXPECT_TRUE(cluster.store().Read(manifest));
+  CollectWithoutStragglers(cluster);
+  EXPECT_FALSE(cluster.store().Read(manifest));
+}
+
 }  // namespace
 }  // namespace varve::sim
