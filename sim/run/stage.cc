@@ -148,6 +148,19 @@ Task<> Stage::Watch() {
   }
 }
 
+void Stage::InspectTimeline(const View& view) {
+  history.steps.emplace(view.state->timeline.stepped.ts, world().now());
+  if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
+    for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
+      const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
+      const Result<Timestamp> ts =
+          view.state->timeline.AtDate(World::kGenesis + when, view.dated_ts);
+      if (ts.ok() && (*ts > view.dated_ts || *ts < view.horizon())) continue;
+      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt});
+    }
+  }
+}
+
 void Stage::Inspect(Machine& machine) {
   const ViewPtr view = machine.view();
   history.longest_lease = std::max(history.longest_lease, view->state->settings.lease);
@@ -182,16 +195,7 @@ void Stage::Inspect(Machine& machine) {
   if (history.horizons.empty() || view->horizon() > history.horizons.back().horizon) {
     history.horizons.push_back({world().now(), view->horizon()});
   }
-  history.steps.emplace(view->state->timeline.stepped.ts, world().now());
-  if (view->dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view->dated_ts))) {
-    for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
-      const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
-      const Result<Timestamp> ts =
-          view->state->timeline.AtDate(World::kGenesis + when, view->dated_ts);
-      if (ts.ok() && (*ts > view->dated_ts || *ts < view->horizon())) continue;
-      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt});
-    }
-  }
+  InspectTimeline(*view);
   const Checkpoint& checkpoint = *view->checkpoint;
   if (!store().Read(ManifestName(checkpoint.manifest().ref))) {
     history.stranded.emplace(std::pair(machine.name(), checkpoint.id()), world().now());

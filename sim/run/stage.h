@@ -36,6 +36,7 @@ class Stage : public Deployment {
   // Call as the current process looks to the roots for a reader's sake, and as it jumps.
   void NoteRescue(bool jumped);
   void Inspect(Machine& machine);
+  void InspectTimeline(const View& view);
 
   std::map<const Process*, Timestamp> horizons_;
   Timestamp dated_ts_;

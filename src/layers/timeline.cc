@@ -11,9 +11,10 @@ namespace {
 using Span = Timeline::Span;
 using Spans = std::vector<Span>;
 
-// Outward, so that noise seldom changes the state.
+// Outward, and wide bounds more coarsely, so that noise seldom changes the state.
 Lead Rounded(Lead lead) {
-  const auto up = [](Duration d) { return d + (kClockGrain - d % kClockGrain) % kClockGrain; };
+  const Duration grain = lead.width() < 100ms ? kClockGrain : 100ms;
+  const auto up = [grain](Duration d) { return d + (grain - d % grain) % grain; };
   return {-up(-lead.least), up(lead.most)};
 }
 

@@ -15,8 +15,6 @@ namespace {
 
 // A node that has not heard the leader's time for this long is no witness of new timestamps.
 constexpr Duration kLatelyHeard = 1s;
-// A date that is exact may still have been this long on its way.
-constexpr Duration kUsualDateDelay = 50ms;
 constexpr Duration kListingPatience = 2s;
 constexpr Duration kWarningInterval = 1min;
 
@@ -39,9 +37,7 @@ Timestamp Reached(const Store& store, const View& view) {
     return std::max(LaterDate(store), view.state->restored_on);
   }
   const Timestamp both = EarlierDate(store);
-  if (!view.freshness.clock) {
-    return store.has_exact_date() ? std::min(both, DateOf(store) + kUsualDateDelay) : both;
-  }
+  if (!view.freshness.clock) return both;
   // The leader's last word may have waited through a pause, which both wall clocks then show.
   const Timestamp told = view.EstimateTime(Now()).ts;
   return std::max(std::min(LaterDate(store), told),

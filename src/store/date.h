@@ -13,13 +13,14 @@ inline Timestamp DateOf(const Store& store) {
   return store.date().value_or(Executor::Current().WallTime());
 }
 
-// The date by the store's clock. If that agrees with this machine's, as far as whole seconds and a
+// The date by the store's clock. If that agrees with this machine's, as far as its coarseness and a
 // delay can show, it is the machine's. But it is never one that the store's rules out, or a clock
 // that is a little wrong would have two votes.
 inline Timestamp StoreDate(const Store& store) {
   const Timestamp own = Executor::Current().WallTime();
   const Timestamp date = DateOf(store);
-  return std::chrono::abs(own - date) <= 1500ms ? std::clamp(own, date, date + 1s) : date;
+  const Timestamp latest = date + (store.has_exact_date() ? 50ms : 1000ms);
+  return std::chrono::abs(own - date) <= 1500ms ? std::clamp(own, date, latest) : date;
 }
 
 // A date that both clocks have reached. A cluster's clock can never be set back, so it is set by
