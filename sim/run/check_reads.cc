@@ -51,8 +51,12 @@ class ReadChecker {
     // What the clock gained is no part of an age. Across a step, only the checks in true time
     // apply.
     const auto step = history_.steps.upper_bound(clock - age);
+    const auto is_within = [&](WorldTime when) {
+      return when >= operation_->sent - age && when <= operation_->answered;
+    };
     const bool stepped =
-        step != history_.steps.end() && step->second <= operation_->answered + kLongestLook;
+        std::ranges::any_of(history_.step_times, is_within) ||
+        (step != history_.steps.end() && step->second <= operation_->answered + kLongestLook);
     Expect(stepped || clock + age / kSlewDivisor >= seen_[operation_->connection],
            "an age counts from after the connection's past");
     Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");

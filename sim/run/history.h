@@ -153,6 +153,8 @@ struct History {
   std::vector<DateSighting> dates;
   // Where the clock had last stepped, as it does at each change of leader, and when that was seen.
   std::map<Timestamp, WorldTime> steps;
+  // When each step was sent to the log, since its leader may die before it is seen.
+  std::vector<WorldTime> step_times;
   std::map<CheckpointId, Timestamp> cuts;
   // When each manifest was first sent to the store.
   std::map<std::string, WorldTime> manifests;

@@ -160,6 +160,7 @@ void ClusterClock::OnFrozen() {
 
 bool ClusterClock::Settle(bool last, Timeline& timeline) {
   const bool stepped = std::exchange(timeline.stepped, stepped_).ts != stepped_.ts;
+  if (stepped) REACHED("clock.stepped");
   if (!dater_.Settle(Read(), !last, timeline)) return stepped;
   const Timeline::Span& span = timeline.spans.back();
   if ((span.date.least < -kClockTolerance || span.date.most > kClockTolerance) &&

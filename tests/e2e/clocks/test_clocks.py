@@ -3,9 +3,7 @@
 import datetime
 import time
 
-import pytest
 from harness import varve, wait_until
-from redis import ResponseError
 from rig.clocks import Clock
 from rig.resp import Failure, frame
 
