@@ -106,22 +106,21 @@ Timeline::Span Dater::Dated(const Open& open, Lead nodes, Lead store) const {
 
   Duration missed = open.missed;
   if (inherited && last_record_lead_) missed = std::max(missed, store.least - *last_record_lead_);
+  const auto between = [&](Duration before, Duration after) {
+    const Duration least = std::min(before, after);
+    return Lead{least, std::max(least, after - missed)} + span.steady;
+  };
+  span.store = between(open.before[kStore].least, store.most);
+
   // A steady clock that runs a little fast was further behind at the span's start.
   const Duration drift = (span.until - span.from + kSettling) / kDriftDivisor;
-  const auto between = [&](Lead before, Duration after) {
-    const Duration most =
-        std::max(after - missed, std::min(inherited ? before.least : before.most, after + drift));
-    return Lead{std::min({before.least, after, most}), most} + span.steady;
-  };
-  span.store = between(open.before[kStore], store.most);
-
+  if (!inherited) nodes.most = std::clamp(open.before[kNodes].most, nodes.most, nodes.most + drift);
   // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
   // where they came too slowly to bear the nodes out. To call the nodes fast takes a whole second.
   const bool store_is_later = store.least > nodes.most + kClockGrain;
   const Duration earlier = std::min(open.before[kStore].most, store.most) + 1s - resolution_;
   const Duration later = store.most - (store_is_later ? 0s : 2 * kClockTolerance);
-  const auto [least, most] = open.before[kNodes];
-  span.date = between({std::min(least, earlier), most}, std::max(nodes.most, later));
+  span.date = between(std::min(open.before[kNodes].least, earlier), std::max(nodes.most, later));
   spdlog::trace("from {} to {}, the date led by {} to {} ms, and the store's clock by {} to {}",
                 span.from, span.until, span.date.least / 1ms, span.date.most / 1ms,
                 span.store.least / 1ms, span.store.most / 1ms);

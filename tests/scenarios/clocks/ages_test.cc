@@ -62,6 +62,7 @@ TEST_F(Ages, ReachPastAColdStartWithRightClocks) {
 
 TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
   cluster_.store().conditions().dates = StoreDates::kExact;
+  RestartAll(cluster_);
   StepAllClocks(500ms);
   cluster_.Put("k", "old");
   cluster_.RunFor(1s);
