@@ -1,5 +1,7 @@
 # Wrong wall clocks, and reads by date
 
+The doubts and disputes below have since been replaced: see [dates and ages](dates-and-ages.md).
+
 ## The problem
 
 After a cold start whose first node was 5 minutes fast, the cluster's clock stepped to that node's. It never steps

@@ -1,6 +1,6 @@
 # Dates are wrong while every clock is wrong together
 
-State: open, for a store whose clock is as wrong as the nodes'
+State: no fix can exist; the guarantees assume it away
 
 Cost: New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong.
 
@@ -18,4 +18,6 @@ readings and messages in both, so it gives the same answer to a read by date. Th
 a refusal in both would refuse every date on every healthy cluster. The same holds for an age across a freeze of them all, and for
 a restore while they are all slow.
 
-**Tests.** `StoreClockAndDates`. Its `OpenBugMisreadsThemWhileTheStoreIsAsWrongAsEveryNode` is expected to fail.
+**Tests.** `StoreClockAndDates`.
+
+`StoreClockAndDates.GoByTheClocksIfTheStoreIsAsWrongAsEveryNode` checks that dates then go by those clocks. [Dates and ages](../dates-and-ages.md) has the proof.

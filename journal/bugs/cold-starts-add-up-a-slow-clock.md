@@ -1,6 +1,6 @@
 # Each cold start by a slow clock puts the cluster's clock further behind
 
-State: open
+State: fixed
 
 Cost: none
 
@@ -13,7 +13,9 @@ is over 1 s behind and is disputed, though no machine's clock is off by 0.5 s. D
 That lag is measured against most clocks, and the node's own date is already behind those. So its error is taken off again at each cold start: with 200 ms,
 the lag is 547 ms after three. The clock makes up 5 ms in a second, so 0.4 s is gone in 80 s, and only starts that close together add up.
 
-**Why it is open.** No fix was tried. Taking the lag off the store's date alone would stop the sum, but S3 gives whole seconds, and a start that is too late makes ages too young,
+**Why it stayed open.** No fix was tried. Taking the lag off the store's date alone would stop the sum, but S3 gives whole seconds, and a start that is too late makes ages too young,
 which is a wrong answer in place of a refusal. The checker is unchanged, so a long sweep may fail such a seed again.
 
-**Test.** `ColdStarts.OpenBugAddUpTheErrorOfASlowClock` is expected to fail. Its control has one cold start.
+ Its control has one cold start.
+
+**Fix.** With [the timeline](../dates-and-ages.md), an age does not depend on how far a cold start steps, so no lag is carried over. See `ColdStarts.DoNotAddUpTheErrorOfASlowClock`.

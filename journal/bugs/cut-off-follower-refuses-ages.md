@@ -1,6 +1,6 @@
 # A cut-off follower on a far store refuses reads by age
 
-State: open, for a node with neither a host clock nor `--trust-clock`
+State: fixed
 
 Cost: none
 
@@ -11,7 +11,8 @@ Cost: none
 **Cause.** Such a node learns the time from the log alone, and needs a batch that would have told of a freeze of the leader. `ClockTrail` follows three of the
 leader's creates for that, one after the other, and the follower's own gets come on top. That takes longer than a read may wait.
 
-**Why it is open.** No fix was built. Each step of the trail is needed, or an age can be too young after a freeze (F9). Evidence from before the read
+**Why it stayed open.** No fix was built. Each step of the trail is needed, or an age can be too young after a freeze (F9). Evidence from before the read
 arrived will not do either, since the follower's own machine may have been frozen since.
 
-**Test.** `AgeOnACutOffFollower.OpenBugIsRefusedOnAFarStore` is expected to fail. `IsServedFromANearStore` is its control.
+**Fix.** The store's answer to the follower's own look at the log has the store's date, which shows any freeze. So an age needs only what `RECENT` needs, and the trail is gone.
+See `AgeOnACutOffFollower.IsServedFromAFarStore`.

@@ -1,8 +1,8 @@
 # Just after a thaw, a read by date showed writes from long after that date
 
-State: partly fixed
+State: fixed
 
-Cost: a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s.
+Cost: a date waits about a second for its evidence, so one in the log's last 2 s needs a leader. A new leader lists one record.
 
 **Found by** two testers, each in a random fault run.
 
@@ -27,7 +27,7 @@ monotonic one by over 1 s now judges no commit for 0.25 s. By then it has heard 
 | Wait until the log itself is 1.25 s past the date | Built, and undone. Dates just before a stall then needed a leader, and the audit's `past-reads-go-on` broke 8 times in one run. |
 | Log how far the dates are settled | Not built. It would be exact, but puts the whole state in the log four times a second. |
 
-**What remains.** The leader's wall clock stops too, or no other clock is heard in those 0.25 s. If the leader then dies or stalls within two creates of its thaw, or the node
+**What remained.** The leader's wall clock stops too, or no other clock is heard in those 0.25 s. If the leader then dies or stalls within two creates of its thaw, or the node
 loses the log, no doubt comes. That is up to 250 ms where the store's date is too coarse to show the freeze, as S3's can be for one of under 2 s. The dates of
 those last records then show writes from after the thaw.
 
@@ -48,4 +48,6 @@ It takes an S3 store, and a lease raised to suit it. A directory and the simulat
 **Test.** `DateDuringAFreeze`, with the leader's wall clock running and stopped, and the cases of `DateAtTheEndOfTheLog`. Two of those took the write's own timestamp for the date, which is now right. They
 now ask for a date at least 1.1 s before the write was sent.
 
-Expected to fail: `DateAtTheEndOfTheLog.OpenBugShowsALaterWriteIfTheLeadersWallClockStoppedToo`.
+**The fix that held** is [the timeline](../dates-and-ages.md). The error was never limited to 2 s: after a freeze of 30 s it was 28 s. Two verdicts above were wrong. How far the dates are settled takes one
+field of a batch, not the whole state. And the next leader can tell, from the date that the store lists for the last record. The hold on writes is gone.
+See `Restarts.ShowNoWriteOfALeaderThatDiedAsItThawedAtAnEarlierDate` and `DateAtTheEndOfTheLog.ShowsNoLaterWriteIfTheLeadersWallClockStoppedToo`.

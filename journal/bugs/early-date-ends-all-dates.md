@@ -1,6 +1,6 @@
 # With one slow clock, a late answer from the store ended all reads by date
 
-State: partly fixed
+State: fixed
 
 Cost: none
 
@@ -12,4 +12,6 @@ Cost: none
 Using that bound always was the first idea. It would overlook a clock that really is 1 to 2 s ahead of both, and so trade a refusal for a wrong date.
 A slow clock that is within 1.5 s of the late date still counts as bearing it out, and a tester of the fix got the refusal with one that was 2 s slow.
 
-**Test.** `LoneNode.WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne`. `LoneNode.OpenBugLosesItsDatesIfItsClockIsAboutAsSlow` is expected to fail.
+**Test.** `LoneNode.WithASlowClockKeepsItsDatesThoughTheStoreGivesAnEarlyOne`.
+
+**The rest** went with [the timeline](../dates-and-ages.md), in which every reading of the store's clock is an interval. See `LoneNode.KeepsItsDatesIfItsClockIsAboutAsSlow`.

@@ -1,8 +1,8 @@
 # One clock that is a little fast moves the cluster's at a cold start
 
-State: partly fixed
+State: fixed
 
-Cost: on a directory whose clock is slow, or stamps whole seconds, the cluster's clock starts up to 1 s behind, and slews from there
+Cost: on S3, an age across a restart of every node can read 1 to 2 s older than it asks
 
 **Found by** a tester of the core. The first node back had a clock 1.4 s fast. The cluster's went 0.98 s ahead, so ages across the restart were that much too young.
 With the store's clock 0.1 s ahead as well, the cluster's was found ahead, and all earlier dates were refused for good.
@@ -12,7 +12,7 @@ With the store's clock 0.1 s ahead as well, the cluster's was found ahead, and a
 **Fix.** A directory's date is exact, so a cold start allows it nothing. The first form of this took the noted lag off that date too. A tester found that a directory's slow
 clock then added up with each restart, until it forced a step.
 
-**What is left.** On S3, a date of 10 s and a clock that says 10.9 s fit both a right clock and one that is 0.9 s fast, and no other node is there to ask.
+**What was left.** On S3, a date of 10 s and a clock that says 10.9 s fit both a right clock and one that is 0.9 s fast, and no other node is there to ask.
 Taking the 10 s would leave every ordinary cold start up to a second behind. Those lags add up to a forced step, past which ages are refused, so that was not built.
 Not tried: asking the store until its date ticks over, which would add up to a second to a cold start.
 
@@ -21,4 +21,6 @@ one against one, so no lag was noted. Noting the store's lead as a lag would add
 Another tester got the same from a lone node that was frozen with its clocks for 0.9 s, and then restarted with the right time.
 
 **Tests.** `test_nor_does_one_that_is_a_little_fast_on_a_directory` and `test_cold_starts_do_not_add_up_a_directorys_slow_clock` in `tests/e2e/clocks/test_clocks.py`.
-The two `Ages.OpenBugGainFromAColdStart...` are expected to fail.
+
+**The rest** went with [the timeline](../dates-and-ages.md). The clock may still start up to a second ahead on S3, but an age counts only the downtime that both the nodes' clocks and the store's prove.
+See `Ages.GainNothingFromAColdStartByAClockThatIsALittleFast` and `...AfterASlowNodeHasRunAlone`.

@@ -1,8 +1,8 @@
 # A store that an earlier release restored and then served answers for the time that it had lost
 
-State: open
+State: fixed, unless the backup held no rows
 
-Cost: none
+Cost: a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write
 
 **Found by** the developer of [the fix for a store that was not yet served](old-restore-answers-lost-time.md).
 
@@ -18,7 +18,7 @@ It ends when the horizon passes the cluster's start.
 2. Two seconds later, serve B for a second, and stop it.
 3. Start both, and let them make checkpoints.
 
-A must answer at T, which it gave out and a client may have pinned. B must refuse T, since the old cluster may have written until B's start. But no object says which store is which. What is left of the
+A must answer at T, which it gave out and a client may have pinned. B must refuse T, since the old cluster may have written until B's start. But no object says which store is which. What was left of the
 first epoch is its fences, and they and the roots hold no time. The manifests' times date from the second start or later, and both clocks have gained about the same in total.
 This was run with 28b78c3 and with c7f69b5. Each left the same kinds of object in A and B, and 0.2.0 answered at T in both.
 
@@ -30,7 +30,13 @@ So a fix must refuse some real history, and stores must open whole. None of thes
 | The first commit that the store still has | T in A, and its pins. A store of 28b78c3 that was never restored would lose the quiet time after its horizon. Finding that commit takes a scan of the tables. |
 | The time at which the store says that the first fence was made | Everything before the copy, in a store that has been copied or moved. |
 
-**Test.** `OldRestore.OpenBugRefusesLostTimeAfterThatReleaseHasCheckpointed`.
-
 The first advice was to upgrade once the retention had passed. A tester of upgrades followed it, and got wrong answers for one more retention:
 the horizon trails by up to two checkpoints, and stands still after every node was down. The step now names the horizon itself.
+
+**Fix.** The second of those, made narrower, is now part of the migration (`MarkLostHistory`). Nothing is refused if a table's ticket, a pin of the present or a leader of 0.2.0 shows that the
+cluster was running at its horizon, or if checkpoint 0 shows `init`. Only otherwise are keys scanned. No write is hidden, but T in A is refused if no write came before it.
+Restores that 28b78c3 and c7f69b5 made and served, with and without a checkpoint, all gave `TOOOLD` for a lost write's timestamp, and served their own first write.
+
+A store with no rows at its horizon is taken for one that `init` made. It may be the restore of an empty backup, but refusing there would take the start of its history from every young store.
+
+**Tests.** `ServedRestore`, in `tests/migration`.

@@ -1,6 +1,6 @@
 # A pause between two readings of the clock stepped the cluster's
 
-State: partly fixed
+State: fixed
 
 Cost: none
 
@@ -12,7 +12,10 @@ Cost: none
 
 **Fix.** A round of votes that took over 0.1 s is dropped.
 
-**What is left.** A pause of 8 s between the two readings that close a batch is taken for a freeze, so ages that reach back past it are refused. One in the look at the store's clock opens a brief dispute. No answer is wrong.
+**What was left.** A pause of 8 s between the two readings that close a batch is taken for a freeze, so ages that reach back past it are refused. One in the look at the store's clock opens a brief dispute. No answer is wrong.
 Those have no test, since only a debugger can stop a node there.
 
 **Test.** `ClusterClock.TakesNoPauseBetweenItsReadingsForALead`
+
+**The rest** went with [the timeline](../dates-and-ages.md). The store's date is read between two readings of the leader's clock, so a pause only widens its bounds. That is from reading the code, and has no test.
+A round of votes is now dropped after 10 ms.

@@ -1,6 +1,6 @@
 # With two nodes on S3, one slow clock drags the cluster's back
 
-State: open
+State: fixed
 
 Cost: none
 
@@ -9,6 +9,6 @@ Dates stayed within their 1 s. With a delay of over 0.5 s they should pass it, w
 
 **Cause.** S3's date is early by half a second on average. It makes a majority with the slow clock, and the cluster's slews toward it.
 
-**Why it is open.** No fix was built. Letting the store vote with the latest that its clock can say should cure it, but would leave a lone node with a wrong clock free to drift a second ahead.
+**Why it stayed open.** No fix was built. Letting the store vote with the latest that its clock can say should cure it, but would leave a lone node with a wrong clock free to drift a second ahead.
 
-**Test.** `TwoNodes.OpenBugAreDraggedBackByOneSlowClockAndACoarseDate` is expected to fail.
+**Fix.** The store votes with both bounds of the last second's readings, which find the edges of its seconds. See `TwoNodes.AreNotDraggedBackByOneSlowClockAndACoarseDate`.
