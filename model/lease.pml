@@ -3,7 +3,8 @@
  *
  * The promise: while a lease or a lull lasts, its slot covers every acknowledged write. Time passes
  * in ticks, at any moment, and all clocks run at one rate. Each record may state any lease. A
- * candidate is taken to have read each record as it was sent, which is the worst case.
+ * candidate is taken to have read each record as it was sent, which is the worst case. A record's
+ * lease runs from the sending of the record that it confirms, or of the epoch's first.
  */
 
 #ifndef CANDIDATES
@@ -23,7 +24,8 @@ mtype = {
 };
 
 #define AT(n, slot) ((n) * (SLOTS + 1) + (slot))
-byte left[AT(CANDIDATES + 1, 0)]; /* Of each record's lease, counted from the first attempt. */
+byte left[AT(CANDIDATES + 1, 0)]; /* Of each record's lease. */
+byte young[AT(CANDIDATES + 1, 0)]; /* Of the longest lease that runs from each record's sending. */
 
 typedef Holder {
   byte lease;   /* What is left of it. */
@@ -52,7 +54,9 @@ Lull heard;
 inline append(stated) {
   MAY_SEND && !my.handover && (stated == LONGEST_LEASE || !LACKS(F1_FROM_FIRST_ATTEMPT)) ->
   send_record();
-  left[AT(number, me.tried)] = stated;
+  young[AT(number, me.tried)] = LONGEST_LEASE;
+  left[AT(number, me.tried)] =
+      (stated -> young[AT(number, MAX(me.confirmed, START_SLOT(number) + 1))] : 0);
   when(LACKS(F1_ONCE_CONFIRMED), my.lease = stated)
 }
 
@@ -106,7 +110,7 @@ active [CANDIDATES + 1] proctype Node() {
 active proctype Time() {
   do
   :: d_step {
-       for (i : 0 .. AT(CANDIDATES, SLOTS)) { COUNT_DOWN(left[i]) }
+       for (i : 0 .. AT(CANDIDATES, SLOTS)) { COUNT_DOWN(left[i]); COUNT_DOWN(young[i]) }
        for (i : 0 .. CANDIDATES) {
          when(!LACKS(F11_CLOCK_COUNTS_FREEZES), COUNT_DOWN(holder[i].lease));
          COUNT_DOWN(holder[i].lull)

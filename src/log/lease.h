@@ -11,16 +11,21 @@ namespace varve {
 // Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
 inline constexpr int kDriftDivisor = 20;
 
-// The lease that the writer of the log may hold, as a reader of its records knows it (F2).
+// The lease that the writer of the log may hold, as a reader of its records knows it (F2). A lease
+// runs from an earlier record than the one that states it, so a record that the store delays adds
+// nothing to a candidate's wait.
 class Lease {
  public:
   // Takes every record, in the order read, whether or not it is confirmed.
   void OnRecord(const Record& record, Instant read_at) {
-    if (record.start() != nullptr) return;
-    if (record.handover || PLANTED_BUG("started_within_lease")) return terms_.clear();
-    OnConfirmed(PLANTED_BUG("shortened_lease_understated") ? record.position.slot
-                                                           : record.confirmed);
-    terms_.push_back({record.position.slot, read_at + record.lease + record.lease / kDriftDivisor});
+    // The writer of a start has done the waiting.
+    if (record.start() != nullptr || record.handover || PLANTED_BUG("started_within_lease")) {
+      return terms_.clear();
+    }
+    const Slot slot = record.position.slot;
+    OnConfirmed(PLANTED_BUG("shortened_lease_understated") ? slot : record.confirmed);
+    const Instant from = terms_.empty() ? read_at : terms_.front().read_at;
+    terms_.push_back({slot, read_at, from + record.lease + record.lease / kDriftDivisor});
   }
 
   // The lease of a confirmed record has replaced those before it.
@@ -36,6 +41,7 @@ class Lease {
  private:
   struct Term {
     Slot slot;
+    Instant read_at;
     Instant end;
   };
 

@@ -79,7 +79,10 @@ void LogWriter::SendWaiting() {
     record.confirmed = confirmed_;
     next_ = record.next();
 
-    unconfirmed_.push_back({{.record = std::move(record), .began = Now()}});
+    const Instant now = Now();
+    lease_from_ = lease_from_.value_or(now);
+    unconfirmed_.push_back(
+        {{.record = std::move(record), .began = now, .lease_from = *lease_from_}});
     tasks_.Spawn(Create(unconfirmed_.back()));
   }
 }
@@ -106,7 +109,7 @@ Task<> LogWriter::Create(Attempt& attempt) {
     options_.on_deposed(written.error());
     co_return;
   }
-  if (PLANTED_BUG("lease_renewed_by_retry")) attempt.confirmation.began = Now();
+  if (PLANTED_BUG("lease_renewed_by_retry")) attempt.confirmation.lease_from = Now();
   attempt.passed_gate = true;
   if (!held_ || PLANTED_BUG("confirmed_within_lull")) ConfirmPassed();
 }
@@ -182,6 +185,7 @@ void LogWriter::ConfirmPassed() {
     bytes_written.Add(confirmation.object.size());
     options_.on_confirmed(confirmation);
     confirmed_ = confirmation.record.position.slot;
+    lease_from_ = confirmation.began;
   }
   SendWaiting();
 }

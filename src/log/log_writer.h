@@ -15,9 +15,9 @@ namespace varve {
 // A record that every later leader will take on, with all before it.
 struct Confirmation {
   Record record;
-  Bytes object;  // As stored.
-  // Just before the first attempt to create it. The record's lease runs from here (F1).
-  Instant began;
+  Bytes object;        // As stored.
+  Instant began;       // Just before the first attempt to create it.
+  Instant lease_from;  // When the record's lease begins (F1).
 };
 
 // Appends to one epoch's directory, with a few creates in flight, and confirms them in order. Each
@@ -88,6 +88,7 @@ class LogWriter {
   Options options_;
   LogPosition next_;
   Slot confirmed_;
+  std::optional<Instant> lease_from_;  // For the next record.
   StorePace pace_;
   bool held_ = false;
   bool deposed_ = false;

@@ -49,8 +49,9 @@ struct Record {
   LogPosition position;
   // The writer had confirmed this slot and all before it. Unset in a start.
   Slot confirmed;
-  // Once this record is confirmed, its writer holds a lease that ends this long after it was first
-  // sent, and no other (F1). Zero unless the writer's clock counts a freeze.
+  // Once this record is confirmed, its writer holds a lease of this length and no other. It runs
+  // from when the record at `confirmed`, or else the epoch's first, was sent (F1). Zero unless the
+  // writer's clock counts a freeze.
   Duration lease{};
   // Set in a leader's last record. It has already given up its lease.
   std::optional<Successor> handover;

@@ -7,6 +7,12 @@
 
 namespace varve {
 
+// An idle leader writes a record this often. A read at a timestamp just after the last record must
+// wait for the next, so a long lease does not make that longer.
+inline Duration Heartbeat(Duration lease_setting) {
+  return std::min<Duration>(lease_setting / 4, 500ms);
+}
+
 // How long the log may stand still under a leader that is well, if a create takes this long.
 inline Duration LongestStandstill(Duration lease_setting, Duration create) {
   return std::max(lease_setting, 4 * create);

@@ -16,7 +16,14 @@ struct Tail {
   void OnRecord(const Record& record, Instant now) {
     const int64_t number = record.position.epoch.number;
     // A late record of a deposed leader is no step of the campaign that deposed it.
-    if (number >= last_claim) moved_at = now;
+    if (number >= last_claim) {
+      if (number != last_writer) {
+        gap = {};
+      } else if (record.confirmed >= gap.next || Elapsed(moved_at, now) > gap.length) {
+        gap = {moved_at, Elapsed(moved_at, now), record.position.slot};
+      }
+      moved_at = now;
+    }
     last_claim = std::max(last_claim, number);
     last_start = number;
     lease.OnRecord(record, now);
@@ -40,6 +47,12 @@ struct Tail {
 
   // When a record, claim or start was last seen for the first time.
   Instant moved_at = kLongAgo;
+  // The longest wait for a record that no later one confirms.
+  struct {
+    Instant began;
+    Duration length{};
+    Slot next;
+  } gap;
   // The numbers of epochs.
   int64_t last_writer = 0;
   int64_t last_start = 0;

@@ -17,9 +17,6 @@ namespace {
 Counter commits("commits", "Commands that this node has accepted as leader");
 Counter refusals("refusals", "Commands that this node has refused as leader");
 
-// An idle leader writes a record at least this often, however long its lease, since a read at a
-// timestamp just after the last record must wait for the next.
-constexpr Duration kLongestHeartbeat = 500ms;
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
 constexpr Duration kWarningInterval = 10s;
@@ -248,7 +245,7 @@ Instant Sequencer::SealTime() const {
     return Instant::max();
   }
   if (successor_ || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
-  const Duration heartbeat = std::min(state_.settings.lease / 4, kLongestHeartbeat);
+  const Duration heartbeat = Heartbeat(state_.settings.lease);
   // In a full store, a log that has nearly used its share grows no faster than it must. What
   // changes no row is held back sooner, or a busy client would cost a root every few seconds.
   const auto changes_rows = [](const Verdict& verdict) { return !verdict.mutations.empty(); };

@@ -85,9 +85,9 @@ TEST_F(ElectionTest, NodeThatComesLastWaitsOutEveryOthersStagger) {
   EXPECT_GT(ClaimTime(), 50ms);
 }
 
-TEST_F(ElectionTest, CountsARivalsTimeFromTheEndOfTheLease) {
+TEST_F(ElectionTest, LeavesARivalTimeForItsStartAfterTheLease) {
   tail_.OnLastClaim(2, kBegin + 100ms);
-  EXPECT_EQ(ClaimTime(100ms), 1050ms + kLeastTimeForRival);
+  EXPECT_EQ(ClaimTime(100ms), 1050ms + 9ms + kLeastTimeForRival / 4);
 }
 
 TEST_F(ElectionTest, WaitsEverLongerForRivalsThatCutEachOtherShort) {

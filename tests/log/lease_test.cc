@@ -11,13 +11,14 @@ Record Stating(Duration lease, int64_t slot, int64_t confirmed) {
   return {.position = {{1, 10}, {slot}}, .confirmed = {confirmed}, .lease = lease};
 }
 
-TEST(Lease, RunsFromTheReadingOfItsRecordAndAllowsForDrift) {
+TEST(Lease, RunsFromTheReadingOfTheRecordThatItConfirmsAndAllowsForDrift) {
   Lease lease;
   EXPECT_EQ(lease.over_at(), kLongAgo);
   lease.OnRecord(Stating(1s, 1, 0), kBegin);
   EXPECT_EQ(lease.over_at(), kBegin + 1050ms);
   lease.OnRecord(Stating(1s, 2, 1), kBegin + 250ms);
-  lease.OnConfirmed({2});
+  EXPECT_EQ(lease.over_at(), kBegin + 1050ms);
+  lease.OnRecord(Stating(1s, 3, 2), kBegin + 900ms);
   EXPECT_EQ(lease.over_at(), kBegin + 1300ms);
 }
 

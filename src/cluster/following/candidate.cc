@@ -36,7 +36,8 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
           .request = request,
           .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
           .stagger = stagger_,
-          .comes_last = !self.may_lead || named_another};
+          .comes_last = !self.may_lead || named_another,
+          .answered_at = view.freshness.vouched_at};
 }
 
 Instant Candidate::Due(Duration request) const {

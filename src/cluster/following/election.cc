@@ -16,6 +16,13 @@ bool IsVacant(const Tail& tail) {
   return tail.campaigns() == 0 && (tail.handover || tail.last_writer == 0);
 }
 
+// The last records were overdue, and nothing has been heard of their writer since. A leader that
+// was only held up writes again at once, so they earn it no new wait.
+bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given) {
+  return !IsVacant(tail) && tail.gap.length > given.lease_setting / 2 &&
+         given.answered_at < tail.moved_at;
+}
+
 Duration Patience(const Tail& tail, const Election::Circumstances& given) {
   const Duration to_take_over = std::max({given.lease_setting, kRequestsToTakeOver * given.request,
                                           tail.handover.value_or(Successor{}).time_needed});
@@ -76,11 +83,18 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
   if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
   if (WasOverwritten(tail)) return claim_again_at_ + given.stagger;
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
-  // A rival waits for the lease too, before it writes its start.
-  const Instant lease_over_at = tail.lease.over_at();
-  const Instant from =
-      tail.campaigns() > 0 ? std::max(tail.moved_at, lease_over_at) : tail.moved_at;
-  return std::max(from + Patience(tail, given), lease_over_at) + deference + given.stagger;
+  Instant due = tail.moved_at + Patience(tail, given);
+  Instant lease_over_at = tail.lease.over_at();
+  if (tail.campaigns() > 0) {
+    // The rival waits for the lease too, and then writes its start.
+    lease_over_at += kRequestsToTakeOver * given.request + kLeastTimeForRival / 4;
+  } else if (EndsInStraggler(tail, given)) {
+    const Duration create = given.requests_in_a_create * given.request;
+    due =
+        std::max(tail.gap.began + Patience(tail, given),
+                 tail.moved_at + LongestStandstill(Heartbeat(given.lease_setting) * 5 / 4, create));
+  }
+  return std::max(due, lease_over_at) + deference + given.stagger;
 }
 
 }  // namespace varve

@@ -56,6 +56,7 @@ Downstream::~Downstream() {
 }
 
 void Downstream::Push(const Confirmation& confirmation) {
+  has_pushed_ = true;
   const LogPosition position = confirmation.record.position;
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
   for (Peer& peer : peers_) {
@@ -220,7 +221,7 @@ void Downstream::Reply(Peer& peer) {
   node_.shared.freezes.CheckHostClock();
   const ViewPtr view = node_.shared.views.Load();
   const Instant now = Now();
-  peer.awaits_reply = now >= view->freshness.serving_until || !view->leader_has_written;
+  peer.awaits_reply = now >= view->freshness.serving_until || !has_pushed_;
   if (peer.awaits_reply || !peer.report) {
     REACHED("downstream.probe_waits_for_store");
     return;

@@ -111,6 +111,7 @@ class Downstream : public Census {
   const Instant began_at_;
   // Until then, a node that is checking its store may have yet to say what it holds.
   Instant joining_until_ = kLongAgo;
+  bool has_pushed_ = false;  // Until then, the View does not have this leader's clock.
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;

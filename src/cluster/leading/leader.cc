@@ -76,7 +76,8 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   node_.replica.SetClock(epoch_, closed, closed_at);
   // It replaces the lease before it, even a longer one (F1).
   if (node_.replica.view().leading) {
-    node_.replica.SetPromise({confirmation.began, confirmation.began + confirmation.record.lease});
+    const Instant from = confirmation.lease_from;
+    node_.replica.SetPromise({from, from + confirmation.record.lease});
   }
 }
 

@@ -1,6 +1,4 @@
-// A dead leader's record that lands late starts the others' wait for its lease again (F2).
-#include <gtest/gtest-spi.h>
-
+// A dead leader's record that lands late does not start the others' wait again.
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -27,11 +25,10 @@ TEST(LastRecord, ThatLandsAtOnceCostsOneLease) {
   EXPECT_LT(FailoverIfTheLastRecordLandsAfter(0s), kLittleOverALease);
 }
 
-TEST(LastRecord, OpenBugHoldsUpTheFailoverIfItLandsLate) {
-  constexpr Duration kDelay = 2s;
-  const WorldTime failover = FailoverIfTheLastRecordLandsAfter(kDelay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failover, kLittleOverALease), "failover");
-  EXPECT_LT(failover, kDelay + kLittleOverALease);
+TEST(LastRecord, ThatLandsLateCostsNoMore) {
+  for (const Duration delay : {1200ms, 2000ms, 2400ms, 2600ms}) {
+    EXPECT_LT(FailoverIfTheLastRecordLandsAfter(delay), kLittleOverALease) << delay / 1ms;
+  }
 }
 
 }  // namespace
