@@ -254,8 +254,9 @@ bool RunLog(const std::string& input) {
   for (const std::string& body : Split(input)) {
     const std::optional<Record> record = Closed(body);
     std::string name = RecordName(position);
-    if (record && record->start() != nullptr) {
-      position.epoch = {position.epoch.number + 1, record->position.epoch.nonce};
+    if (const Result<Record> raw = Decode<Record>(Bytes(body));
+        raw.ok() && raw->start() != nullptr) {
+      position.epoch = {position.epoch.number + 1, raw->position.epoch.nonce};
       rig.store().Write(ClaimName(rig.cluster_id(), position.epoch.number), {});
       name = StartName(rig.cluster_id(), position.epoch.number);
     }
