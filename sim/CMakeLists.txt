@@ -9,7 +9,7 @@ target_link_libraries(varve_sim PUBLIC varve_sim_world varve_session)
 # The real stores, the disk cache and the server do not run in the simulator.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE simulated_sources CONFIGURE_DEPENDS ${src}/store/create.cc ${src}/cache/*
-     ${src}/table/* ${src}/layers/* ${src}/log/* ${src}/proposal/* ${src}/compaction/*
+     ${src}/table/* ${src}/layers/* ${src}/catalog/* ${src}/log/* ${src}/proposal/* ${src}/compaction/*
      ${src}/sequencer/* ${src}/cluster/* ${src}/session/* ${src}/base/read_budget.cc)
 list(FILTER simulated_sources EXCLUDE REGEX /cache/disk/)
 add_custom_command(

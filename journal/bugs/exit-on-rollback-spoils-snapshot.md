@@ -14,4 +14,4 @@ was answered after it, so the two looked close together. The 250 ms now run from
 
 Deleting all recent records at the verdict was rejected. Some were acknowledged, and are still good if the operator can put the lost ones back.
 
-Tests, in `tests/log/rollback_test.cc`: `EndsTheNodeOnlyOnceItsCreatesHaveBeenTakenBack` and `IsNotHiddenByACheckWhoseAnswerWasHeldUpWithTheCreate`.
+Tests, in `tests/custody/rollback_test.cc`: `EndsTheNodeOnlyOnceItsCreatesHaveBeenTakenBack` and `IsNotHiddenByACheckWhoseAnswerWasHeldUpWithTheCreate`.

@@ -19,4 +19,4 @@ epoch in it. Such a root vouches for every record of that epoch up to its cut, i
 so a fence that the record's twin outranks raises no alarm. The candidate's root names the epoch of its own cut.
 
 **Tests.** `IsNotHiddenByTheTwinOfAFenceInTheLostRecordsSlot`, `IsNotHiddenFromARunningNodeByAFenceInTheLostRecordsSlot` and
-`IsNotSuspectedOfAFenceThatTheRecordsTwinOutranks` in `tests/log/rollback_test.cc`, and `StoreFilledByOthers.GetsARootFromACandidateThatNamesTheEpochOfItsCut`.
+`IsNotSuspectedOfAFenceThatTheRecordsTwinOutranks` in `tests/custody/rollback_test.cc`, and `StoreFilledByOthers.GetsARootFromACandidateThatNamesTheEpochOfItsCut`.

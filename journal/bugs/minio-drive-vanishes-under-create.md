@@ -11,4 +11,4 @@ On a server that may be MinIO, the id is now read after the create is answered. 
 
 A search for roots that met such a moment also remembered for good that the store had no id, and so looked under the wrong names. It now remembers only an id that it has read.
 
-Tests: `VanishedDrive` in `tests/log/rollback_test.cc`.
+Tests: `VanishedDrive` in `tests/custody/rollback_test.cc`.

@@ -24,4 +24,4 @@ abandoned first restore, which lacks all that the second has acknowledged.
 
 What is left [cannot be closed](../first-init-on-an-unmounted-volume.md).
 
-**Tests.** `tests/e2e/durability/test_other_cluster.py`, and `tests/log/confirmed_note_test.cc` for old notes.
+**Tests.** `tests/e2e/durability/test_other_cluster.py`, and `tests/custody/confirmed_note_test.cc` for old notes.

@@ -20,4 +20,4 @@ A pause can still fall between a check and the request that it allows.
 - A stray record fails the new cluster's checksums, and a candidate no longer takes it for a later epoch.
 - Roots have [the cluster's id in their names](old-root-names.md). A stray one is also found by a second check, and taken back.
 
-Tests: `tests/e2e/durability/test_own_store.py`, `tests/log/owned_store_test.cc`, and `RecordOfAnotherClusterIsNoLaterEpoch`.
+Tests: `tests/e2e/durability/test_own_store.py`, `tests/custody/owned_store_test.cc`, and `RecordOfAnotherClusterIsNoLaterEpoch`.

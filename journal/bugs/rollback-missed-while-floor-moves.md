@@ -16,4 +16,4 @@ If it is another, the noted epoch has ended, its fence is never collected, and o
 
 The manifest names that epoch too, but [can be collected before it is read](start-chases-checkpoints.md). A limit on the rounds would have brought the false report back.
 
-**Tests.** `MovingFloor` in `tests/log/rollback_test.cc`. On real nodes, the follower exits with `CORRUPT` in 2 s, and in 5 s at a start.
+**Tests.** `MovingFloor` in `tests/custody/rollback_test.cc`. On real nodes, the follower exits with `CORRUPT` in 2 s, and in 5 s at a start.

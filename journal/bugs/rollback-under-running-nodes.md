@@ -12,4 +12,4 @@ the rollback. Deletes and roots wait for that check, so the snapshot stays sound
 
 Reading the record with every create was rejected for its cost. So if a store is swapped with no pause of a quarter of a second, the writes of about 100 ms more are acknowledged before the nodes stop.
 
-Tests: `Rollback` in `tests/log/rollback_test.cc`, and `test_running_nodes_acknowledge_nothing_after_it` in `tests/e2e/durability/test_rollback.py`.
+Tests: `Rollback` in `tests/custody/rollback_test.cc`, and `test_running_nodes_acknowledge_nothing_after_it` in `tests/e2e/durability/test_rollback.py`.

@@ -17,4 +17,4 @@ That [could go on for ever](rollback-missed-while-floor-moves.md), and now serve
 The other listings of the log were checked for the same mistake. A look past the tail is followed by a check of the floor (L5). The looks for
 a successor and a rival could be outrun in the same way, but they are a second defence, which matters only once the store has replaced a fence.
 
-Test: `IsNotSuspectedOfAListingThatCollectionOutruns` in `tests/log/rollback_test.cc`.
+Test: `IsNotSuspectedOfAListingThatCollectionOutruns` in `tests/custody/rollback_test.cc`.

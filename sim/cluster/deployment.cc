@@ -4,7 +4,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
-#include "log/identity.h"
+#include "catalog/identity.h"
 
 namespace varve::sim {
 namespace {

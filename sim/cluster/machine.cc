@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/pieces/unit_guard.h"
-#include "log/identity.h"
-#include "log/owned_store.h"
+#include "catalog/identity.h"
+#include "custody/owned_store.h"
 #include "table/read_ahead_pool.h"
 
 namespace varve::sim {

@@ -1,7 +1,7 @@
 #include "sim/run/store_recorder.h"
 
 #include "base/envelope.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 #include "log/record.h"
 #include "store/object_id.h"
 

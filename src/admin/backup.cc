@@ -7,10 +7,10 @@
 #include "admin/offline_tree.h"
 #include "base/limits.h"
 #include "base/quantities.h"
+#include "catalog/roots.h"
 #include "client/pin.h"
 #include "compaction/jobs.h"
-#include "log/owned_store.h"
-#include "log/roots.h"
+#include "custody/owned_store.h"
 #include "store/date.h"
 
 namespace varve {

@@ -6,7 +6,7 @@
 
 #include "admin/claim.h"
 #include "base/envelope.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 #include "store/create.h"
 #include "store/open_store.h"
 

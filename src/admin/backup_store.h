@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "base/task.h"
+#include "catalog/roots.h"
 #include "layers/checkpoint.h"
-#include "log/roots.h"
 
 namespace varve {
 

@@ -4,9 +4,9 @@
 
 #include <optional>
 
+#include "catalog/identity.h"
 #include "client/client.h"
 #include "layers/checkpoint.h"
-#include "log/identity.h"
 
 namespace varve {
 

@@ -16,7 +16,7 @@
 #include "base/limits.h"
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
-#include "log/owned_store.h"
+#include "custody/owned_store.h"
 #include "store/date.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"

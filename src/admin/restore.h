@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/task.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 
 namespace varve {
 

@@ -2,11 +2,11 @@
 
 #include "admin/claim.h"
 #include "base/quantities.h"
+#include "catalog/identity.h"
 #include "cli/options.h"
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"
-#include "log/confirmed_note.h"
-#include "log/identity.h"
+#include "custody/confirmed_note.h"
 #include "net/event_loop.h"
 #include "net/signature.h"
 #include "store/open_store.h"

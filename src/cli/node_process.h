@@ -4,12 +4,12 @@
 #include <memory>
 #include <vector>
 
+#include "catalog/identity.h"
 #include "cli/node_ports.h"
 #include "cli/serve_options.h"
 #include "cluster/node.h"
-#include "log/confirmed_note.h"
-#include "log/identity.h"
-#include "log/owned_store.h"
+#include "custody/confirmed_note.h"
+#include "custody/owned_store.h"
 #include "net/event_loop.h"
 #include "net/ride.h"
 #include "net/tcp_transport.h"

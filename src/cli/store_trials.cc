@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 
 namespace varve {
 namespace {

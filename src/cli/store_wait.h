@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
-#include "log/roots.h"
+#include "catalog/roots.h"
 #include "store/store.h"
 
 namespace varve {

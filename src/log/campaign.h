@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/task.h"
+#include "catalog/roots.h"
 #include "log/record.h"
-#include "log/roots.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/task.h"
-#include "log/roots.h"
+#include "catalog/roots.h"
 
 namespace varve {
 

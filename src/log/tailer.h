@@ -10,8 +10,8 @@
 
 #include "base/task.h"
 #include "cache/cache.h"
+#include "catalog/roots.h"
 #include "log/record.h"
-#include "log/roots.h"
 #include "log/tail.h"
 #include "store/store.h"
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/task.h"
+#include "catalog/roots.h"
 #include "log/record.h"
-#include "log/roots.h"
 
 namespace varve::format2 {
 

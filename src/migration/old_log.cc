@@ -6,7 +6,7 @@
 #include "base/async.h"
 #include "base/codec.h"
 #include "log/epochs.h"
-#include "log/format2.h"
+#include "migration/old_batch.h"
 
 namespace varve::format2 {
 namespace {

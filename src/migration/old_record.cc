@@ -2,7 +2,7 @@
 
 #include "base/async.h"
 #include "base/envelope.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 #include "store/find.h"
 
 namespace varve::format2 {

@@ -1,8 +1,8 @@
 #include "migration/rollback.h"
 
+#include "catalog/roots.h"
+#include "custody/rollback.h"
 #include "log/listing.h"
-#include "log/rollback.h"
-#include "log/roots.h"
 #include "migration/old_record.h"
 
 namespace varve::format2 {

@@ -9,8 +9,8 @@
 #include "flow/tuning.h"
 #include "layers/view_cell.h"
 #include "log/batch.h"
-#include "log/filler.h"
 #include "sequencer/census.h"
+#include "store/filler.h"
 
 namespace varve {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "log/identity.h"
+#include "catalog/identity.h"
 #include "net/tls.h"
 
 namespace varve {

@@ -1,5 +1,6 @@
 // A node that starts on the log of an earlier release, and `varve verify` on the same.
-#include "log/format2.h"
+#include "catalog/format2.h"
+#include "migration/old_batch.h"
 #include "tests/fuzz/target.h"
 #include "tests/migration/old_cluster.h"
 

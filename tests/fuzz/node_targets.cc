@@ -1,8 +1,8 @@
 // A whole node in simulated time, fed by a peer or by the log in its store.
 #include "base/envelope.h"
+#include "catalog/roots.h"
 #include "cluster/messages/messages.h"
 #include "log/record.h"
-#include "log/roots.h"
 #include "sim/cluster/connection.h"
 #include "tests/fuzz/target.h"
 

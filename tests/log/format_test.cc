@@ -5,10 +5,11 @@
 
 #include "base/envelope.h"
 #include "base/split_mix.h"
+#include "catalog/format2.h"
+#include "catalog/identity.h"
+#include "catalog/roots.h"
 #include "log/batch.h"
-#include "log/format2.h"
-#include "log/identity.h"
-#include "log/roots.h"
+#include "migration/old_batch.h"
 
 namespace varve {
 namespace {

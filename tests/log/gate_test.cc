@@ -2,10 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
+#include "catalog/identity.h"
+#include "custody/owned_store.h"
 #include "log/epochs.h"
-#include "log/identity.h"
 #include "log/log_writer.h"
-#include "log/owned_store.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {

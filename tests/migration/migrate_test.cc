@@ -1,5 +1,5 @@
 // What a starting node makes of an old log.
-#include "log/filler.h"
+#include "store/filler.h"
 #include "tests/migration/old_cluster.h"
 #include "tests/scenarios/captured_log.h"
 

@@ -2,7 +2,8 @@
 
 #include "admin/verify.h"
 #include "base/envelope.h"
-#include "log/format2.h"
+#include "catalog/format2.h"
+#include "migration/old_batch.h"
 
 namespace varve::sim {
 namespace {

@@ -1,6 +1,6 @@
 // Nodes of release 0.2.0 that were paused, played by making their requests.
 #include "base/envelope.h"
-#include "log/roots.h"
+#include "catalog/roots.h"
 #include "migration/rollback.h"
 #include "store/create.h"
 #include "tests/migration/old_cluster.h"

@@ -2,7 +2,7 @@
 
 #include "base/task.h"
 #include "cluster/context/context.h"
-#include "log/filler.h"
+#include "store/filler.h"
 
 namespace varve {
 

@@ -1,7 +1,7 @@
 // Stores that release 0.1.0 restored. It did not record which history they had lost.
+#include "catalog/identity.h"
+#include "catalog/roots.h"
 #include "layers/checkpoint.h"
-#include "log/identity.h"
-#include "log/roots.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

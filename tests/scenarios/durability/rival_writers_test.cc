@@ -1,6 +1,6 @@
 // Claims and roots are the only names that two nodes write. Here the store lets any create replace
 // any object (L8, L10).
-#include "log/roots.h"
+#include "catalog/roots.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

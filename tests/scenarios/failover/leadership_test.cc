@@ -1,5 +1,5 @@
 // Deposed leaders, slow candidates, and elections at bad moments.
-#include "log/roots.h"
+#include "catalog/roots.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

@@ -1,7 +1,7 @@
 // A store that runs out of room.
 #include "base/limits.h"
 #include "base/split_mix.h"
-#include "log/roots.h"
+#include "catalog/roots.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

@@ -1,5 +1,5 @@
 // Space comes back, whatever stands in its way.
-#include "log/filler.h"
+#include "store/filler.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {

@@ -1,10 +1,10 @@
-#include "log/owned_store.h"
+#include "custody/owned_store.h"
 
 #include <gmock/gmock.h>
 
 #include "base/envelope.h"
-#include "log/identity.h"
-#include "log/roots.h"
+#include "catalog/identity.h"
+#include "catalog/roots.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {

@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "base/envelope.h"
-#include "log/format2.h"
-#include "log/identity.h"
-#include "log/owned_store.h"
-#include "log/rollback.h"
-#include "log/roots.h"
+#include "catalog/format2.h"
+#include "catalog/identity.h"
+#include "catalog/roots.h"
+#include "custody/owned_store.h"
+#include "custody/rollback.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {

@@ -1,11 +1,11 @@
 // Searches and writers that meet deleted roots.
-#include "log/roots.h"
+#include "catalog/roots.h"
 
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
-#include "log/format2.h"
-#include "log/identity.h"
+#include "catalog/format2.h"
+#include "catalog/identity.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {

@@ -1,11 +1,11 @@
-#include "log/identity.h"
+#include "catalog/identity.h"
 
 #include <algorithm>
 
 #include "base/envelope.h"
+#include "catalog/format2.h"
+#include "catalog/roots.h"
 #include "layers/checkpoint.h"
-#include "log/format2.h"
-#include "log/roots.h"
 #include "store/create.h"
 #include "store/date.h"
 

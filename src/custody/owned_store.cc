@@ -1,4 +1,4 @@
-#include "log/owned_store.h"
+#include "custody/owned_store.h"
 
 #include <atomic>
 #include <mutex>
@@ -7,9 +7,9 @@
 
 #include "base/async.h"
 #include "base/envelope.h"
-#include "log/identity.h"
-#include "log/rollback.h"
-#include "log/roots.h"
+#include "catalog/identity.h"
+#include "catalog/roots.h"
+#include "custody/rollback.h"
 
 namespace varve {
 namespace {

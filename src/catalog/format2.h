@@ -1,11 +1,10 @@
-// The log's objects as formats 1 and 2 stored them, and their conversion to today's. Released
+// Identities and roots as formats 1 and 2 stored them, and their conversion to today's. Released
 // stores hold these bytes, so no struct here may ever change.
 #pragma once
 
+#include "catalog/identity.h"
+#include "catalog/roots.h"
 #include "layers/format2.h"
-#include "log/batch.h"
-#include "log/identity.h"
-#include "log/roots.h"
 
 namespace varve::format2 {
 
@@ -34,14 +33,6 @@ struct Root {
   Slot last_collected;
 };
 
-struct Batch {
-  ClusterTime closed;
-  std::vector<Verdict> verdicts;
-  std::optional<ClusterState> state;
-  std::optional<CheckpointRef> checkpoint;
-  bool cut = false;
-};
-
 inline varve::Identity Upgrade(const Identity& old) { return {.id = old.id, .secret = old.secret}; }
 
 inline varve::Origin Upgrade(const Origin& old) {
@@ -55,15 +46,6 @@ inline varve::Root Upgrade(const Root& old) {
           .cut_epoch = old.added->cut_epoch,
           .cut_slot = old.cut_slot,
           .confirmed = old.confirmed};
-}
-
-inline varve::Batch Upgrade(const Batch& old) {
-  return {.closed = Upgrade(old.closed),
-          .verdicts = old.verdicts,
-          .state = old.state ? std::optional(Upgrade(*old.state, old.closed.ts)) : std::nullopt,
-          .checkpoint = old.checkpoint,
-          .cut = old.cut,
-          .dated_ts = old.closed.ts};
 }
 
 }  // namespace varve::format2

@@ -1,8 +1,8 @@
-#include "log/rollback.h"
+#include "custody/rollback.h"
 
 #include "base/hooks.h"
+#include "catalog/roots.h"
 #include "log/epochs.h"
-#include "log/roots.h"
 
 namespace varve {
 namespace {

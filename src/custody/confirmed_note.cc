@@ -1,11 +1,11 @@
-#include "log/confirmed_note.h"
+#include "custody/confirmed_note.h"
 
 #include <fcntl.h>
 #include <unistd.h>
 
 #include "base/async.h"
 #include "base/envelope.h"
-#include "log/rollback.h"
+#include "custody/rollback.h"
 #include "store/file.h"
 
 namespace varve {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/task.h"
+#include "custody/rollback.h"
 #include "log/record.h"
-#include "log/rollback.h"
 #include "store/store.h"
 #include "store/workers.h"
 

@@ -1,8 +1,8 @@
-#include "log/confirmed_note.h"
+#include "custody/confirmed_note.h"
 
 #include <absl/strings/escaping.h>
 
-#include "log/identity.h"
+#include "catalog/identity.h"
 #include "tests/store/harness.h"
 
 namespace varve {

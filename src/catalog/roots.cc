@@ -1,4 +1,4 @@
-#include "log/roots.h"
+#include "catalog/roots.h"
 
 #include <algorithm>
 #include <numeric>
@@ -10,8 +10,8 @@
 #include "base/async.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
-#include "log/format2.h"
-#include "log/identity.h"
+#include "catalog/format2.h"
+#include "catalog/identity.h"
 #include "store/create.h"
 #include "store/object_id.h"
 

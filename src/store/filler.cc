@@ -1,4 +1,4 @@
-#include "log/filler.h"
+#include "store/filler.h"
 
 #include <algorithm>
 #include <cstring>
