@@ -14,3 +14,5 @@ fences (L12), and a node that never leads does so before it confirms one (L11).
 Holding the answers until L10's check had passed was the other choice. It would not have helped a node that never leads, which makes no such check.
 
 Tests: `IsNotLostIfItsAdoptersFenceLandsAfterTheOther` and `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/durability/overwritten_record_test.cc`.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

@@ -65,3 +65,5 @@ The times are from a heavily loaded machine. The simulator's check for garbage a
 Tests: `tests/scenarios/durability/frozen_leader_test.cc`, `tests/log/bid_test.cc`, `tests/e2e/availability/test_bids.py`, `varve-sim --failing-minio`, and `model/fences.pml` with `-DFREEZES`.
 That holds with two failures of the store too, in 28 million states, and fails without the bid, without the look after it, or with the leader's look before its record.
 `LateTwin.ThatReplacesAnotherLosesNothingIfTheSlotWasHonoured` is the one that a twin beside its record fails.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

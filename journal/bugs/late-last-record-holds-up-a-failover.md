@@ -1,8 +1,8 @@
 # A dead leader's record that lands late holds up the failover
 
-State: open
+State: fixed
 
-Cost: none
+Cost: a lease lapses once a commit takes about a third of it, and reads then wait for a look
 
 **Found by** a sweep of the simulator: seed 90003751 at e1298be, ecd6430 and c5417d4. No data is lost, and no answer is wrong.
 
@@ -19,7 +19,8 @@ The old leader's machine is back at once in both, so the checker does not count 
 
 **A wrong guess.** Both seeds pass at 64de7b3, but take another course there before the wait begins. The test below has the same outcome at both commits.
 
-**Why it is open.** A reader cannot tell a record that was held from one that a live leader has just sent, unless it compares the clocks of two machines, and no lease rests on that.
-No fix was tried, and the checker is unchanged, so a long sweep may fail such a seed again.
+**Fix.** It seemed that a reader could not tell a held record from a fresh one without comparing clocks. But a record says which slot its writer had confirmed. A lease now runs
+from that earlier record (F1), which the candidate read long before. And a record that comes after half a lease of silence, from a leader that does not reply, earns only
+a heartbeat more, since a leader that was only held up writes again at once. A record that is late by less can still add up to half a lease.
 
-**Test.** `LastRecord.OpenBugHoldsUpTheFailoverIfItLandsLate` is expected to fail. In its control the record lands at once.
+**Test.** `LastRecord.ThatLandsLateCostsNoMore`.

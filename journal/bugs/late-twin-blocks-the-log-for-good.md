@@ -1,6 +1,6 @@
 # A twin that landed late cut off its successor's acknowledged writes
 
-State: fixed, for a store that fails to honour create-if-absent once at a slot
+State: fixed
 
 Cost: each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate
 first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does
@@ -40,3 +40,5 @@ On MinIO, the tester's random delays and kills ran for 59 rounds, in which 372 c
 
 Tests: `LosesToAFenceThatHasItsTwinFirst`, `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` and `ThatASuccessorAdoptedIsNotLost` in
 `tests/scenarios/durability/overwritten_record_test.cc`, and `FenceWithATwin` in `tests/scenarios/durability/overwritten_fence_test.cc`.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

@@ -53,3 +53,5 @@ That first form of L12 had four bugs of its own. [The first twin now decides](la
 Tests: `tests/scenarios/durability/overwritten_fence_test.cc`, `tests/scenarios/durability/overwritten_record_test.cc`,
 `RecordInThePlaceOfAFenceIsNeverDelivered` and
 `FenceFailsItsCheckOnlyIfARecordBeyondItWasConfirmedPastIt`.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

@@ -11,3 +11,5 @@ The node left no trace of what it had relied on. Now it creates the record's twi
 [the first twin decides](late-twin-blocks-the-log-for-good.md). If the fence's twin is there already, it follows the fence and never shows the record.
 
 Test: `ThatANodeWhichNeverLeadsHasShownIsNotLost` in `tests/scenarios/durability/overwritten_record_test.cc`.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

@@ -29,4 +29,6 @@ What remains:
 
 `UntrustedClock.RecentGoesOnBehindADeadLeadersLastRecord` and `UnconfirmedWrite.*` show the fix.
 
-Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong` and `...BehindAnEpochsFirstRecord`.
+With [sealed epochs](../sealed-epochs.md), a node that may not lead runs an ordinary campaign instead, and leaves the epoch vacant. That cures the last of the three.
+
+Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong`.

@@ -1,8 +1,8 @@
 # A store that replaces a record and then its twin loses a write
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: a commit is followed by a look at the gate
 
 It is the limit of [the fix for a late twin](late-twin-blocks-the-log-for-good.md), whose developer found it. The store must let a create replace an object twice at one slot.
 After the first failure, a record and a fence each have a writer that saw it in the slot, and both send a twin. The second failure lets the later twin replace the one that decided.
@@ -39,5 +39,9 @@ But they would replace the election and the way that every reader finds the log,
 
 The variants of `model/fences.pml` are in [a patch](../patches/replaced-twins-model.patch). Run them as `model/check fences -DREPLACED_TWINS -DCANDIDATES=2 -DFAULTS=2 -DTHIRD_NAME`.
 
-Tests, in `tests/scenarios/durability/overwritten_record_test.cc`, are expected to fail in the order of the first table: `OpenBugIsLostIfTheStoreLetsItsTwinBeReplacedToo`,
-`OpenBugCutsOffASuccessorIfItsLateTwinReplacesTheFences` and `OpenBugIsLostIfItReplacedAFenceWhoseTwinLandsLast`.
+## The fix
+
+[Sealed epochs](../sealed-epochs.md) give each record's name one writer, so there are no fences or twins to replace.
+
+Tests: `tests/scenarios/durability/late_record_test.cc` has the three orders as `ThatWasAcknowledgedOutlivesItsLeader`, `ThatLandsAfterTheSealIsNeitherAcknowledgedNorReplayed` and
+`ThatLandsBetweenTheSealAndTheStartIsLeftOut`, in a store that lets every create replace an object.

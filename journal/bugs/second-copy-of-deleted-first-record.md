@@ -15,3 +15,5 @@ Passing over an epoch that has only one record was considered. But that record m
 
 Test: `IsNotLostIfItsTwinLandsAfterTheCandidateHasLooked` in `tests/scenarios/durability/overwritten_record_test.cc`, where every delete in the log now fails.
 `model/fences.pml` asserts that nobody reaches the delete.
+
+[Sealed epochs](../sealed-epochs.md) have since replaced this fix. The same faults are tested in `late_record_test.cc` and `rival_writers_test.cc`, in `tests/scenarios/durability`.

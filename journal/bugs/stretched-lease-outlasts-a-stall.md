@@ -1,8 +1,8 @@
 # A lease that two stalls have stretched holds up a later failover
 
-State: partly fixed
+State: fixed
 
-Cost: once the store is quick, the rest of a stretched lease no longer carries the leader through a further stall
+Cost: none
 
 **Found by** a sweep of the simulator, in seed 40059603 at d4922b8.
 
@@ -43,3 +43,5 @@ That is about a second, where it was the whole lease. No safe fix is known, sinc
 
 A tester of the fix found no stale `LATEST` read among 670,000, in 151 trials on MinIO. The model has two records in flight and the code four. Given four, and the code's
 loop over them, it held in that tester's run too.
+
+**The end of it.** With [sealed epochs](../sealed-epochs.md) no commit depends on a lease, so none is stretched. The tests are now `StalledCreates.*`, and all pass.
