@@ -17,6 +17,7 @@ describes it as it is now.
 ## The log and leadership
 
 - [Where the log is kept](where-the-log-lives.md)
+- [Sealed epochs: one writer for each record](sealed-epochs.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)
 - [Who judges a write's conditions](judging-writes.md)
