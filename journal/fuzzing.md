@@ -1,7 +1,7 @@
 # Fuzzing
 
 `make fuzz FUZZ_SECONDS=n` runs eight libFuzzer targets side by side, under ASan and UBSan.
-`fuzz_test` replays their seeds, and the inputs in `tests/fuzz/crashers`, in every test build.
+`fuzz_test` replays their seeds, and the inputs that once crashed them, in every test build.
 
 ## Getting past the checksums
 

@@ -1,13 +1,12 @@
-# Without TLS, a peer link is checked only at its start
+# Without certificates, a peer link was checked only at its start
 
-State: open
+State: fixed
 
-Cost: none
+Cost: at the peak on 16 nodes, about 10% more CPU and 1 ms on a fresh read or a write
 
-Known from the design. Both ends prove the cluster's secret, and after that whoever can change the link's bytes is
-believed. Off loopback, `serve` demands a password but not TLS.
+Both ends proved the cluster's secret, and after that whoever could change the link's bytes was believed. It was left open because TLS
+cured it. But it needed no attacker: one bit of a forwarded write, flipped by a proxy, was committed with `OK`.
 
-No fix was tried. TLS cures it, and a second way to sign messages would repeat what TLS does.
+Every link now runs over TLS, with or without certificates. [Peer links](../peer-links.md) compares that with a tag on each frame.
 
-Test: `test_a_message_that_was_changed_on_a_plain_link_is_not_believed` in `tests/e2e/protocol/test_plain_links.py`, which is
-expected to fail.
+Tests: `InterceptedLink` in `tests/net/tcp_transport_test.cc`, and `tests/e2e/protocol/test_peer_links.py`.

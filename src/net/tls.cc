@@ -169,7 +169,7 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
 }
 
 BIO* TlsSession::NewPipe() {
-  static const BIO_METHOD* const kMethod = [] {
+  static const BIO_METHOD* const shared_method = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "varve");
     BIO_meth_set_read(method, [](BIO* pipe, char* out, int most) {
       std::string_view& input = static_cast<TlsSession*>(BIO_get_data(pipe))->input_;
@@ -188,7 +188,7 @@ BIO* TlsSession::NewPipe() {
     });
     return method;
   }();
-  BIO* pipe = BIO_new(kMethod);
+  BIO* pipe = BIO_new(shared_method);
   BIO_set_data(pipe, this);
   BIO_set_retry_read(pipe);  // A read that fails only means that the input has run out for now.
   return pipe;

@@ -4,7 +4,6 @@ add_library(varve_fuzz STATIC cache_targets.cc import_targets.cc node_targets.cc
 target_link_libraries(varve_fuzz PUBLIC varve_admin varve_sim varve_server GTest::gmock)
 
 add_executable(fuzz_test fuzz_test.cc)
-target_compile_definitions(fuzz_test PRIVATE VARVE_CRASHERS="${CMAKE_CURRENT_SOURCE_DIR}/crashers")
 target_link_libraries(fuzz_test PRIVATE varve_fuzz GTest::gtest_main)
 gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 

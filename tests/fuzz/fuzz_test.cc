@@ -1,7 +1,3 @@
-#include <filesystem>
-#include <fstream>
-#include <iterator>
-
 #include <gtest/gtest.h>
 
 #include "tests/fuzz/target.h"
@@ -18,23 +14,14 @@ TEST_P(FuzzTarget, TakesEachOfItsSeedsAllTheWay) {
   }
 }
 
+TEST_P(FuzzTarget, RefusesWhatOnceCrashedIt) {
+  for (const std::string& input : GetParam()->crashers()) {
+    EXPECT_FALSE(GetParam()->run(input)) << testing::PrintToString(input);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(All, FuzzTarget, testing::ValuesIn(kTargets),
                          [](const auto& info) { return std::string(info.param->name); });
-
-// Each file's name is its target, a dash, and what it holds.
-TEST(Crashers, AreAllRefused) {
-  int replayed = 0;
-  for (const auto& file : std::filesystem::directory_iterator(VARVE_CRASHERS)) {
-    const std::string name = file.path().filename();
-    const auto* const* target =
-        std::ranges::find(kTargets, name.substr(0, name.find('-')), &Target::name);
-    ASSERT_NE(target, kTargets.end()) << name;
-    std::ifstream bytes(file.path(), std::ios::binary);
-    EXPECT_FALSE((*target)->run({std::istreambuf_iterator(bytes), {}})) << name;
-    ++replayed;
-  }
-  EXPECT_GT(replayed, 0);
-}
 
 }  // namespace
 }  // namespace varve::fuzz

@@ -136,8 +136,9 @@ Inputs ToLeaderSeeds() {
                       .token = "token"};
   const Evidence evidence{kStart, {{}, {}, {}}};
   Inputs seeds = {RelayAndLullSeed(), Join({Text(ToLeader(WantRecord{}))})};
-  for (const Command& command : std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s},
-                                                     Configure{{{"lease", 1s}}}, RemovePin{1}}) {
+  for (const Command& command :
+       std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s}, Configure{{{"lease", 1s}}},
+                            RemovePin{1}, RaiseFormat{4}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
                                         {{7, 2}, 1, kStart, commit},
                                         {{7, 3}, 1, kStart, CutNow{}}}};
@@ -152,6 +153,15 @@ Inputs ToLeaderSeeds() {
   seeds.push_back(Join(
       {Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})), Text(ToLeader(patient))}));
   return seeds;
+}
+
+Inputs ToLeaderCrashers() {
+  const auto forwarded = [](std::vector<Op> ops) {
+    const Forward forward{.proposals = {{{7, 1}, 1, kStart, Commit{std::move(ops)}}}};
+    return Join(
+        {Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})), Text(ToLeader(forward))});
+  };
+  return {forwarded({{.key = "a"}, {.key = "a"}}), forwarded({{.key = ""}})};
 }
 
 // A record and its batch, side by side, so that either can change its length.
@@ -245,6 +255,16 @@ Inputs ToFollowerSeeds() {
           Join({log[0], use_relay, kNextLink, log[1], kNextLink, reply, push})};
 }
 
+std::string ClosesAnEarlierTimestamp() {
+  return Join({SampleLog()[0], SampleRecord(3, {.closed = {kStart - 1h}})});
+}
+
+Inputs ToFollowerCrashers() {
+  const std::string last_slot = Text(ToFollower(Push{{kPeersEpoch, Slot{INT64_MAX}}}));
+  return {ClosesAnEarlierTimestamp(), Join({Text(ToFollower(UseRelay{"outside"})), SampleLog()[0],
+                                            kNextLink, SampleLog()[1], last_slot})};
+}
+
 // The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
 // writes them out as a checkpoint.
 bool RunLog(const std::string& input) {
@@ -275,10 +295,18 @@ Inputs LogSeeds() {
           Join({Join(SampleLog()), Text(CompressedRecord())})};
 }
 
+Inputs LogCrashers() {
+  constexpr Timestamp kEndOfTime{(int64_t{1} << 59) - 2};
+  const OpenRecord endless_lease{{{kPeersEpoch, Slot{2}}, Slot{1}, Duration::max()},
+                                 {.closed = {kStart}}};
+  return {ClosesAnEarlierTimestamp(), SampleRecord(2, {.closed = {kEndOfTime}}),
+          Text(endless_lease)};
+}
+
 }  // namespace
 
-const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds};
-const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds};
-const Target kLog{"log", RunLog, LogSeeds};
+const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds, ToLeaderCrashers};
+const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds, ToFollowerCrashers};
+const Target kLog{"log", RunLog, LogSeeds, LogCrashers};
 
 }  // namespace varve::fuzz

@@ -99,6 +99,13 @@ Inputs ManifestSeeds() {
   return {Text(WriteSampleTables(layers))};
 }
 
+Inputs ManifestCrashers() {
+  TestLayers layers(kTiny);
+  Manifest repeats_a_table = WriteSampleTables(layers);
+  repeats_a_table.tree.row_runs.push_back(repeats_a_table.tree.row_runs.front());
+  return {Text(repeats_a_table)};
+}
+
 std::string SealBlock(ClusterId cluster, size_t offset, std::string block) {
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(block.data()),
                                   BlockChecksum(cluster, kId, offset, block));
@@ -184,7 +191,7 @@ Inputs BlobSeeds() {
 
 }  // namespace
 
-const Target kManifest{"manifest", RunManifest, ManifestSeeds};
+const Target kManifest{"manifest", RunManifest, ManifestSeeds, ManifestCrashers};
 const Target kTable{"table", RunTable, TableSeeds};
 const Target kBlob{"blob", RunBlob, BlobSeeds};
 

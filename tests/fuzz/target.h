@@ -22,6 +22,8 @@ struct Target {
   bool (*run)(const std::string& input);
   // Sound inputs to start from. None is refused.
   Inputs (*seeds)();
+  // What once crashed it, and must be refused. Saved bytes would go stale with each new field.
+  Inputs (*crashers)() = [] { return Inputs(); };
 };
 
 extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob,
