@@ -21,6 +21,12 @@ Candidate::Candidate(NodeContext& node)
       salvage_(node),
       stagger_(Jitter(std::min(node.replica.view().state->settings.lease / 16, kLongestStagger))) {}
 
+bool Candidate::elected() const {
+  // The start may have confirmed a record that had not been applied when the campaign began.
+  const View& view = node_.replica.view();
+  return won_ == view.leadership->epoch && HasTimeLeft(view.applied);
+}
+
 bool Candidate::Stands() const {
   if (node_.retiring) return false;
   return node_.shared.self.may_lead || tailer_.last_batch() > node_.replica.applied_slot();
@@ -79,8 +85,7 @@ Task<Status> Candidate::GoOn(Campaign& campaign) {
   CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign.Run());
   if (outcome == Campaign::Outcome::kWon && node_.shared.self.may_lead) {
     node_.election_pace = campaign.pace();
-    // The start may have confirmed a record that had not been applied before.
-    elected_ = HasTimeLeft(node_.replica.view().applied);
+    won_ = node_.replica.view().leadership->epoch;
   } else if (outcome == Campaign::Outcome::kWon) {
     REACHED("election.left_vacant");
     vacancy_ = tailer_.next();

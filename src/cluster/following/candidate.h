@@ -21,7 +21,7 @@ class Candidate {
   Task<Status> Act(Instant looked_at, Duration request);
 
   // Whether this node's own start is the last record applied, so that it leads.
-  bool elected() const { return elected_; }
+  bool elected() const;
 
  private:
   bool Stands() const;
@@ -39,7 +39,7 @@ class Candidate {
   Instant campaign_began_;
   // Where the record that confirms a vacant epoch's start has yet to be written.
   std::optional<LogPosition> vacancy_;
-  bool elected_ = false;
+  std::optional<Epoch> won_;
 };
 
 }  // namespace varve

@@ -48,6 +48,18 @@ class LateRecord : public testing::TestWithParam<bool> {
     ASSERT_EQ(Outcome(write->get()), "OK");
   }
 
+  TestNode& FailOverBehindAFrozenNode() {
+    TestNode& sleeper = cluster.AddNode({.may_lead = false, .watches_store = true});
+    cluster.RunFor(200ms);
+    sleeper.Freeze();
+    old.Kill();
+    Land(*claim);
+    next.Thaw();
+    cluster.Heal();
+    cluster.Put("lock", "new");
+    return sleeper;
+  }
+
   // With no new root, the second start too must pass the slot.
   void ExpectAfterRestarts(std::string_view value) {
     const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
@@ -261,14 +273,7 @@ TEST_P(LateRecord, DoesNotCutOffASuccessorThatWasElectedInAFullStore) {
 }
 
 TEST_P(LateRecord, IsNotTakenForARollbackByANodeThatSleptThroughItAll) {
-  TestNode& sleeper = cluster.AddNode({.may_lead = false, .watches_store = true});
-  cluster.RunFor(200ms);
-  sleeper.Freeze();
-  old.Kill();
-  Land(*claim);
-  next.Thaw();
-  cluster.Heal();
-  cluster.Put("lock", "new");
+  TestNode& sleeper = FailOverBehindAFrozenNode();
   CollectWithoutStragglers(cluster);
   Land(*record);
   sleeper.Thaw();
@@ -278,14 +283,7 @@ TEST_P(LateRecord, IsNotTakenForARollbackByANodeThatSleptThroughItAll) {
 }
 
 TEST_P(LateRecord, IsPassedOverWithoutAJumpByANodeThatSleptThroughTheFailover) {
-  TestNode& sleeper = cluster.AddNode({.may_lead = false, .watches_store = true});
-  cluster.RunFor(200ms);
-  sleeper.Freeze();
-  old.Kill();
-  Land(*claim);
-  next.Thaw();
-  cluster.Heal();
-  cluster.Put("lock", "new");
+  TestNode& sleeper = FailOverBehindAFrozenNode();
   cluster.Checkpoint();
   Land(*record);
   const SimStore::Trap jump(cluster.store(), {StoreOp::kGet, "manifests/", sleeper.name()},
