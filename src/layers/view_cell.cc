@@ -10,14 +10,18 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   const auto [since, until] = view->freshness.promise;
   const Instant proved_at = view->freshness.proved_at;
   const Instant known_at = until > proved_at ? std::min(since, proved_at) : proved_at;
-  if (freezes.empty() || known_at > freezes.back().noticed_at) return view;
-  const auto aged = std::make_shared<View>(*view);
-  Freshness& freshness = aged->freshness;
-  freshness.promise = {};
-  freshness.serving_until = kLongAgo;
+  if (freezes.empty()) return view;
+  const Instant noticed_at = freezes.back().noticed_at;
   // The store's clock may have stopped too, and the log takes this long to tell of a leader's
   // freeze.
-  if (view->applied_by < freezes.back().noticed_at + 2s) freshness.store_date = {};
+  const bool may_lack_freeze = view->applied_by < noticed_at + 2s;
+  if (known_at > noticed_at && !may_lack_freeze) return view;
+  const auto aged = std::make_shared<View>(*view);
+  Freshness& freshness = aged->freshness;
+  if (may_lack_freeze) freshness.store_date = {};
+  if (known_at > noticed_at) return aged;
+  freshness.promise = {};
+  freshness.serving_until = kLongAgo;
   for (Instant* moment :
        {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at, &freshness.complete_at}) {
     Duration lost{};

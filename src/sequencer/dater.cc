@@ -6,7 +6,6 @@
 
 #include "base/hooks.h"
 #include "base/limits.h"
-#include "log/lease.h"
 
 namespace varve {
 namespace {
@@ -15,6 +14,9 @@ namespace {
 constexpr Duration kSettling = 900ms;
 // One must come from a request that began this long after it, since a pause spoils all in flight.
 constexpr Duration kSecondOpinion = 200ms;
+// The steady clock may gain one part in this many on a wall clock, so a later reading bounds a span
+// less tightly.
+constexpr int kGainDivisor = 100;
 
 bool Overlap(Lead a, Lead b) { return a.least <= b.most && b.least <= a.most; }
 
@@ -63,9 +65,10 @@ void Dater::Hear(Witness witness, Lead lead, Timestamp after) {
   for (Open& open : open_) {
     if (open.span.until > after) break;
     std::optional<Lead>& known = open.after[witness];
-    known = known && Overlap(*known, lead)
-                ? Lead{std::max(known->least, lead.least), std::min(known->most, lead.most)}
-                : lead;
+    const Lead bounds = lead + Lead{{}, std::min(after - open.span.from, kSettling) / kGainDivisor};
+    known = known && Overlap(*known, bounds)
+                ? Lead{std::max(known->least, bounds.least), std::min(known->most, bounds.most)}
+                : bounds;
   }
 }
 
@@ -112,9 +115,6 @@ Timeline::Span Dater::Dated(const Open& open, Lead nodes, Lead store) const {
   };
   span.store = between(open.before[kStore].least, store.most);
 
-  // A steady clock that runs a little fast was further behind at the span's start.
-  const Duration drift = (span.until - span.from + kSettling) / kDriftDivisor;
-  if (!inherited) nodes.most = std::clamp(open.before[kNodes].most, nodes.most, nodes.most + drift);
   // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
   // where they came too slowly to bear the nodes out. To call the nodes fast takes a whole second.
   const bool store_is_later = store.least > nodes.most + kClockGrain;
