@@ -21,8 +21,10 @@ def test_a_write_is_read_back_with_its_version(db, key):
 def test_a_time_may_be_an_instant_or_an_age(db, key):
     written = db("PUT", key, "v")
     epoch = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
-    instant = (epoch + datetime.timedelta(microseconds=written)).isoformat()
-    assert db("GETAT", instant, key) == [written, [[b"v", written]]]
+    instant = (epoch + datetime.timedelta(seconds=1, microseconds=written)).isoformat()
+    ts, entries = db("GETAT", instant, key)
+    assert written <= ts <= written + 1_100_000
+    assert entries == [[b"v", written]]
     ts, entries = db("GETAT", "-5m", key)
     assert ts < written
     assert entries == [[None, 0]]

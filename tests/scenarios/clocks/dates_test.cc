@@ -33,6 +33,13 @@ class Dates : public testing::Test {
   TestCluster cluster_{{.settings = {.retention = 24h, .checkpoint_interval = 1h}}};
 };
 
+TEST_F(Dates, ReadAtTheirOwnTimestampsWhileTheClocksAreRight) {
+  cluster_.Put("k", "old");
+  const Timestamp written = cluster_.Put("k", "new");
+  ExpectEverywhere(When::Date(written - 1us), "old");
+  ExpectEverywhere(When::Date(written), "new");
+}
+
 TEST_F(Dates, AFastFirstNodeDoesNotMoveTheClock) {
   StartColdWith(5min);
   cluster_.Put("k", "alone");
