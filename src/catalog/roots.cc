@@ -59,6 +59,11 @@ Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
   co_return EnvelopeVersion(*object) > 1 ? RootOwner(cluster) : std::nullopt;
 }
 
+// The root whose absence ends a search that has got as far as `present`.
+int64_t LastToLookFor(int64_t present) {
+  return PLANTED_BUG("next_milestone_ignored") ? present + 1 : MilestoneOf(present + 1);
+}
+
 }  // namespace
 
 Task<Result<RootOwner>> LoadRootOwner(Store& store, ClusterId cluster) {
@@ -180,7 +185,7 @@ Task<Result<Root>> Roots::Advance() {
   for (int64_t step = 1;;) {
     const bool ending = missing == present + 1;
     const int64_t number =
-        ending ? MilestoneOf(present + 1) : present + (missing ? (*missing - present) / 2 : step);
+        ending ? LastToLookFor(present) : present + (missing ? (*missing - present) / 2 : step);
     // The last root is read beside the last look.
     TaskScope scope;
     std::optional<Future<Result<Root>>> read;
@@ -189,7 +194,7 @@ Task<Result<Root>> Roots::Advance() {
     }
     CO_ASSIGN_OR_RETURN(const bool exists, co_await store_.Exists(NameOf(number), Lane::kLog));
     answered_at_ = Now();
-    if (exists && (!ending || !PLANTED_BUG("next_milestone_ignored"))) {
+    if (exists) {
       // On a slow store the caller may give up, and its next search must not start all over.
       present = number;
       found_ = std::max(found_, present);

@@ -8,7 +8,7 @@ import time
 import pytest
 from harness import wait_until
 from rig.processes import wait_for
-from s3_proxy import failure
+from s3_proxy import failure, running_proxy
 from small_disk import mounted_tmpfs
 
 
@@ -104,16 +104,18 @@ def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_c
 
 
 @pytest.fixture
-def restart_behind(proxied_store, proxy, start_cluster):
+def restart_behind(proxied_store, start_cluster):
     """Starts a node that has run before, with this intercept. Gives its exit code."""
     node = start_cluster(1, store=proxied_store).leader()
     wait_until((node.cache_dir / "confirmed").exists, "the note")
     node.kill()
 
     def restart(intercept):
-        proxy.intercept = intercept
-        node.start(wait=False)
-        return node.wait_for_exit()
+        # A proxy of its own, which no late request of the killed process can reach.
+        with running_proxy() as proxy:
+            proxy.intercept = intercept
+            node.start(wait=False)
+            return node.wait_for_exit()
 
     return restart
 
