@@ -59,6 +59,10 @@ Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
   co_return EnvelopeVersion(*object) > 1 ? RootOwner(cluster) : std::nullopt;
 }
 
+int64_t NextStep(int64_t step, int64_t found) {
+  return std::max(2 * step, found == MilestoneOf(found) ? kRootsToAMilestone : 0);
+}
+
 // The root whose absence ends a search that has got as far as `present`.
 int64_t LastToLookFor(int64_t present) {
   return PLANTED_BUG("next_milestone_ignored") ? present + 1 : MilestoneOf(present + 1);
@@ -199,8 +203,7 @@ Task<Result<Root>> Roots::Advance() {
       present = number;
       found_ = std::max(found_, present);
       if (ending) missing.reset();
-      if (!missing)
-        step = std::max(2 * step, number == MilestoneOf(number) ? kRootsToAMilestone : 0);
+      if (!missing) step = NextStep(step, number);
     } else if (!ending) {
       missing = number;
     } else {
