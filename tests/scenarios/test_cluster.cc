@@ -140,7 +140,7 @@ Rows Cursor::Finish(TestNode& node) {
   return rows;
 }
 
-TestCluster::TestCluster(const TestOptions& options) : Deployment((options.seed + (getenv("SEEDOFF") ? atoi(getenv("SEEDOFF")) : 0)), options.settings) {
+TestCluster::TestCluster(const TestOptions& options) : Deployment(options.seed, options.settings) {
   while (nodes_.size() < options.nodes) AddNode(options.node);
   if (!nodes_.empty()) CatchUp();
 }
