@@ -140,6 +140,15 @@ TEST_F(TransportTest, ASilentConnectionIsDroppedInTime) {
   EXPECT_TRUE(RunUntil([&] { return !silent.closed.empty(); }));
 }
 
+TEST_F(TransportTest, AnotherProtocolIsRefusedAtOnce) {
+  Serve(security_);
+  Recorder client;
+  client.stream = std::make_unique<Stream>(client, address_);
+  client.stream->Write(std::string("*1\r\n$4\r\nPING\r\n"));
+  EXPECT_TRUE(RunUntil([&] { return !client.closed.empty(); }));
+  EXPECT_EQ(accepted_.link, nullptr);
+}
+
 TEST_F(TransportTest, SilentConnectionsAreBoundedAndKeepNoPeerOut) {
   Serve(security_);
   std::deque<Recorder> silent(TcpTransport::kMaxUnproven);

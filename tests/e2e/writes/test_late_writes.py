@@ -482,6 +482,19 @@ def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
     wait_for_clients(lone, 1, timeout=90)
 
 
+def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, connect):
+    node = start_cluster(1, store_delay="700ms", lease="10s").nodes[0]
+
+    def is_served():  # On a busy machine one try may be held up for long enough to be refused.
+        wire = connect(node)
+        wire.send(frame("SET", "first", 1))
+        time.sleep(0.6)
+        send_with_the_close(wire, frame("SET", "last", 1))
+        return wire.rest() == b"+OK\r\n" * 2
+
+    wait_until(is_served)
+
+
 def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(lone, connect):
     wire, value = connect(lone), bytes(16 << 20)
     assert wire("SET", "large", value) == "OK"

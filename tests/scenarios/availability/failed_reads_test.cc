@@ -27,9 +27,11 @@ TEST(FailedReads, AreRepeatedNoFasterThanAFollowerPolls) {
       cluster.store(),
       {.op = StoreOp::kGet, .prefix = "log/", .process = node.name(), .with_looks = false},
       Fate::kFail);
+  const SimStore::Trap looks(cluster.store(), {StoreOp::kGet, "log/", node.name()}, Fate::kFail);
   cluster.RunFor(10s);
   EXPECT_GT(failing.caught().size(), 0);
   EXPECT_LT(failing.caught().size(), 250);
+  EXPECT_LT(looks.caught().size(), 250);
 }
 
 }  // namespace

@@ -175,9 +175,12 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   std::string prefix = GetParam();
   TestNode& leader = cluster.leader();
   TestNode& writer = prefix == "roots/" ? leader : cluster.follower();
+  std::vector<TestNode*> rivals;
   if (prefix != "roots/") {
     prefix = (prefix == "claim" ? ClaimName : StartName)(cluster.cluster_id(), EpochOf(leader) + 1);
-    std::ignore = leader.SubmitAsync(HandOver{writer.name()});
+    rivals = {&cluster.follower(1), &cluster.follower(2)};
+    for (TestNode* rival : rivals) rival->Freeze();
+    leader.Kill();
   }
   SimStore::Trap unsynced(cluster.store(), {StoreOp::kCreate, prefix, "", 1}, Fate::kHoldSync);
   if (GetParam() == "roots/") cluster.Checkpoint();
@@ -186,6 +189,7 @@ TEST_P(UnsyncedObject, SurvivesAPowerCutOnceAnotherNodeHasActedOnIt) {
   const std::string& name = unsynced.caught().front();
   const Bytes object = *cluster.store().Read(name);
   writer.Kill();
+  for (TestNode* rival : rivals) rival->Thaw();
 
   cluster.Put("k", "acknowledged by a successor");
   cluster.Cycle();

@@ -60,8 +60,9 @@ class LateRecord : public testing::TestWithParam<bool> {
     return sleeper;
   }
 
-  // With no new root, the second start too must pass the slot.
-  void ExpectAfterRestarts(std::string_view value) {
+  // With no new root, the second start too must pass the slot. The oracle knows only the writes
+  // that were acknowledged.
+  void ExpectAfterRestarts(std::string_view value, bool acknowledged = true) {
     const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
     next_records.reset();
     cluster.Heal();
@@ -69,6 +70,7 @@ class LateRecord : public testing::TestWithParam<bool> {
       RestartAll(cluster);
       for (TestNode& node : cluster.nodes()) EXPECT_EQ(node.Get("lock"), value);
       EXPECT_EQ(next.Get("before"), "v");
+      if (acknowledged) cluster.ExpectMatchesOracle();
     }
   }
 
@@ -146,6 +148,25 @@ TEST_P(LateRecord, ThatLandsAfterTheSealIsNeitherAcknowledgedNorReplayed) {
   EXPECT_EQ(old.Get("lock", locked - 1us), kAbsent);
 }
 
+TEST_P(LateRecord, IsNotAcknowledgedWhileTheStoreCannotReadItsSuccessorsElection) {
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  Land(*claim);
+  next.Thaw();
+  next.Put("lock", "new");
+  const std::vector<std::string> names = cluster.store().Names("epochs/");
+  for (const std::string& name : names) cluster.store().SetUnreadable(name, true);
+  next_records.reset();
+  old.Thaw();
+  Land(*record);
+
+  EXPECT_NE(Outcome(write->get()), "OK");
+  EXPECT_FALSE(old.view()->leading);
+  EXPECT_THAT(old.Get("lock"), testing::Not(testing::AnyOf("old", kAbsent)));
+  EXPECT_NE(old.Get("lock", old.view()->applied_ts()), "old");
+  for (const std::string& name : names) cluster.store().SetUnreadable(name, false);
+  ExpectAfterRestarts("new");
+}
+
 TEST_P(LateRecord, ThatLandsBetweenTheSealAndTheStartIsLeftOut) {
   SimStore::Trap start(cluster.store(), Creates(StartName(id, number), next), Fate::kHold);
   Land(*claim);
@@ -196,7 +217,7 @@ TEST_P(LateRecord, ThatASecondCandidateAdoptedOutranksTheFirstOnesStart) {
   EXPECT_TRUE(adopter.view()->leading);
   EXPECT_EQ(next.Get("lock"), "old");
   EXPECT_GT(cluster.times_reached("epochs.start_passed_over"), 0);
-  ExpectAfterRestarts("old");
+  ExpectAfterRestarts("old", /*acknowledged=*/false);
 }
 
 // Here the start lands just in time, though the second candidate had read the record.
@@ -257,6 +278,7 @@ TEST_P(LateRecord, IsNotLostIfItsAdopterFoundTheStoreFull) {
 }
 
 TEST_P(LateRecord, DoesNotCutOffASuccessorThatWasElectedInAFullStore) {
+  const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
   cluster.store().SetCapacity(cluster.store().UsedBytes());
   claim->Release();
   next.Thaw();

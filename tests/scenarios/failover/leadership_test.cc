@@ -24,6 +24,7 @@ TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded
   cluster.Checkpoint();
   sweep.WaitUntilReached();
   TestClient writer = deposed.Connect();
+  TestClient early_writer = deposed.Connect();
   TestClient reader = deposed.Connect();
   cluster.RunFor(1ms);
   deposed.Freeze();
@@ -32,12 +33,14 @@ TEST(DeposedLeader, AcknowledgesNothingServesNothingStaleAndDeletesNothingNeeded
   CollectWithoutStragglers(cluster);
 
   deposed.Isolate();
+  auto stale = early_writer.SubmitAsync(Write(OpKind::kPut, "k", "from before the thaw"));
   auto read = reader.GetAsync("k");
   sweep.Release();
   deposed.Thaw();
-  // It has yet to run. A write from before the thaw would be refused as stale, and test nothing.
+  // It has yet to run, so it takes this write while it still believes that it leads.
   auto write = writer.SubmitAsync(Write(OpKind::kPut, "k", "from the deposed"));
   EXPECT_THAT(Outcome(write.get()), AnyOf("UNKNOWN", "NOLEADER"));
+  EXPECT_THAT(Outcome(stale.get()), AnyOf("UNKNOWN", "NOLEADER", "LAGGING"));
   EXPECT_EQ(read.get(), "LAGGING");
   cluster.Heal();
   RestartAll(cluster);
@@ -117,6 +120,18 @@ class SlowCandidate : public testing::Test {
 };
 
 TEST_F(SlowCandidate, NeverLeadsFromACollectedSlot) { WakeCandidate(); }
+
+TEST_F(SlowCandidate, LosesNothingByDeposingALiveLeader) {
+  const int64_t epoch = EpochOf(leader_);
+  claim_.Release();
+  candidate_.Thaw();
+  cluster_.RunFor(10s);
+  EXPECT_GT(EpochOf(cluster_.leader()), epoch);
+  EXPECT_EQ(cluster_.leader().Get("k"), "v");
+  cluster_.Heal();
+  cluster_.CatchUp();
+  cluster_.ExpectMatchesOracle();
+}
 
 TEST_F(SlowCandidate, FindsTheCutBeyondRootsThatTheStoreHasLost) {
   LoseOldRoots(cluster_);
