@@ -78,6 +78,10 @@ Past 64 spans, the two neighbours whose merging blurs the least time are merged.
 - A new leader with a fast clock has heard nobody yet, and its first readings got ages refused. On a contradiction, later readings now replace earlier ones.
 - The test of `Timeline` against true time found a date 2.2 s too old. The store's objection to fast nodes came only from readings after the span.
 - A simulated leader whose monotonic clock ran 1% fast gave a date 11 ms too new, since a later reading then understates an earlier lead.
+- On S3, looks had their own connections, whose dates were not read. So a proof carried a date from before a freeze, and ages were too old by all of it. A model-made test
+  on MinIO found it, which the simulator cannot.
+- A new leader called past dates `FUTURE` until its first batch had shown its step.
+- A successor took the lower bound of a span in which the clocks were far apart for a sure one, and gave a date 3 s too old (1 seed in about 20,000).
 
 With dates made to read their own timestamps, the simulator's new check failed 8 of 150 seeds.
 

@@ -89,6 +89,9 @@ void JoinCheapest(Spans& spans) {
 }
 
 struct Found {
+  // Of the timestamps with the same commits as `ts`, the nearest to `wanted`.
+  Timestamp Toward(Timestamp wanted) const { return std::clamp(wanted, ts, missed - 1us); }
+
   Timestamp ts;
   // The oldest commit that a read at `ts` can lack, and its span.
   Timestamp missed;
@@ -132,7 +135,7 @@ Result<Timestamp> Timeline::AtDate(Timestamp date, Timestamp dated_ts) const {
   if (estimate > dated_ts) return estimate;
   const Found found = Newest(spans, [&](const Span& span) { return date - Shift(span); });
   if (found.missed + found.span->date.least < date - kClockTolerance) return Undated();
-  return found.ts;
+  return found.Toward(date);
 }
 
 Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store_date,
@@ -156,7 +159,7 @@ Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store
   const Duration by_store = store_date + 1s - (found.missed + found.span->store.least);
   const bool store_set_back = store_date + kMaxLag < present + last.store.least;
   if (leaps < kMaxLag && std::max(by_nodes, by_store) <= age + kMaxLag && !store_set_back) {
-    return found.ts;
+    return found.Toward(unstepped);
   }
   // A new leader has yet to hear the other nodes.
   const bool is_new = dated_ts < stepped.ts + kClockGrain;

@@ -27,13 +27,15 @@ Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolut
   const Timeline::Span& last = view.state->timeline.spans.back();
   const Lead steady{-view.applied.gained, std::max(last.steady.most, -view.applied.gained)};
   const Lead to_steady{-steady.most, -steady.most};
+  // Where the two were far apart, only the lower of their bounds is sure.
+  const Lead date = last.HasDates() ? last.date : Hull(last.date, last.store);
   Timestamp dated = view.dated_ts;
   const auto inherit = [&](Timestamp until, Duration missed) {
     if (until <= dated) return;
     wants_last_record_ = true;
     open_.push_back({.span = {.from = dated + 1us, .until = until, .steady = steady},
                      .due = {now.ts},
-                     .before = {last.date + to_steady, last.store + to_steady},
+                     .before = {date + to_steady, last.store + to_steady},
                      .missed = std::max(missed, {})});
     dated = until;
   };

@@ -86,9 +86,11 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
     ASSIGN_OR_RETURN(ts, view.state->timeline.AtDate(ts, view.dated_ts));
   }
   if (ts <= (is_date ? view.dated_ts : view.applied_ts())) return ts;
-  // A View that is older than the request may lack a step of the clock.
+  // A View that is older than the request, or has no batch by its leader, may lack a step of the
+  // clock.
   if (const Timestamp clock = view.EstimateTime(now).ts;
-      currency.latest && ts > clock + kMaxFuture) {
+      currency.latest && view.last_batch.epoch == view.leadership->epoch &&
+      ts > clock + kMaxFuture) {
     return is_date && !view.state->timeline.spans.back().HasDates() ? Undated() : TooNew(ts, clock);
   }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);

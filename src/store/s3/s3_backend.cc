@@ -234,7 +234,10 @@ class S3Backend : public Backend {
     return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing();
   }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
-  std::optional<Timestamp> date() const override { return log_.clock().Read(); }
+  // Either may be early, if its last answer is from before a freeze.
+  std::optional<Timestamp> date() const override {
+    return std::max(log_.clock().Read(), log_looks_.clock().Read());
+  }
   Refusal TakeRefusal() override {
     Refusal gravest = Refusal::kNone;
     for (S3Channel* channel : channels_) gravest = std::max(gravest, channel->TakeRefusal());

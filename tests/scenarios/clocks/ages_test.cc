@@ -79,7 +79,7 @@ TEST_F(Ages, GainNothingFromAColdStartOfAClockThatWasALittleBehind) {
 // Restarts one node only, after writes by another, and asks for an age that is 0.4 s past the last.
 std::string ReadByAgeAcrossAColdStart(TestCluster& cluster, TestNode& writer, Duration fast_by) {
   writer.Put("k", "old");
-  cluster.RunFor(3s);
+  cluster.RunFor(2s);
   writer.Put("k", "new");
   const WorldTime written = cluster.world().now();
   cluster.CutPower();

@@ -12,7 +12,8 @@ TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
   ReadRequest request{When::Date(kDate), began, began};
   View view{.state = std::make_shared<const ClusterState>(),
             .applied = {kDate + 1s},
-            .applied_by = began};
+            .applied_by = began,
+            .leadership = std::make_shared<const Leadership>()};
   EXPECT_TRUE(ChooseTimestamp(request, view, began, true).Is(ErrorCode::kNotYet));
   EXPECT_TRUE(ChooseTimestamp(request, view, began + 2s, true).Is(ErrorCode::kNotYet));
 

@@ -59,6 +59,19 @@ TEST_P(Restarts, LeaveTheTimeWithNoLeaderReadableHoweverSoonEachDies) {
   }
 }
 
+TEST_P(Restarts, DoNotMakeAPastDateSeemFuture) {
+  TestNode& node = AddNodes(1);
+  node.Kill();
+  cluster_.RunFor(1min);
+  const When date = TrueDate();
+  cluster_.store().SetDelay(node.name(), 100ms);
+  node.Restart();
+  std::vector<Pending<std::string>> reads;
+  for (int i = 0; i < 300; ++i, cluster_.RunFor(20ms)) reads.push_back(node.GetAsync("k", date));
+  for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("old", "LAGGING"));
+  EXPECT_EQ(node.Get("k", date), "old");
+}
+
 TEST_P(Restarts, NeitherStopTheHorizonNorHurryIt) {
   TestNode& node = AddNodes(1);
   cluster_.Set("retention", 7s);

@@ -50,7 +50,7 @@ TEST_P(StoreClockAndDates, AreRefusedWhileEveryNodeIsWrong) {
   }
   StepNodes(-GetParam());
   cluster_.RunFor(20min);
-  EXPECT_THAT(cluster_.follower().Get("k", date), AnyOf("old", "ERR"));
+  EXPECT_EQ(cluster_.follower().Get("k", date), GetParam() > 0s ? "old" : "ERR");
   EXPECT_EQ(cluster_.follower().Get("k", TrueDate()), "new");
 }
 
@@ -327,6 +327,7 @@ TEST_P(DateDuringAFreeze, ShowsNoWriteFromAfterTheThaw) {
       cluster.RunFor(5s + phase);
       leader.Put("k", "old");
       cluster.RunFor(kClockTolerance);
+      leader.Put("k", "old");  // The date may miss this one, which the freeze follows at once.
       const When date = When::Date(cluster.outside().WallTime() + 30ms);
       leader.FreezeWithClock();
       if (GetParam()) leader.StepWallClock(-freeze);
@@ -447,10 +448,11 @@ TEST(ColdStartAfterAShortFreeze, GivesNoAgeTooYoungIfTheFollowersStoppedFirst) {
 TEST(StoreWhoseServersDisagree, DoesNotFloodTheLog) {
   TestCluster cluster({.nodes = 1});
   const std::string log = CaptureLog([&] {
-    for (int i = 0; i < 40; ++i) {
+    for (int i = 0; i < 80; ++i) {
       cluster.store().StepWallClock(i % 2 == 0 ? 3s : -3s);
       cluster.Put("k", "v");
-      cluster.RunFor(1s);
+      cluster.Put("k", "v");
+      if (i >= 40) cluster.RunFor(1s);
     }
   });
   EXPECT_THAT(log, testing::HasSubstr("Reads by date are refused"));
