@@ -256,12 +256,13 @@ TEST_F(ClientTest, NodeThatLagsFarBehindDoesNotSpoilTheDeadlinesOfLaterCopies) {
 }
 
 TEST_F(ClientTest, RefusalOfOneCopyDoesNotClearTheDoubtAboutAnother) {
-  const ScriptedNode node({"-CONFLICT k\r\n", "-UNKNOWN perhaps\r\n", "-CONFLICT k\r\n"},
-                          {{"INFO varve", InfoAt(1h)}});
+  const ScriptedNode node({InfoAt(1h), "-CONFLICT k\r\n", InfoAt(1h), "-UNKNOWN perhaps\r\n",
+                           InfoAt(1h), "-CONFLICT k\r\n"});
   const Instant start = Now();
   Client client({node.address()}, {});
   EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kConflict));
   EXPECT_TRUE(Await(client.Commit({"INSERT", "k", "v"})).Is(ErrorCode::kUnknown));
+  EXPECT_EQ(WithoutDeadline(node.requests().at(5)), WithoutDeadline(node.requests().at(3)));
   EXPECT_GT(1h + (Now() - start), DeadlineOf(node.requests().at(3)));
 }
 

@@ -42,8 +42,8 @@ TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
       "00"    // and no optional fields, as in each struct below.
       "c801"  // The closed ticket.
       "0102"  // One run of two tables.
-      "08095a140161016d0a0b0c010000000000"
-      "080a5a14016e017a0a0b0c010000000000"
+      "08095a140161016d0a0b0c01000000000000"
+      "080a5a14016e017a0a0b0c01000000000000"
       "000000"            // It is not merging, and no run holds tokens.
       "010d0e0f10000000"  // One blob.
       "0000";
