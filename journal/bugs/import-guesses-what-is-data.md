@@ -27,6 +27,19 @@ The search for the header and the tests of resemblance moved to files of their o
 | Import a row in doubt, and warn | The wrong rows would be committed, and a script reads only the exit code |
 | Stop at every copy of the header too | A row whose every cell is its column's exact name is in no real doubt, and `cat *.csv` is common |
 
+**What the first fix missed.** A model-made test with other files still had decoration stored as keys, with exit code 0. Each kind now stops, and names `--decoration`.
+
+| Stored as a key | The rule now |
+| --- | --- |
+| Any text after the closing fence | Its place puts it in doubt, whatever it says. Another fence ends that, so `--decoration skip` keeps the rows of a second block. |
+| `…,…`, or a lone Ctrl-Z, form feed or no-break space | They count as strokes of a rule |
+| `## Section`, `-- note` | They count as comments |
+| `(1 row(s) affected)`, `1 record(s) selected.`, `Time: 0.412 ms` | They count as an SQL shell's last lines |
+| `**Total**,3` | A total's label between asterisks is decoration. Any other bold key is data. |
+
+The closing fence is now skipped under `--decoration keep` too. Otherwise it would fail as a short row, and no option would let in the rows after it.
+One wider rule, such as "a key with a blank or with no letter or digit", would have caught most of these, and stopped at `New York` or `€`.
+
 **What cannot be known.** `id,Indonesian` under `id,name` is, byte for byte, both a row and the header of another table, so it
 stops. The same is true of `ID,Indonesia`, and of any other row. The line is drawn at the exact name, so a second header that changes the
 key column's case and renames the others is data. Likewise, in a file of one column, free text such as `Page 2` is a key.
@@ -35,6 +48,7 @@ key column's case and renames the others is data. Likewise, in a file of one col
 cells and columns as typed, or a message with its line. An empty file of JSON Lines prints "Imported 0 rows", since an empty export is sound.
 
 **Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_line_that_may_not_be_data_is_for_the_user_to_settle` and
-`test_whatever_is_skipped_is_reported` in `tests/e2e/transfer/test_import_export.py`. Release 0.2.0 fails 18 of their 20 cases.
+`test_whatever_is_skipped_is_reported` in `tests/e2e/transfer/test_import_export.py`. Release 0.2.0 fails 18 of their first 20 cases.
+`test_keys_that_only_start_like_decoration_are_data` keeps the rules narrow.
 Neither parser had been fuzzed. The target `csv` also writes its input as a table, and demands every row back or an error. The target
 `json_lines` also sends its input through an export and an import. Five minutes of each, with 124,000 and 569,000 inputs, found no fault.

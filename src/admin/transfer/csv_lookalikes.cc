@@ -6,20 +6,25 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
 namespace varve::transfer {
 namespace {
 
 bool IsRule(std::string_view text) {
-  constexpr std::string_view kStrokes = "-=_*~+|:#. ";
-  // Unicode's dashes and its box-drawing characters. Each takes three bytes.
+  constexpr std::string_view kStrokes = "-=_*~+|:#. \f\x1a";  // Ctrl-Z ends a file from DOS.
+  constexpr std::string_view kNoBreakSpace = "\u00a0";
+  // Unicode's dashes, its ellipsis and its box-drawing characters. Each takes three bytes.
   const auto is_wide_stroke = [](std::string_view bytes) {
-    return (bytes >= "\u2010" && bytes <= "\u2015") || (bytes >= "\u2500" && bytes <= "\u257f");
+    return (bytes >= "\u2010" && bytes <= "\u2015") || bytes == "\u2026" ||
+           (bytes >= "\u2500" && bytes <= "\u257f");
   };
   while (!text.empty()) {
     if (kStrokes.find(text.front()) != std::string_view::npos) {
       text.remove_prefix(1);
+    } else if (text.starts_with(kNoBreakSpace)) {
+      text.remove_prefix(kNoBreakSpace.size());
     } else if (text.size() >= 3 && is_wide_stroke(text.substr(0, 3))) {
       text.remove_prefix(3);
     } else {
@@ -30,11 +35,29 @@ bool IsRule(std::string_view text) {
 }
 
 bool IsRowCount(std::string_view text) {
-  if (text.starts_with('(')) text.remove_prefix(1);
+  if (text.starts_with('(') || text.starts_with('[')) text.remove_prefix(1);
   const size_t digits = text.find_first_not_of("0123456789");
   if (digits == 0 || digits == std::string_view::npos) return false;
-  const std::string_view word = text.substr(digits, text.find_first_of(" )", digits + 1) - digits);
-  return word == " row" || word == " rows";
+  const std::string_view word = text.substr(digits, text.find_first_of(" ()", digits + 1) - digits);
+  return word == " row" || word == " rows" || text.substr(digits).starts_with(" record(s)");
+}
+
+bool IsTiming(const std::string& text) {
+  return text.starts_with("Time: ") && absl::StrContains(text, " ms");
+}
+
+// A heading in Markdown counts as one.
+bool IsComment(std::string_view text) {
+  if (text.starts_with("// ") || text.starts_with("-- ")) return true;
+  while (text.starts_with("##")) text.remove_prefix(1);
+  return text.starts_with("# ");
+}
+
+bool IsTotalsLabel(const std::string& text) {
+  static constexpr std::array kLabels{"total", "totals", "subtotal", "grand total", "sum"};
+  const absl::string_view word = absl::StripSuffix(text, ":");
+  return std::ranges::any_of(
+      kLabels, [&](const char* label) { return absl::EqualsIgnoreCase(word, label); });
 }
 
 }  // namespace
@@ -54,19 +77,21 @@ bool LooksLikeHeader(Cells cells, Cells names, size_t key_index) {
 }
 
 bool LooksLikeTotals(Cells cells, size_t key_index) {
-  static constexpr std::array kLabels{"total", "totals", "subtotal", "grand total", "sum"};
+  return key_index < cells.size() && IsTotalsLabel(cells[key_index]);
+}
+
+bool LooksLikeStyledTotals(Cells cells, size_t key_index) {
   if (key_index >= cells.size()) return false;
-  const absl::string_view key = absl::StripSuffix(cells[key_index], ":");
-  return std::ranges::any_of(kLabels,
-                             [&](const char* label) { return absl::EqualsIgnoreCase(key, label); });
+  const std::string& key = cells[key_index];
+  return key.starts_with('*') && IsTotalsLabel(absl::StrReplaceAll(key, {{"*", ""}}));
 }
 
 bool LooksLikeDecoration(Cells cells) {
   if (std::ranges::all_of(cells, IsRule)) return true;
   const std::string& first = cells.front();
-  if (first.starts_with("# ") || first.starts_with("// ")) return true;
-  return cells.size() == 1 &&
-         (first.starts_with(kCodeFence) || first.starts_with("sep=") || IsRowCount(first));
+  if (IsComment(first)) return true;
+  return cells.size() == 1 && (first.starts_with(kCodeFence) || first.starts_with("sep=") ||
+                               IsRowCount(first) || IsTiming(first));
 }
 
 }  // namespace varve::transfer

@@ -23,8 +23,11 @@ bool LooksLikeHeader(Cells cells, Cells names, size_t key_index);
 // Whether the key is a word such as "Total", as in a spreadsheet's own sum.
 bool LooksLikeTotals(Cells cells, size_t key_index);
 
-// Whether the record is one that tools draw around a table: a rule, a comment, a code fence,
-// Excel's "sep=;" or an SQL shell's "(3 rows)".
+// Whether the key is such a word between Markdown's asterisks, as in "**Total**".
+bool LooksLikeStyledTotals(Cells cells, size_t key_index);
+
+// Whether the record is one that tools draw around a table: a rule or other filler, a comment, a
+// code fence, Excel's "sep=;", or an SQL shell's "(3 rows)" or "Time: 0.4 ms".
 bool LooksLikeDecoration(Cells cells);
 
 }  // namespace varve::transfer

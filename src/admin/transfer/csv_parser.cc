@@ -110,10 +110,18 @@ Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
         totals_, false,
         fmt::format("the key {} looks like a row of totals", Quoted(cells[header_.key_index])));
   }
-  if (decoration_.choice != Choice::kKeep && LooksLikeDecoration(cells)) {
-    const bool ends_block = cells.front() == kCodeFence && std::exchange(in_code_block_, false);
+  const bool fence = finder_.fenced() && cells.size() == 1 && cells.front().starts_with(kCodeFence);
+  if (fence && in_code_block_ && cells.front() == kCodeFence) {
+    in_code_block_ = false;
+    decoration_.Skip(line);
+    return false;
+  }
+  const bool after_block = finder_.fenced() && !in_code_block_;
+  in_code_block_ |= fence;  // The table may go on in another block.
+  if (decoration_.choice != Choice::kKeep && (after_block || LooksLikeDecoration(cells) ||
+                                              LooksLikeStyledTotals(cells, header_.key_index))) {
     const auto shown = std::ranges::find_if_not(cells, std::ranges::empty);
-    return skip_or_stop(decoration_, ends_block,
+    return skip_or_stop(decoration_, false,
                         fmt::format("{} may be data, or only decorate the table", Quoted(*shown)));
   }
   return true;

@@ -267,6 +267,37 @@ IN_DOUBT = {
         3,
         {"--decoration=skip": "1"},
     ),
+    "a remark after a code block": (
+        "```csv\nid,a\n1,x\n```\nHope this helps, bye\n",
+        5,
+        {"--decoration=skip": "1", "--decoration=keep": "1,Hope this helps"},
+    ),
+    "a remark after a block of keys": ("```\nid\n1\n```\nMore?\n", 5, {"--decoration=skip": "1"}),
+    "a remark between two code blocks": (
+        "```\nid,a\n1,x\n```\nNext, the rest\n```csv\nid,a\n2,y\n```\nDone, bye\n",
+        5,
+        {"--decoration=skip": "1,2"},
+    ),
+    "a total in bold": (
+        "id,a\n1,x\n**Total**,3\n",
+        3,
+        {"--decoration=skip": "1", "--decoration=keep": "**Total**,1"},
+    ),
+    "an ellipsis in each column": ("id,a\n1,x\n…,…\n9,z\n", 3, {"--decoration=skip": "1,9"}),
+    **{
+        name: (f"id\n1\n{line}\n2\n", 3, {"--decoration=skip": "1,2"})
+        for name, line in {
+            "SQL Server's count": "(1 row(s) affected)",
+            "Db2's count": "  1 record(s) selected.",
+            "the count of pandas": "[1 rows x 1 columns]",
+            "psql's timing": "Time: 0.412 ms",
+            "a heading": "## Section",
+            "a comment in SQL": "-- note",
+            "Ctrl-Z": "\x1a",
+            "a form feed": "\f",
+            "a no-break space": "\xa0",
+        }.items()
+    },
     "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
     "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
     "a list above a table": (
@@ -286,6 +317,13 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
         assert re.search(f"line {line}: .*{answer.partition('=')[0]}", stopped.stderr.decode())
         tool("import", "--key=id", answer, "--prefix", prefix + answer, data=data)
         assert list(stored(tool, prefix + answer)) == keys.split(",")
+
+
+def test_keys_that_only_start_like_decoration_are_data(tool, prefix):
+    keys = ["#fff", "##2", "--force", "-1", "Time: 10:30", "4 record labels", "2 rowers", "…and"]
+    keys += ["**Alice**", "sum*", "_total", "\xa0x", "€", "£", "中"]
+    tool("import", "--key=id", "--prefix", prefix, data="\n".join(["id", *keys]))
+    assert stored(tool, prefix) == dict.fromkeys(keys, "{}")
 
 
 def test_whatever_is_skipped_is_reported(tool, prefix):
