@@ -17,7 +17,8 @@ only the lists of searches were compared.
 | `DistantStore.IsNotOverload`, `NarrowStore.IsNotSuspected...`, `SlowStore.LetsTheNamedSuccessorTakeOver` | Each limit grew by one request. | A commit is a create and then a look. | The design's price. The first takes 1.26 s, against 1 s. The others meet their old limits on their own seed, but fail on 12 and 11 of 12 more. |
 | `ColdStart.NodesShare...`, `FailedReads.AreRepeated...`, `LogTest.PollThatWasGivenUp...` | Looks are not counted. | Absence now takes a request of its own. | The limits on gets stand, but the store gets more requests. The cold start makes 2,176 gets and 1,028 looks, where 2,400 bounded all. |
 | `DateAtTheEndOfTheLog.IsServedWithNoLeader`, the audit's `past-reads-go-on`, the guarantees | A date in the log's last 2 s needs a leader. | Serving it could show a later write. | A narrower promise, and a needed one. |
-| The audit's `exact-timestamp` and two of its tampers, `DateDuringAFreeze` | Near a fault, a date may read up to 1 s before its own timestamp. | It reads the newest timestamp that is certainly no later. | A narrower promise. A date missed a write from 30 ms before it. In return, the audit allows a date to be 10 ms too new, down from 1 s. |
+| The audit's `exact-timestamp` and two of its tampers, `DateDuringAFreeze` | A date may read up to 1 s before its own timestamp. | It reads the newest timestamp that is certainly no later. | A narrower promise. A date missed a write from 30 ms before it. In return, the audit allows a date to be 10 ms too new, down from 1 s. |
+| `test_a_time_may_be_an_instant_or_an_age` | It reads 1 s after the write, not at its own instant. | The same | The same narrower promise, on a healthy cluster. Only a scenario still checks that a date reads at its own timestamp. |
 | `Ages.GainNothingFromAColdStartOfAClockThatWasALittleBehind` | The store now has exact dates. | Other stores bound the downtime less well. | Lost precision. On the old store the age is over 1 s too old, where the test allows 0.1 s. The promise is 5 s. |
 | The simulator's "an age counts from after the connection's past" | It allows 0.5% of the age, and is skipped across a step of the clock, which each new leader makes. | Time that the clock gained is no part of an age. | A new excuse. Without its two parts, 12 and 5 of 101 seeds fail. The 5 s bounds stay, and a check in true time is new. |
 | The guarantees' assumptions | They add a truthful `HEAD`, and no two power cuts of MinIO in one election. | The gate and the seal rest on them. | Narrower promises. The model shows the second limit. |
