@@ -14,7 +14,8 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   const Instant noticed_at = freezes.back().noticed_at;
   // The store's clock may have stopped too, and the log takes this long to tell of a leader's
   // freeze.
-  const bool may_lack_freeze = view->applied_by < noticed_at + 2s;
+  const bool may_lack_freeze =
+      freezes.back().lost > kLongPause && view->applied_by < noticed_at + 2s;
   if (known_at > noticed_at && !may_lack_freeze) return view;
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
