@@ -18,6 +18,7 @@ describes it as it is now.
 
 - [Where the log is kept](where-the-log-lives.md)
 - [Sealed epochs: one writer for each record](sealed-epochs.md)
+- [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)
 - [Who judges a write's conditions](judging-writes.md)
@@ -28,6 +29,7 @@ describes it as it is now.
 
 - [Reads by date when wall clocks are wrong](wrong-clocks.md)
 - [Machines that freeze together with their clocks](frozen-machines.md)
+- [Dates and ages from logged evidence](dates-and-ages.md)
 - [How a follower answers `LATEST`: probes, read leases or lulls](latest-reads.md)
 
 ## Reads
@@ -61,23 +63,29 @@ describes it as it is now.
 ## Stores and backups
 
 - [How a directory store writes](directory-store.md)
+- [No program can catch the first `init` on an unmounted volume](first-init-on-an-unmounted-volume.md)
 - [Finding out whether a store's creates are safe](store-probe.md)
 - [Silent addresses, slow lookups and throttling on S3](s3-addresses.md)
 - [Whose backups a store takes](backup-lineage.md)
+- [Migrating a log to format 3](migration.md)
+- [Optional fields, and upgrades that roll](rolling-upgrades.md)
 
 ## Load and the network
 
 - [The choice of event loop](event-loop.md)
 - [Which thread does what, and who takes the page faults](threads-and-page-faults.md)
+- [Why memory grew under steady load, and what keeps it level](level-memory.md)
 - [What is slowed or refused under overload](overload.md)
 - [The shared parts of flow control](flow-classes.md)
 - [Pacing the leader's uploads](pacing.md)
 - [Sharing a leader's narrow link](narrow-leader.md)
 - [Outlasting things that hang](hangs.md)
+- [Peer links always use TLS](peer-links.md)
 
 ## Clients and tools
 
 - [How RESP and Redis's transactions are served](wire-protocol.md)
+- [Late writes: a deadline in the request, and what no server can fix](late-writes.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
 
 ## Speed and scale
@@ -94,12 +102,14 @@ describes it as it is now.
 ## Testing
 
 - [Situations that have broken other engines](scenarios.md)
+- [Scenarios of narrow links that passed by luck](narrow-links-for-any-seed.md)
 - [The seeded simulator](simulation.md)
 - [Which errors the simulator accepts](simulation-excuses.md)
 - [Faults against real processes](fault-run.md)
 - [Which errors the fault run accepts](fault-run-errors.md)
 - [Checking recorded traffic against each promise](audit.md)
 - [Which errors the audit accepts](audit-excuses.md)
-- [Small models of the log and the lease](models.md)
+- [Small models of the log, the roots and the lease](models.md)
 - [What is fuzzed, and what that found](fuzzing.md)
 - [Reading the code against the rules](design-review.md)
+- [Tests that changed with sealed epochs and the timeline](changed-tests.md)

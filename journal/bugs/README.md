@@ -1,47 +1,40 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test. The finders, such as "the independent review of
-the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for the fixes together.
+the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for the fixes of 0.2.0 together.
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | partly fixed | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
-| [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | open, for a store whose clock is as wrong as the nodes' | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
+| [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
-| [Each cold start by a slow clock puts the cluster's clock further behind](cold-starts-add-up-a-slow-clock.md) | open | none |
-| [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
-| [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | partly fixed | a read by a date in the last 1.25 s waits until it is that old. Writes wait 0.25 s when the leader's wall clock leaps ahead by over 1 s. |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
-| [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | partly fixed | none |
-| [One clock that is a little fast moves the cluster's at a cold start](fast-clock-at-a-cold-start.md) | partly fixed | on a directory whose clock is slow, or stamps whole seconds, the cluster's clock starts up to 1 s behind, and slews from there |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
-| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | partly fixed | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
-| [A dead leader's record that lands late holds up the failover](late-last-record-holds-up-a-failover.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
-| [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | open | none |
-| [A pause between two readings of the clock stepped the cluster's](pause-between-two-readings.md) | partly fixed | none |
-| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | partly fixed | after a pause of 2.5 s, each connection's first writes within 12 s wait 0.25 to 1 s, and get `LAGGING` if a close comes with them. If input was waiting, or is still coming when that wait ends, any close in the 12 s from its start counts as giving up. |
 | [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
-| [Without TLS, a peer link is checked only at its start](plain-peer-link-is-not-checked.md) | open | none |
 | [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
-| [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | open | none yet |
-| [With two nodes on S3, one slow clock drags the cluster's back](slow-clock-drags-two-nodes.md) | open | none |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
-| [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | partly fixed | once the store is quick, the rest of a stretched lease no longer carries the leader through a further stall |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | open | none |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
-| [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | partly fixed | A small file in the user's state directory for each store on a volume. |
+| [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
+| [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
+| [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
+| [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would |
+| [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | fixed for a connection whose name ends in `require-watch`; no server can fix the rest | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed, unless the backup held no rows | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
+| [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
+| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
+| [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | fixed wherever the machine holds any sign of the store. The rest [cannot be](../first-init-on-an-unmounted-volume.md) | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |
 | [After a cold start with a slow clock, ages were wrong by the downtime](age-after-cold-start.md) | fixed | such ages get `ERR` with the cause, where the docs used to say that ages always work. |
@@ -58,11 +51,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup store and a cluster could both be made in one empty store](backup-races-init.md) | fixed | Making a store takes one more create, listing and delete. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
-| [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [A forked child removed its parent's pin](child-exit-unpins-parents-snapshot.md) | fixed | none |
 | [On a full link, a child left a sound relay and never joined another](child-never-rejoins-a-relay.md) | fixed | A follower that is changing over to a relay may hold up to 64 MiB of its records. The leader looks at its links again after each push of 32 KiB or more. |
 | [A slow peer could fail a read on a node that was still warming](cold-node-waits-for-slow-peer.md) | fixed | a warming node asks a late home one more small question, and may have 8 more gets under way at a busy store. The cache's protocol has a new question. |
 | [Ages across a cold start were too young if the followers stopped first](cold-start-forgets-the-lag.md) | fixed | none |
+| [Each cold start by a slow clock puts the cluster's clock further behind](cold-starts-add-up-a-slow-clock.md) | fixed | none |
 | [A follower paused for half a second when the checkpoint that it wanted was collected](collected-manifest-delays-jump.md) | fixed | none |
 | [A leader collected a checkpoint under a node that was still joining](collection-passes-joining-node.md) | fixed | collection waits up to 2 s after a node has asked to join |
 | [redis-py could not parse COMMAND in RESP3](command-fails-in-resp3.md) | fixed | none |
@@ -71,14 +64,17 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
 | [A node that had read a slot's loser said `CORRUPT` of a sound log](corrupt-after-a-slots-loser.md) | fixed | A node that finds a confirmed slot empty first reads its unconfirmed records again, at two gets each. |
-| [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines, and a row whose key is the key column's name is refused |
+| [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines. Its rules for a second header [lost rows](import-guesses-what-is-data.md), and were replaced. |
 | [A cut that began inside a handshake was not noticed](cut-in-handshake.md) | fixed | a system call for each accepted connection; after a handshake that had to be resent, the first writes wait 0.25 s |
+| [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | fixed | none |
+| [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | fixed | a date waits about a second for its evidence, so one in the log's last 2 s needs a leader. A new leader lists one record. |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
 | [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
 | [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
 | [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
+| [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | fixed | none |
 | [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
@@ -96,6 +92,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [A write with a very far deadline overflowed the leader's clock arithmetic](far-deadline-overflows.md) | fixed | none |
+| [One clock that is a little fast moves the cluster's at a cold start](fast-clock-at-a-cold-start.md) | fixed | on S3, an age across a restart of every node can read 1 to 2 s older than it asks |
 | [A fence in the slot of a lost record hid the loss from the node that had seen it](fence-hides-rollback.md) | fixed | A node's check of its last record reads up to 1 KiB of it, where it read one byte. |
 | [On a slow MinIO, a new leader's first lease was half as long as it should be](first-lease-too-short-on-minio.md) | fixed | on a slow MinIO, a leader that dies just after its first record is waited for twice as long, which is as long as after any other record |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
@@ -117,12 +114,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader with tiny queues drops healthy followers](healthy-follower-dropped-for-a-roster.md) | fixed | none |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
+| [A host clock that stops with the guest was trusted](host-clock-that-stops-with-the-guest.md) | fixed | on Hyper-V, and where `vmclock` is the only host clock, fresh reads make the round trip that they make without one. |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
 | [A store with room stayed full while a job hung](hung-job-keeps-store-full.md) | fixed | a job that shows no progress for 20 s in a full store may lose its room and start again. The wait doubles each time. |
 | [The Python client gave up beside healthy nodes](idle-client-forgets-healthy-nodes.md) | fixed | none |
 | [Idle connections on all three ports took the store's descriptors](idle-connections-starve-store.md) | fixed | under a hard limit of 6,144 open files, fewer links may await their proof at once |
 | [`import` still dropped that character in a file of one column](import-drops-mark-in-only-column.md) | fixed | none |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
+| [`import` dropped rows that resembled the header, and stored decoration as keys](import-guesses-what-is-data.md) | fixed | some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s. |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
 | [Over a narrow link an import timed out its own commits](import-narrow-link.md) | fixed | an import starts with 2 commits under way, and reaches 16 after three round trips |
@@ -145,8 +144,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A transaction had no time for its large values](large-values-outlast-a-transaction.md) | fixed | none |
 | [The wrong node kept the lead while a partition lasted](lasting-partitions.md) | fixed | a greeting takes a request and an answer. A leader in doubt waits up to 0.5 s for surveys, and four of the store's requests for late complaints. |
 | [A write in a late handover record was acknowledged and lost](late-handover-skips-its-look.md) | fixed | one listing after a handover record that was late |
+| [A dead leader's record that lands late holds up the failover](late-last-record-holds-up-a-failover.md) | fixed | a lease lapses once a commit takes about a third of it, and reads then wait for a look |
 | [After a transaction got UNKNOWN, the next read took over 6 s](late-read-after-unknown.md) | fixed | none |
-| [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed, for a store that fails to honour create-if-absent once at a slot | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
+| [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
 | [The lease runs out in the middle of a handover](lease-lapses-within-a-handover.md) | fixed | none |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
@@ -157,6 +157,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The lookups of conditional writes were in no budget](lookups-not-counted.md) | fixed | a connection has at most about 1,500 uncached lookups under way, and a leader 8,192 of its own, past which a write gets `OVERLOADED` |
 | [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
 | [Writes went to database 0 after a SELECT that was not a number](malformed-select-writes-database-0.md) | fixed | none |
+| [A node's memory grew without bound under steady load](memory-grows-under-steady-load.md) | fixed | about 1% of a node's CPU in the main job, and about a tenth more for a `GET` of 1 MB. The page pool's lock is taken 20 to 40 times as often. |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
 | [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
@@ -164,12 +165,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One read error in MinIO let a deposed leader overwrite its fence](minio-read-error-overwrites-fence.md) | fixed. [A leader whose clock stood still](frozen-leader-writes-no-twin.md) needed a fix of its own | a leader whose lease has lapsed lists the log before and after each create, and after each for one lease more. A new leader's first record waits for one more round trip to the store, and is the only one in flight. A record that lands after a lapse is written twice, which takes one more round trip, and each reading of a fence takes one more get, beside others |
 | [Records that MinIO had shown, but not yet synced, were acknowledged or read](minio-unsynced-own-bytes.md) | fixed | On MinIO, a create that finds its name taken costs one more create and a delete. On every store, followers learn of a new leader one record later, and a candidate reads its unconfirmed records twice. |
 | [`s3:/x` and `~/x` became local folders](mistyped-url-becomes-folder.md) | fixed | A relative path that starts with `~`, `s3:` or `file:` needs `./` before it. |
+| [Mounts that remember a missing file were accepted](mount-that-remembers-missing-files.md) | fixed | a store or a backup store cannot be written on SMB, 9p, CephFS or any other file system that is not on the list, even one that would be safe. |
 | [Nodes went on writing to a directory that had been moved aside](moved-store.md) | fixed | One `stat` each time a node reads its store's id back. |
 | [A follower stayed behind a new leader on a narrow link](narrow-new-leader.md) | fixed | a fifth peer service. A follower that has not been current for 0.75 s holds a second connection to its leader, asks on it up to 20 times a second, and reads the log from the store. Writers are treated as before. |
 | [A leader that nobody could reach won its own handover for ever, if it was nearer to the store](near-node-outruns-distant-successor.md) | fixed | If a distant successor dies at once, the others wait nine of its requests to the store, and not one lease. |
 | [A node that started during a partition did not count towards any successor](new-node-surveys-nobody.md) | fixed | none |
 | [A node's note stopped showing a rollback once another node had checkpointed](note-passes-after-new-checkpoint.md) | fixed | One listing when a node starts after its noted record was collected. |
 | [A number with a leading zero was read as octal](octal-number-options.md) | fixed | hexadecimal and negative numbers are refused in options |
+| [A node served an empty cluster in place of its own](old-cache-new-cluster.md) | fixed | one synced write of a small file at each start. To move a node to an unrelated cluster, or to a second restore of the same backup, delete `confirmed` in its cache directory. |
 | [A replaced cluster took its backup store back](old-cluster-taken-back.md) | fixed | A cluster that release 0.1.0 restored is refused by a store whose newest backup names another cluster. |
 | [On a slow store, an unreachable leader won its own handover again and again](old-leader-wins-its-handover.md) | fixed | if a named successor fails on a slow store, the others wait nine requests' time, not a lease. The old leader waits an eighth of a lease and twelve requests more. |
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
@@ -181,22 +184,27 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One node's malformed address stopped every Python client](one-bad-address-stops-python.md) | fixed | none |
 | [One wrong wall clock had two votes](one-clock-votes-twice.md) | fixed | for up to 10 s after nodes go quiet, the rest may lack a majority for a step. |
 | [One object that could not be deleted stopped all collection](one-undeletable-object.md) | fixed | none |
+| [One wrong date from the store stopped reads by age](one-wrong-date-stops-ages.md) | fixed | none |
 | [A file system that ran out of inodes left no leader](out-of-inodes.md) | fixed | 256 more objects of one byte in the reserve; a candidate in a full store lists it every 5 s |
 | [A backup that another overtook called a sound store corrupt](overlapping-backup-says-corrupt.md) | fixed | a backup that misses an object looks for a newer root before it fails |
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
+| [Varve's own clients applied an acknowledged write twice, if a proxy held its first copy](own-client-late-copy.md) | fixed | an `INFO` every 10 s from a client that writes; an unknown outcome is reported up to one timeout later; a token's row is up to 8 bytes longer |
 | [A node did not notice a cut if its own link was down](own-link-down-hides-cut.md) | fixed | none |
 | [The nodes of `up`, `bench` and `demo` took `serve`'s variables](own-nodes-inherit-variables.md) | fixed | none |
 | [A follower paused after a slow try, and went on saying `CORRUPT`](pause-after-a-slow-try.md) | fixed | A follower whose tries to read the log take 0.5 s to fail no longer pauses between them. |
+| [A pause between two readings of the clock stepped the cluster's](pause-between-two-readings.md) | fixed | none |
 | [A node that was paused while it started exited, and blamed the store](pause-during-start-ends-node.md) | fixed | a directory that hangs during a start is given up on after 20 s, not 10 s. |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
 | [A read by date got LAGGING for a timestamp that its node had applied](pause-while-a-date-settles.md) | fixed | none |
+| [A paused candidate of the first release led again, long after an upgrade](paused-first-release-leads-again.md) | fixed | a store that 28b78c3 made keeps that build's roots for good, as it did under that build |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
 | [An idle node refused most of a piped load of transactions](pipe-of-transactions-refused.md) | fixed | none |
 | [The tail of a pipeline behind AUTH committed after a long pause](pipeline-behind-auth-outlives-pause.md) | fixed | a write that follows the login's reply within the hold, which lasts 1 s at most, gets `LAGGING` |
+| [Without certificates, a peer link was checked only at its start](plain-peer-link-is-not-checked.md) | fixed | at the peak on 16 nodes, about 10% more CPU and 1 ms on a fresh read or a write |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes two to five runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
 | [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
@@ -228,11 +236,13 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. An epoch whose fence was replaced may keep a lost election's fence as well as its highest record. |
+| [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | fixed | a commit is followed by a look at the gate |
 | [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
 | [The rerun of an interrupted restore gave no cause and no remedy](rerun-of-interrupted-restore.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
 | [A leader deleted a store that was nested under `reserve/` or `complaints/`](reserve-deletes-nested-store.md) | fixed | none |
 | [A reset during a cut hung clients, and made ioredis drop its watch](reset-in-a-cut.md) | fixed | a dead client's connection keeps its place until the kernel gives up, about 15 minutes, as in 0.1.0. While the node is paused, the kernel ends a cut connection after 9 s and not 6. |
+| [Each cold start stopped the horizon for a whole retention](restarts-stop-the-horizon.md) | fixed | the horizon trails by the time with no leader within the last retention |
 | [A client that shrank its receive buffer and rested was reset](resting-reader-is-reset.md) | fixed | a cut that starts just as such a client reads again is noticed only after the kernel's next resend, or its third if the node's own link is down |
 | [`restore --at` took an empty value for the newest backup, and refused the dates of `--list`](restore-at.md) | fixed | none |
 | [A backup in a squashfs image could not be restored](restore-from-read-only-image.md) | fixed | none |
@@ -242,6 +252,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A rollback was never reported while the floor kept moving](rollback-missed-while-floor-moves.md) | fixed | a root grows by about 13 bytes. |
 | [Running nodes acknowledged writes in a store that had been rolled back](rollback-under-running-nodes.md) | fixed | Up to 20 more one-byte gets a second on the leader, and 2 on a follower. A create that is answered 250 ms after the id is followed by another reading. A node exits if its newest record alone is lost, where a checkpoint might have covered it. |
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
+| [The advice for SeaweedFS led to a store that does not sync](seaweedfs-never-syncs.md) | fixed | no setting accepts SeaweedFS. A cluster that is there must be stopped, and its objects copied to another store. |
 | [A second copy of a deleted first record left a store that no node could lead](second-copy-of-deleted-first-record.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A node that leads a second time doubts a clock that nothing is wrong with](second-lead-starts-behind.md) | fixed | none |
 | [MinIO at its defaults, and SeaweedFS, were used though they answer before they sync](server-that-does-not-sync.md) | fixed | Users of MinIO must set `VARVE_S3_SYNCS=yes`. |
@@ -253,7 +264,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
 | [Dates of a dispute were served wrongly once the clocks had been slewed right](slewed-dispute-is-forgotten.md) | fixed | if the cluster's clock moves by over 0.1 s during a dispute, those dates stay refused, even where it was the store's clock that was wrong. |
+| [A slow burst widened a follower's link window](slow-burst-widens-link-window.md) | fixed | after a long wait for a reply, the window takes a few round trips to grow again |
 | [One slow clock at a backup put every restored cluster ahead, with no way back](slow-clock-at-backup.md) | fixed | After a backup on a slow clock, the operator must back up again or tell `restore`. |
+| [With two nodes on S3, one slow clock drags the cluster's back](slow-clock-drags-two-nodes.md) | fixed | none |
+| [A directory whose clock was slow cost dates and ages at a cold start](slow-directory-costs-dates.md) | fixed | timestamps are behind by the directory's error until other nodes are heard |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
 | [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
@@ -272,6 +286,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
 | [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
+| [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | fixed | none |
 | [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | fixed | see each cause |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
 | [A TLS client past `--max-connections` was not told why](tls-client-past-the-limit.md) | fixed | up to 32 descriptors beyond the limit, and a handshake for each refusal |
@@ -287,12 +302,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One transaction stopped a serving thread for 11 s](transaction-stalls-thread.md) | fixed | none |
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
 | [The simulator noted a held task's time by the wrong clock](troubles-noted-too-short.md) | fixed | none |
-| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
 | [A write that got UNKNOWN committed after a later DELIFEQ](unknown-write-passes-later-delifeq.md) | fixed | one empty commit before the first such command after an UNKNOWN |
 | [A test's digest outlasted the retention](unpinned-digest-in-a-test.md) | fixed | none |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
+| [One unreadable record lost an acknowledged write](unreadable-last-record.md) | fixed | a node that reads the log's end from the store sends a look beside each get. Nobody leads while the last record exists and cannot be read. |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [Collection of the log slowed down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | fixed | While the whole log cannot be listed, what earlier leaders left uncollected stays. |
