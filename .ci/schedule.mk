@@ -25,7 +25,7 @@ NICENESS := 0
 $(LATER_BUILDS): private NICENESS := 15
 $(PATIENT): private NICENESS := 19
 
-# A failed test holds up no other stage. report.py finds it in the logs.
+# A failed test holds up no other stage. sum_up.py finds it in the logs.
 .IGNORE: $(QUIET) $(PROMPT) $(PATIENT)
 
 .ONESHELL:
