@@ -42,13 +42,22 @@ Task<Result<std::vector<Record>>> TraceBack(Store& store, ClusterId cluster, Sta
   co_return path;
 }
 
+Status OpenUnless(const Result<bool>& exists) {
+  RETURN_IF_ERROR(exists);
+  if (*exists) return Error{ErrorCode::kExists, "another node took over"};
+  return kOk;
+}
+
 }  // namespace
 
 Task<Status> LookAtGate(Store& store, ClusterId cluster, Epoch epoch) {
-  CO_ASSIGN_OR_RETURN(const bool closed,
-                      co_await store.Exists(ClaimName(cluster, epoch.number + 1), Lane::kLog));
-  if (!closed) co_return kOk;
-  co_return Error{ErrorCode::kExists, "another node took over"};
+  co_return OpenUnless(co_await store.Exists(ClaimName(cluster, epoch.number + 1), Lane::kLog));
+}
+
+Task<Status> LookAtGateAndDoor(Store& store, ClusterId cluster, Epoch epoch) {
+  const Future<Result<bool>> door = store.Exists(DoorName(cluster, epoch.number + 1), Lane::kLog);
+  CO_RETURN_IF_ERROR(co_await LookAtGate(store, cluster, epoch));
+  co_return OpenUnless(co_await door);
 }
 
 Task<Status> Knock(Store& store, ClusterId cluster) {

@@ -14,6 +14,10 @@ namespace varve {
 // Fails with kExists if the gate is closed.
 Task<Status> LookAtGate(Store& store, ClusterId cluster, Epoch epoch);
 
+// The same, but it also asks for the next door, side by side. So a store that has lost the next
+// claim has not opened the gate again.
+Task<Status> LookAtGateAndDoor(Store& store, ClusterId cluster, Epoch epoch);
+
 // Every candidate writes the same.
 inline Bytes DoorBytes() { return Bytes("."); }
 

@@ -33,7 +33,10 @@ Prover::Prover(NodeContext& node, Sequencer& sequencer, std::function<void()> on
 Task<Status> Prover::Look() {
   const Storage& storage = node_.shared.environment.storage;
   const Instant sent_at = sent_at_ = Now();
-  const Status open = co_await LookAtGate(*storage.store, storage.cluster, epoch_);
+  const bool at_door = sent_at > door_seen_at_ + node_.replica.view().state->settings.lease / 2;
+  const auto look = at_door ? LookAtGateAndDoor : LookAtGate;
+  const Status open = co_await look(*storage.store, storage.cluster, epoch_);
+  if (at_door && open.ok()) door_seen_at_ = std::max(door_seen_at_, sent_at);
   if (open.ok() || PLANTED_BUG("closed_gate_taken_for_proof")) {
     Freezes& freezes = node_.shared.freezes;
     freezes.CheckHostClock();

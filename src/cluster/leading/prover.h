@@ -29,6 +29,8 @@ class Prover {
   std::function<void()> on_proof_;
   Instant sent_at_ = kLongAgo;  // Of the newest look.
   Duration look_time_{};
+  // A rival takes over only after a lease of silence, so few looks need ask for its door too.
+  Instant door_seen_at_ = Now();
   int looks_for_reads_ = 0;    // Under way.
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
   TaskScope tasks_;

@@ -319,5 +319,24 @@ TEST_P(LateRecord, IsPassedOverWithoutAJumpByANodeThatSleptThroughTheFailover) {
 
 INSTANTIATE_TEST_SUITE_P(ClockStopped, LateRecord, testing::Bool());
 
+TEST(LostClaim, IsNoticedByALeaderThatComesBackAfterItsLease) {
+  TestCluster cluster({.nodes = 2});
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.follower();
+  const std::string claim = ClaimName(cluster.cluster_id(), EpochOf(old) + 1);
+  cluster.Put("before", "v");
+  old.Freeze();
+  cluster.Put("lock", "new");
+  cluster.store().Remove(claim);
+  old.Thaw();
+  cluster.RunFor(1s);
+  EXPECT_FALSE(old.view()->leading);
+  EXPECT_NE(old.Get("lock"), kAbsent);
+  EXPECT_NE(Outcome(old.Submit(Write(OpKind::kInsert, "lock", "old"))), "OK");
+  cluster.RunFor(2min);
+  EXPECT_EQ(old.Get("lock"), "new");
+  EXPECT_EQ(next.Get("lock"), "new");
+}
+
 }  // namespace
 }  // namespace varve::sim
