@@ -42,11 +42,13 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
   return {.latest = proved, .recent = in_touch && complete, .timed = in_touch && complete};
 }
 
+// Until then, the newest batch is as old as the failover was long.
+bool LeaderHasWritten(const View& view) { return view.last_batch.epoch == view.leadership->epoch; }
+
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
 Result<Timestamp> AtAge(const ReadRequest& request, const View& view) {
-  // Until a new leader has written, the newest batch is as old as the failover was long.
-  if (view.last_batch.epoch != view.leadership->epoch) return NotYet();
+  if (!LeaderHasWritten(view)) return NotYet();
   ClusterTime time = view.applied;
   time.ts = time.ts + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
   // The leader's clock may have stood still after a word that is older than that batch.
@@ -89,8 +91,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
   // A View that is older than the request, or has no batch by its leader, may lack a step of the
   // clock.
   if (const Timestamp clock = view.EstimateTime(now).ts;
-      currency.latest && view.last_batch.epoch == view.leadership->epoch &&
-      ts > clock + kMaxFuture) {
+      currency.latest && LeaderHasWritten(view) && ts > clock + kMaxFuture) {
     return is_date && !view.state->timeline.spans.back().HasDates() ? Undated() : TooNew(ts, clock);
   }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <atomic>
 #include <ctime>
+#include <mutex>
 #include <optional>
 
 #include "base/types.h"
@@ -12,16 +12,6 @@ namespace varve {
 // only make it read early. Any thread may call.
 class StoreClock {
  public:
-  void Set(Timestamp date) { at_zero_ = date - Uptime(); }
-
-  std::optional<Timestamp> Read() const {
-    const Timestamp at_zero = at_zero_;
-    return at_zero == kUnset ? std::nullopt : std::optional(at_zero + Uptime());
-  }
-
- private:
-  static constexpr Timestamp kUnset = Timestamp::Max();
-
   // The clock of the event loops, with which the date is compared.
   static Duration Uptime() {
     timespec now{};
@@ -30,7 +20,24 @@ class StoreClock {
                                         std::chrono::nanoseconds(now.tv_nsec));
   }
 
-  std::atomic<Timestamp> at_zero_ = kUnset;
+  // `asked_at` is an Uptime. The newest request counts, since the answer to an older one may have
+  // waited through a freeze of this machine.
+  void Set(Duration asked_at, Timestamp date) {
+    const std::scoped_lock lock(mutex_);
+    if (asked_at < asked_at_) return;
+    asked_at_ = asked_at;
+    at_zero_ = date - Uptime();
+  }
+
+  std::optional<Timestamp> Read() const {
+    const std::scoped_lock lock(mutex_);
+    return at_zero_ ? std::optional(*at_zero_ + Uptime()) : std::nullopt;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Duration asked_at_{};
+  std::optional<Timestamp> at_zero_;
 };
 
 }  // namespace varve

@@ -1,4 +1,5 @@
 // Store's contract, on every back end.
+#include "store/store_clock.h"
 #include "tests/store/s3_servers.h"
 
 namespace varve {
@@ -59,6 +60,20 @@ TEST_P(Conformance, LookSeesWhatAnotherProcessHasJustDoneInEveryLane) {
     ASSERT_EQ(store_->Text("tables/a"), "bytes");
     ASSERT_TRUE(other.Delete({"tables/a"}).ok());
   }
+}
+
+// After a freeze, a read by age has only a look to show it the time.
+TEST_P(Conformance, LookBringsTheDate) {
+  ASSERT_FALSE(store_->async().date());
+  ASSERT_EQ(store_->Look("epochs/2", Lane::kLog), "absent");
+  EXPECT_TRUE(store_->async().date());
+}
+
+TEST(StoreClock, IgnoresALateAnswerToAnOlderRequest) {
+  StoreClock clock;
+  clock.Set(2s, Timestamp{} + 2h);
+  clock.Set(1s, Timestamp{} + 1h);
+  EXPECT_GE(clock.Read(), Timestamp{} + 2h);
 }
 
 TEST_P(Conformance, RacingCreatesHaveOneWinner) {

@@ -45,7 +45,7 @@ class Directory {
   // Makes the name of an object that was found by looking survive a power cut.
   Status MakeDurable(const std::string& name, const File& object);
   // From a file that has just been stamped.
-  void SetClock(const Result<struct stat>& touched);
+  void SetClock(Duration asked_at, const Result<struct stat>& touched);
   Status Publish(const std::string& temporary, const std::string& name) const;
   Status CheckIsAtPath() const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);

@@ -68,10 +68,13 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
   Instant deadline = Now() + tuning_.longest_retrying;
   Backoff backoff(25ms, 1s);
   for (int attempt = 1;; ++attempt) {
+    const Duration asked_at = StoreClock::Uptime();
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
     failing_ = answer.passing();
-    if (answer.http.date != Timestamp{}) clock_.Set(answer.http.date);
+    if (options_.clock != nullptr && answer.http.date != Timestamp{}) {
+      options_.clock->Set(asked_at, answer.http.date);
+    }
     if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
     expiry_.Note(request.key, answer.http.expiration, Now());
     if (answer.refusal() > refusal_) refusal_ = answer.refusal();

@@ -29,6 +29,7 @@ class S3Channel {
     bool yields = true;
     // Whether to warn of a get that seems to wait for a lock in MinIO.
     bool warns_of_locks = false;
+    StoreClock* clock = nullptr;  // Each answer sets it.
   };
 
   S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry,
@@ -41,7 +42,6 @@ class S3Channel {
   const ExpirySighting& expiry() const { return expiry_; }
   // Whether the last attempt to end failed in a way that may pass. Any thread may call.
   bool failing() const { return failing_; }
-  const StoreClock& clock() const { return clock_; }
   // As Store's. Any thread may call.
   Refusal TakeRefusal() { return refusal_.exchange(Refusal::kNone); }
   // Of the last answer that came from a known kind. Any thread may call.
@@ -86,7 +86,6 @@ class S3Channel {
   HedgeTimer create_timer_{tuning_.hedge};
   Duration clock_error_{};  // How far the store's clock is ahead of ours.
   Instant warned_at_ = kLongAgo;
-  StoreClock clock_;
   std::atomic<bool> failing_ = false;
   std::atomic<Refusal> refusal_ = Refusal::kNone;
   std::atomic<ServerKind> server_kind_ = ServerKind::kOther;

@@ -175,9 +175,14 @@ class S3Backend : public Backend {
               .hedged = true,
               .quick_resends = true,
               .yields = false,
-              .warns_of_locks = true}),
+              .warns_of_locks = true,
+              .clock = &clock_}),
         log_looks_(settings, *endpoint_, expiry_, tuning_,
-                   {.bounds = tuning.log, .hedged = true, .quick_resends = true, .yields = false}),
+                   {.bounds = tuning.log,
+                    .hedged = true,
+                    .quick_resends = true,
+                    .yields = false,
+                    .clock = &clock_}),
         client_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.client, .hedged = true}),
         pieces_(settings, *endpoint_, expiry_, tuning_,
                 {.bounds = tuning.pieces, .hedged = true, .newest_first = true}),
@@ -234,10 +239,7 @@ class S3Backend : public Backend {
     return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing();
   }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
-  // Either may be early, if its last answer is from before a freeze.
-  std::optional<Timestamp> date() const override {
-    return std::max(log_.clock().Read(), log_looks_.clock().Read());
-  }
+  std::optional<Timestamp> date() const override { return clock_.Read(); }
   Refusal TakeRefusal() override {
     Refusal gravest = Refusal::kNone;
     for (S3Channel* channel : channels_) gravest = std::max(gravest, channel->TakeRefusal());
@@ -273,6 +275,7 @@ class S3Backend : public Backend {
   const StoreTuning tuning_;
   const std::shared_ptr<Endpoint> endpoint_;
   ExpirySighting expiry_;
+  StoreClock clock_;
   UploadRate bulk_rate_{tuning_};
   UploadTurns bulk_turns_{bulk_rate_, tuning_};
   S3Channel log_;
