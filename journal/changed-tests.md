@@ -12,7 +12,7 @@ only the lists of searches were compared.
 
 | Test or promise | Change | Why | Verdict |
 | --- | --- | --- | --- |
-| The four `OverwrittenFence` tests | They removed a fence, and three of them its twin too. Their successors replace or hide a claim, but none removes it. | The gate is one object, and the store is assumed to keep it. | **A loss.** With the claim removed, a thawed leader acknowledged a conflicting write, and two nodes still disagreed after 2 min. 0.2.0 made the same assumption, but survived this. |
+| The four `OverwrittenFence` tests | They removed a fence, and three of them its twin too. Their successors replace or hide a claim, but none removes it. | The gate is one object, and the store is assumed to keep it. | **A loss.** With the claim removed, a thawed leader acknowledged a conflicting write, and two nodes still disagreed after 2 min. 0.2.0 made the same assumption, but survived this. Since fixed: `LostClaim` has the fault again. |
 | `IsServedByTheFirstSuccessor` at 950 ms, `ManyRoots.DoNotKeepANodeFromStartingOnASlowStore` | A read warms the cache first. | A proof and three cold blocks outlast a request's time. | **Hides a regression.** The first `LATEST` read after a restart gets `UNAVAILABLE`. |
 | `DistantStore.IsNotOverload`, `NarrowStore.IsNotSuspected...`, `SlowStore.LetsTheNamedSuccessorTakeOver` | Each limit grew by one request. | A commit is a create and then a look. | The design's price. The first takes 1.26 s, against 1 s. The others meet their old limits on their own seed, but fail on 12 and 11 of 12 more. |
 | `ColdStart.NodesShare...`, `FailedReads.AreRepeated...`, `LogTest.PollThatWasGivenUp...` | Looks are not counted. | Absence now takes a request of its own. | The limits on gets stand, but the store gets more requests. The cold start makes 2,176 gets and 1,028 looks, where 2,400 bounded all. |

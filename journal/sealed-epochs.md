@@ -59,6 +59,10 @@ start before a record confirms it. For the same reason a push confirms only slot
 **The listing comes before the claim,** where the plan had it at the seal. A slow listing between claim and start makes rivals give up on the candidate, and a
 store that has lost a record would use up numbers. The listing is only a second opinion on `Exists`, and the claim follows it within a request.
 
+**A lost claim opened the gate again.** The store is assumed to keep its objects, but 0.2.0 survived the loss of a fence, and here a paused leader
+woke and led beside its successor for good. So a look also asks for the next door, side by side, if none has for half a lease. That covers every pause
+that the leader's clock counts, for two more requests a second. Asking every time would double the looks.
+
 ## Availability was the hard part
 
 Safety held in every sweep of the simulator from the first. Every failure was a wait.
@@ -83,5 +87,6 @@ Safety held in every sweep of the simulator from the first. Every failure was a 
 - If something between Varve and the store repeats a claim, and the store lets it replace a rival's, two candidates can win one number.
 - MinIO shows an object before it syncs it. One power cut within a campaign is handled. Two can leave a start that names a missing record.
 - A full MinIO answers no create, so a candidate there deletes by a root that it could not make durable.
-- Claims, doors and starts stay for good: three small objects for each epoch, where one fence stayed before.
+- Claims, doors and starts stay for good: three small objects for each epoch, where one fence stayed before. A full store of 64 MiB had no leader after 1,281 handovers, where
+  0.2.0 passed 2,500. Out of inodes, it lasted 41 failovers against 84. Doors of started epochs could be collected, if the model allows it.
 - A failover still waits for `lease` of silence. No safety rests on that wait any more unless the leader took a lease, so it can be shortened.
