@@ -30,6 +30,7 @@ def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster
 
     nodes = [fast, cluster.add_node(), cluster.add_node()]
     written = nodes[-1].call("PUT", "k", "v")
+    time.sleep(1)  # A date may lack the writes of the second before it.
     for node in nodes:
         node.call("NOW")
         assert node.call("GETAT", true_date(), "k")[1] == [[b"v", written]]
