@@ -8,7 +8,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
+| [The first `LATEST` read of uncached data fails on a very slow store](cold-read-on-a-slow-store.md) | open | none yet |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
+| [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
@@ -31,6 +33,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | fixed for a connection whose name ends in `require-watch`; no server can fix the rest | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
+| [A store that lost a claim let a paused leader lead beside its successor](lost-claim-opens-the-gate.md) | fixed before its release | two more looks a second |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed, unless the backup held no rows | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
 | [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |

@@ -64,6 +64,7 @@ TEST_P(Conformance, LookSeesWhatAnotherProcessHasJustDoneInEveryLane) {
 
 // After a freeze, a read by age has only a look to show it the time.
 TEST_P(Conformance, LookBringsTheDate) {
+  ASSERT_TRUE(BlockingStore({.url = url_}).Create("epochs/1", "claim").ok());
   ASSERT_FALSE(store_->async().date());
   ASSERT_EQ(store_->Look("epochs/2", Lane::kLog), "absent");
   EXPECT_TRUE(store_->async().date());

@@ -255,6 +255,21 @@ TEST_F(FrequentCheckpoints, OpenBugKeepANodeFromStartingIfOneRequestOutlastsThem
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(newcomer_.serving()), "serving");
 }
 
+// See journal/bugs/cold-read-on-a-slow-store.md.
+TEST(ColdCache, OpenBugFailsTheFirstLatestReadOnAVerySlowStore) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  cluster.Put("k", "v");
+  cluster.Checkpoint();
+  SetLatency(cluster, 950ms);
+  node.Kill();
+  cluster.RunFor(40s);
+  node.Start();
+  cluster.RunFor(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("k"), "v"), "UNAVAILABLE");
+  EXPECT_EQ(node.Get("k"), "v");
+}
+
 TEST(ManyRoots, DoNotDelayASuccessor) {
   TestCluster cluster({.nodes = 2, .settings = kConstantCycles});
   TestNode& leader = cluster.leader();
