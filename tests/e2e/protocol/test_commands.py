@@ -248,7 +248,8 @@ def test_a_node_with_no_leader_refuses_fresh_reads_but_serves_old_ones(start_clu
 
 
 def test_a_write_with_no_verdict_is_unknown_and_its_token_settles_it(start_cluster, connect):
-    cluster = start_cluster(nodes=1)
+    # After a lease, the follower may seal the epoch, and so learn that the write was not applied.
+    cluster = start_cluster(nodes=1, lease="30s")
     db = connect(cluster.add_node(never_lead=True))
     db("PUT", "k", "v")
     cluster.nodes[0].pause()
