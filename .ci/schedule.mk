@@ -22,8 +22,9 @@ e2e-tsan: | e2e-directory
 lint: | build-tsan
 
 NICENESS := 0
-$(LATER_BUILDS): private NICENESS := 15
-$(PATIENT): private NICENESS := 19
+# Long tests wait for these two.
+build-asan build-tsan: private NICENESS := 12
+build-fuzz $(PATIENT): private NICENESS := 19
 
 # A failed test holds up no other stage. sum_up.py finds it in the logs.
 .IGNORE: $(QUIET) $(PROMPT) $(PATIENT)

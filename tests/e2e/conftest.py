@@ -21,12 +21,18 @@ from s3_proxy import running_proxy
 from wire import Wire
 
 SETTINGS = ("retention", "checkpoint_interval", "lease")
-# These files have tests that take about a minute, which would hold up the end of a parallel run.
-LONGEST = ("test_python_package", "test_late_writes", "test_bench", "test_connections")
+# These files have tests that take a minute or more, which would hold up the end of a parallel run.
+LONGEST = (
+    "test_deadlines",
+    "test_python_package",
+    "test_late_writes",
+    "test_bench",
+    "test_connections",
+)
 
 
 def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.path.stem not in LONGEST)
+    items.sort(key=lambda item: [item.path.stem != name for name in LONGEST])
 
 
 @pytest.fixture(scope="session")
