@@ -1,0 +1,74 @@
+# Scheduling CI
+
+## The problem
+
+`.ci/run` took 52 minutes on 32 cores. Its stages mostly ran in turn, and the 902 cluster tests ran four times
+on 8 workers. One test tried a race up to 40 times, and still failed now and then.
+
+## Where the time goes
+
+These are CPU seconds, from a 32-core virtual machine that was shared with other builds and tests, at load
+averages of 50 to 270. So they are somewhat high, and wall times say little.
+
+| Stage | CPU seconds | | Stage | CPU seconds |
+| --- | --- | --- | --- | --- |
+| `build-release` | 830 | | `e2e-directory` | 880 |
+| `build-check` | 1,580 | | `e2e-s3` | 1,760 |
+| `build-asan` | 3,070 | | `e2e-asan` | 1,540 |
+| `build-tsan` | 2,110 | | `e2e-tsan` | 2,060 |
+| `build-fuzz` | 1,340 | | Both audits | 1,120 |
+| `lint` | 2,480 | | `audit-checker` | 720 |
+| `ctest-check` | 1,030 | | Both fault runs | 440 |
+| `ctest-asan` | 1,270 | | `planted-bugs` | 790 |
+| `ctest-tsan` | 2,510 | | `models` and `fuzz` | 450 |
+
+That is 26,000 in all, or 13.5 minutes of 32 cores. A run of the cluster tests adds up to 2,800 s, of which
+it computes for 750. With 20 workers it took 184 s. The longest chain is the first two builds, the audits,
+the ASan build and its cluster tests, one of which waits for 4 minutes. That suggests about 17 minutes on an
+idle machine. On the shared one, with the first two builds already made, a whole run took 29.
+
+## What each change gains
+
+| Change | Gain |
+| --- | --- |
+| clang-tidy 22 for 19 | 4 s a file instead of 15, or about 5,500 s in all |
+| Precompiled headers of the libraries | 43 s instead of 59 for a sample of 12 files |
+| One `make` for all stages, with the later builds at low priority | About 10,000 s of computing happens while tests wait |
+| 16 workers for 8, two runs at once, tests dealt one by one, the longest files first | A run's 2,800 s are shared among twice as many, and it does not end on a long test |
+| The seeds that once failed run four at a time, and the simulations start first | They took 485 s in a row under TSan |
+
+The linter, not the builds, was the largest cost: as much as the three sanitizer builds together. Release 19
+runs every check over the libraries' headers and then throws the findings away. Release 22 skips them. It has
+every check that was on before, and 33 more, of which 10 go against the project's style. The few checks that
+compare one declaration with others, such as that for confusable names, no longer see the libraries' declarations.
+
+make does the scheduling, and the kernel's priorities share out the cores. ninja 1.11, ctest 3.25 and pytest
+take no part in make's pool of jobs, so a single count of jobs would have needed a scheduler of our own.
+
+## What was tried or weighed, and left
+
+| Option | Result |
+| --- | --- |
+| CMake's own options for precompiled headers | ccache missed all 16 files in a second checkout, because an option holds the checkout's path. |
+| Sharing the precompiled header itself through ccache, with its sources embedded | All 16 hit. But objects then depended on the first checkout's files, and could not be cached once it was gone. Each checkout now makes its own, and ccache hashes the list of headers. |
+| A table of each planted bug's known catcher | Not built. The whole hunt takes 400 to 800 s of CPU and is off the longest chain, so the table could save 25 s at most, and would need upkeep. |
+| Sharding the 3,000 seeds | Not needed: they take 76 s on four cores, and the check that every branch is reached needs them in one sweep. |
+| One build for ASan and the fuzzers | Not built. It would save 1,340 s, and put the fuzzers' counters in every ASan test. |
+| Compiling during the audits and fault runs | It would save about 2 minutes. They passed beside a load of 50 and more, but an audit may fail for a busy machine, so they keep their quiet window. |
+| All four runs of the cluster tests at once | With two, and other work, the disk was busy 84% of the time, with 15,000 writes and 1,700 flushes a second. |
+
+## Tests that depended on luck
+
+**A read that trips over collection.** With that bug planted, the fault run must report a missing table. The test
+paused a follower for 11 s and hoped for two things: that compaction had replaced the table by then, and that a
+waiting scan beat the follower's next pickup. On a busy machine that happened in one run of five. Real
+processes now honour pause points. The fault `park-and-wipe` parks the follower's pickups once its checkpoint
+has cold rows, and scans until the table has gone. The test makes one run, of 9 to 14 s, and passed 10 of 10
+under load. Its assertions are the same.
+
+**A write with no verdict.** The test pauses the leader and expects `UNKNOWN` from a follower that never leads.
+Under load it once got `NOLEADER`. Two guesses were wrong: a delay of up to 1.2 s before the write did not
+reproduce it in 120 runs, and an unused window of writes did not cure it. A store that is 300 ms or more from
+the leader reproduced it in 18 of 18. The pause then leaves a record unconfirmed, so the follower seals the epoch
+after a lease, and knows that the write was not applied. That answer is right. The test now uses a lease of 30 s,
+and passed 12 of 12 on the slow stores.
