@@ -36,7 +36,7 @@ Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolut
     open_.push_back({.span = {.from = dated + 1us, .until = until, .steady = steady},
                      .due = {now.ts},
                      .before = {date + to_steady, last.store + to_steady},
-                     .missed = std::max(missed, {})});
+                     .missed = std::max(missed - missed / kGainDivisor, {})});
     dated = until;
   };
   const Timestamp heard =
@@ -67,7 +67,10 @@ void Dater::Hear(Witness witness, Lead lead, Timestamp after) {
   for (Open& open : open_) {
     if (open.span.until > after) break;
     std::optional<Lead>& known = open.after[witness];
-    const Lead bounds = lead + Lead{{}, std::min(after - open.span.from, kSettling) / kGainDivisor};
+    // Over a long pause, allow only for a gain that the readings show.
+    const Duration shown =
+        std::max(kSettling / kGainDivisor, open.before[witness].most - lead.most);
+    const Lead bounds = lead + Lead{{}, std::min((after - open.span.from) / kGainDivisor, shown)};
     known = known && Overlap(*known, bounds)
                 ? Lead{std::max(known->least, bounds.least), std::min(known->most, bounds.most)}
                 : bounds;
