@@ -99,7 +99,8 @@ Task<Result<Complaints>> ReadComplaints(Store& store, Epoch epoch, Timestamp now
   std::vector<std::string> outdated;
   for (ObjectInfo& object : objects) {
     const std::optional<Label> label = ParseLabel(object.name);
-    if (label && label->date < oldest) {
+    // One against an earlier leader may bear a date that this leader's clock is far from.
+    if (label && (label->date < oldest || label->epoch < epoch.number)) {
       outdated.push_back(std::move(object.name));
     } else if (label && label->epoch == epoch.number) {
       const int64_t request_ms = std::clamp<int64_t>(label->standing, 1, kLongestLease / 1ms) - 1;
