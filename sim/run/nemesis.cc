@@ -12,19 +12,27 @@ void Announce(std::string_view fault, const Machine& victim, Duration length) {
   spdlog::info("FAULT: {} ({}, {} ms)", fault, victim.name(), length / 1ms);
 }
 
+Task<bool> Catches(const SimStore::Trap& trap, Duration within) {
+  for (const Instant deadline = Now() + within; trap.caught().empty(); co_await Sleep(1ms)) {
+    if (Now() > deadline) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Stage& stage)
     : stage_(stage),
       random_(stage.random()),
       kinds_(Skewed<Fault>(
-          random_, {&Nemesis::Kill,          &Nemesis::Terminate,       &Nemesis::Freeze,
-                    &Nemesis::Freeze,        &Nemesis::FreezeWithClock, &Nemesis::Isolate,
-                    &Nemesis::SplitNetwork,  &Nemesis::BreakLinks,      &Nemesis::SlowNetwork,
-                    &Nemesis::StepClocks,    &Nemesis::CutOffFromStore, &Nemesis::StallStore,
-                    &Nemesis::DegradeStore,  &Nemesis::TrapRequests,    &Nemesis::TrapRequests,
-                    &Nemesis::GarbleReads,   &Nemesis::CutPower,        &Nemesis::FillStore,
-                    &Nemesis::FreezeInARace, &Nemesis::HideNewest})) {
+          random_,
+          {&Nemesis::Kill,          &Nemesis::Terminate,       &Nemesis::Freeze,
+           &Nemesis::Freeze,        &Nemesis::FreezeWithClock, &Nemesis::Isolate,
+           &Nemesis::SplitNetwork,  &Nemesis::BreakLinks,      &Nemesis::SlowNetwork,
+           &Nemesis::StepClocks,    &Nemesis::CutOffFromStore, &Nemesis::StallStore,
+           &Nemesis::DegradeStore,  &Nemesis::TrapRequests,    &Nemesis::TrapRequests,
+           &Nemesis::GarbleReads,   &Nemesis::CutPower,        &Nemesis::FillStore,
+           &Nemesis::FreezeInARace, &Nemesis::HideNewest,      &Nemesis::FreezeBehindARoot})) {
   if (stage.plan.store.may_misplace) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
   }
@@ -126,9 +134,7 @@ Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
   if (!victim.serving() || !victim.view()->leading) co_return;
   Announce("hold a record and its rivals", victim, length);
   SimStore::Trap record(stage_.store(), {StoreOp::kCreate, "log/", victim.name(), 1}, Fate::kHold);
-  for (const Instant deadline = Now() + 1s; record.caught().empty(); co_await Sleep(1ms)) {
-    if (Now() > deadline) co_return;
-  }
+  if (!co_await Catches(record, 1s)) co_return;
   const std::optional<LogPosition> slot = ParseRecordName(record.caught().front());
   if (!slot) co_return;
   const auto step = random_.OneOf({ClaimName, ClaimName, DoorName, StartName});
@@ -139,15 +145,26 @@ Task<> Nemesis::FreezeInARace(Machine& victim, Duration length) {
       stage_.store(), {StoreOp::kCreate, RecordName({slot->epoch, slot->slot + 1}), victim.name()},
       Fate::kFail);
   co_await FreezeWithClock(victim, std::max(length, stage_.plan.settings.lease));
-  for (const Instant deadline = Now() + 10s; rivals.caught().empty() && Now() < deadline;) {
-    co_await Sleep(5ms);
-  }
+  co_await Catches(rivals, 10s);
   const Duration last_moments = random_.Between(0s, 8 * stage_.plan.store.most_latency);
   scope_.Spawn(Isolate(victim, last_moments));
   if (random_.Chance(0.5)) rivals.Release();
   record.Release();
   co_await Sleep(last_moments);
   scope_.Spawn(Kill(victim, length));
+}
+
+// A leader is frozen with a root on its way, which lands as its successor writes the same number.
+Task<> Nemesis::FreezeBehindARoot(Machine& victim, Duration length) {
+  if (!victim.serving() || !victim.view()->leading) co_return;
+  Announce("hold a root and its rival", victim, length);
+  SimStore::Trap root(stage_.store(), {StoreOp::kCreate, "roots/", victim.name(), 1}, Fate::kHold);
+  if (!co_await Catches(root, 5s)) co_return;
+  SimStore::Trap rival(stage_.store(), {StoreOp::kCreate, root.caught().front()}, Fate::kHold);
+  co_await FreezeWithClock(victim, std::max(length, stage_.plan.settings.lease));
+  co_await Catches(rival, 10s);
+  (random_.Chance(0.5) ? root : rival).Release();
+  co_await Sleep(random_.Between(0s, 8 * stage_.plan.store.most_latency));
 }
 
 // As on a failing drive, gets and listings say that an object is not there.

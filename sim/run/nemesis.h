@@ -32,6 +32,7 @@ class Nemesis {
   Task<> Freeze(Machine& victim, Duration length);
   Task<> FreezeWithClock(Machine& victim, Duration length);
   Task<> FreezeInARace(Machine& victim, Duration length);
+  Task<> FreezeBehindARoot(Machine& victim, Duration length);
   void Thaw(Machine& victim, Process& process);
   Task<> Isolate(Machine& victim, Duration length);
   Task<> SplitNetwork(Machine& victim, Duration length);
