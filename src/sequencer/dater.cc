@@ -33,16 +33,17 @@ Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolut
   const auto inherit = [&](Timestamp until, Duration missed) {
     if (until <= dated) return;
     wants_last_record_ = true;
+    const Duration timed = missed + (now.steady() - inherited_.steady());
     open_.push_back({.span = {.from = dated + 1us, .until = until, .steady = steady},
                      .due = {now.ts},
                      .before = {date + to_steady, last.store + to_steady},
-                     .missed = std::max(missed - missed / kGainDivisor, {})});
+                     .missed = missed - timed / kGainDivisor});
     dated = until;
   };
   const Timestamp heard =
       std::min(view.freshness.clock.value_or(ClusterTime{}).ts, view.last_commit_ts);
   if (const std::optional<ClusterTime> told = view.WritersTime(heard, now_at)) {
-    inherit(heard, told->steady() - now.steady());
+    inherit(heard, std::max(told->steady() - now.steady(), {}));
   }
   inherit(view.last_commit_ts, {});
 }
@@ -67,10 +68,11 @@ void Dater::Hear(Witness witness, Lead lead, Timestamp after) {
   for (Open& open : open_) {
     if (open.span.until > after) break;
     std::optional<Lead>& known = open.after[witness];
-    // Over a long pause, allow only for a gain that the readings show.
-    const Duration shown =
-        std::max(kSettling / kGainDivisor, open.before[witness].most - lead.most);
-    const Lead bounds = lead + Lead{{}, std::min((after - open.span.from) / kGainDivisor, shown)};
+    // For an inherited span, `missed` allows for the time with no leader.
+    const Duration passed = after - open.span.from;
+    const bool timed = witness == kNodes && open.span.until > inherited_.ts;
+    const Lead bounds =
+        lead + Lead{{}, (timed ? passed : std::min(passed, kSettling)) / kGainDivisor};
     known = known && Overlap(*known, bounds)
                 ? Lead{std::max(known->least, bounds.least), std::min(known->most, bounds.most)}
                 : bounds;

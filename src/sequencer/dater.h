@@ -49,7 +49,8 @@ class Dater {
     Due due;
     Each<Lead> before;
     Each<std::optional<Lead>> after;
-    // Time since its end that the steady clock is known to have missed.
+    // Time since its end that the steady clock is known to have missed, less what it may have
+    // gained.
     Duration missed{};
   };
 

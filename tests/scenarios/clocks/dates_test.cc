@@ -145,5 +145,29 @@ TEST_F(Dates, AreRightWhileTheClustersClockIsAheadOfAllOthers) {
   ExpectEverywhere(date, "old");
 }
 
+// The successor times the failover, and what it gains in that could hide a short freeze.
+TEST(DateBeforeAFailover, IsNotTooNewIfTheSuccessorsClockIsFast) {
+  TestCluster cluster({.nodes = 1, .settings = {.lease = 8s}});
+  TestNode& old = cluster.leader();
+  TestNode& next = cluster.AddNode({.clock = {.drift_ppm = 10'000}});
+  cluster.Put("k", "old");
+  cluster.RunFor(20s);
+  old.FreezeWithClock();
+  cluster.RunFor(60ms);
+  old.Thaw();
+  const When date = When::Date(cluster.outside().WallTime());
+  cluster.RunFor(20ms);
+  cluster.Put("k", "new");
+  cluster.RunFor(300ms);
+  SimStore::Trap last(cluster.store(), Creates("log/", old), Fate::kHold);
+  auto write = old.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+  WaitUntilCaught(cluster, last);
+  old.Freeze();
+  last.Release();
+  cluster.RunFor(30s);
+  ASSERT_TRUE(next.view()->leading);
+  EXPECT_EQ(next.Get("k", date), "old");
+}
+
 }  // namespace
 }  // namespace varve::sim
