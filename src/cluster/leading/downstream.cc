@@ -320,10 +320,11 @@ Task<> Downstream::RosterLoop() {
   }
 }
 
-std::vector<Member> Downstream::live_followers() const {
+std::vector<Member> Downstream::live_followers(bool or_dropped) const {
   std::vector<Member> members;
   for (const Peer& peer : peers_) {
-    if (peer.member && IsLive(peer)) members.push_back(*peer.member);
+    const bool dropped = or_dropped && peer.dropped_as_slow && Now() < peer.heard_at + kLiveWithin;
+    if (peer.member && (IsLive(peer) || dropped)) members.push_back(*peer.member);
   }
   return members;
 }

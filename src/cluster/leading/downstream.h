@@ -40,7 +40,8 @@ class Downstream : public Census {
 
   size_t links() const { return peers_.size(); }
   // The followers that have lately been heard from.
-  std::vector<Member> live_followers() const;
+  // `or_dropped` adds those that would be live, had this leader not just dropped them as slow.
+  std::vector<Member> live_followers(bool or_dropped = false) const;
 
   // How long pushes queue for the median follower that gets them, or zero with fewer than two, so
   // that one slow node cannot slow the rest (W7). Followers' reports come late, so it errs high

@@ -90,7 +90,7 @@ class Succession {
   bool is_serving() const { return Now() < node_.replica.view().freshness.serving_until; }
 
   std::vector<Member> Content(const Complaints& complaints) const {
-    std::vector<Member> content = downstream_.live_followers();
+    std::vector<Member> content = downstream_.live_followers(/*or_dropped=*/true);
     std::erase_if(content, [&](const Member& member) { return complaints.contains(member.name); });
     return content;
   }
