@@ -98,6 +98,9 @@ TEST_F(ElectionTest, WaitsEverLongerForRivalsThatCutEachOtherShort) {
     waits.push_back(ClaimTime(at) - at);
   }
   EXPECT_EQ(waits, (std::vector<Duration>{1s, 1s, 2s, 4s, 8s, 16s, 32s, 32s}));
+  tail_.OnLastClaim(10, kBegin + at);
+  given_.won_last = true;
+  EXPECT_EQ(ClaimTime(at) - at, 1s);
 }
 
 }  // namespace

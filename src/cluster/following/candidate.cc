@@ -36,13 +36,14 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
   const View& view = node_.replica.view();
   const Member& self = node_.shared.self;
   const std::optional<Successor>& handover = tailer_.tail().handover;
-  const bool named_another =
-      handover && !handover->name.empty() && view.leadership->name == self.name;
+  const bool led = view.leadership->name == self.name;
+  const bool named_another = led && handover && !handover->name.empty();
   return {.lease_setting = view.state->settings.lease,
           .request = request,
           .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
           .stagger = stagger_,
           .comes_last = !self.may_lead || named_another,
+          .won_last = led && view.leadership->epoch.number == tailer_.tail().last_claim,
           .answered_at = view.freshness.vouched_at};
 }
 

@@ -28,7 +28,7 @@ Duration Patience(const Tail& tail, const Election::Circumstances& given) {
                                           tail.handover.value_or(Successor{}).time_needed});
   if (tail.campaigns() > 0) {
     const int64_t doublings = std::clamp<int64_t>(tail.campaigns_outwaited - 1, 0, kMostDoublings);
-    return std::max(to_take_over, kLeastTimeForRival * (1 << doublings));
+    return std::max(to_take_over, kLeastTimeForRival * (given.won_last ? 1 : 1 << doublings));
   }
   if (IsVacant(tail)) return tail.handover && !tail.handover->name.empty() ? to_take_over : 0s;
   return LongestStandstill(given.lease_setting, given.requests_in_a_create * given.request);

@@ -22,6 +22,8 @@ class Election {
     Duration stagger{};
     // It handed over, or may not lead, so any other node should come first.
     bool comes_last = false;
+    // It won the last number that was claimed, so no rival needs more time.
+    bool won_last = false;
     // When it sent the last probe that the leader answered.
     Instant answered_at = Instant::max();
   };
