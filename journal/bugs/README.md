@@ -5,6 +5,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [An age is refused just after a change of leader](ages-wait-for-evidence.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
@@ -31,6 +32,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
+| [A fast clock on a successor made a date too new](drift-hides-a-short-freeze.md) | fixed before its release | a date in the second before a pause or a failover reads earlier by 1% of its length |
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | fixed for a connection whose name ends in `require-watch`; no server can fix the rest | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [A store that lost a claim let a paused leader lead beside its successor](lost-claim-opens-the-gate.md) | fixed before its release | two more looks a second |
@@ -77,6 +79,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
 | [A closing connection lost replies that the kernel still held](drain-drops-replies.md) | fixed | a drain waits for its replies to arrive, within its 5 s |
 | [STEPDOWN found no successor just after the leader had dropped its followers](dropped-follower-is-no-successor.md) | fixed | none |
+| [A leader handed over because it had just dropped its own followers](dropped-followers-tip-a-handover.md) | fixed | none |
 | [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | fixed | none |
 | [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |

@@ -1,5 +1,7 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
 
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -308,6 +310,25 @@ TEST(SimulationFindings, AgeOnAnIdleLeaderWaitsForNoRecord) {
     ASSERT_EQ(cluster.leader().Get("k", When::Ago(1s)), "v");
     EXPECT_LT((cluster.world().now() - began) / 1ms, 20);
   }
+}
+
+// See journal/bugs/ages-wait-for-evidence.md.
+TEST(AgeAfterAStall, OpenBugIsRefusedIfItEndsWhileTheLastRecordWasHeld) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(20s);
+  cluster.Put("k", "v");
+  {
+    SimStore::Trap records(cluster.store(), Creates("log/", node), Fate::kHold);
+    auto write = node.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+    WaitUntilCaught(cluster, records);
+    node.Kill();
+    cluster.RunFor(10s);
+  }
+  node.Restart();
+  cluster.RunFor(5s);
+  EXPECT_EQ(node.Get("k", When::Ago(1s)), "v");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("k", When::Ago(7s)), "v"), "ERR");
 }
 
 }  // namespace
