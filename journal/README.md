@@ -113,3 +113,4 @@ describes it as it is now.
 - [What is fuzzed, and what that found](fuzzing.md)
 - [Reading the code against the rules](design-review.md)
 - [Tests that changed with sealed epochs and the timeline](changed-tests.md)
+- [Scheduling CI](ci.md)

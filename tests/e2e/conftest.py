@@ -82,7 +82,7 @@ def proxied_store(minio, proxy):
 
 
 @contextlib.contextmanager
-def cluster_starter(tmp_path_factory, new_store):
+def closing_clusters(tmp_path_factory, new_store):
     with contextlib.ExitStack() as clusters:
 
         def start(nodes=3, store=None, client_options=None, **options):
@@ -108,7 +108,7 @@ def start_cluster(tmp_path_factory, new_store):
     start_cluster(nodes=2, retention="1s", cache_disk=0) makes a new store, and
     start_cluster(store=url) serves one that already holds a cluster.
     """
-    with cluster_starter(tmp_path_factory, new_store) as start:
+    with closing_clusters(tmp_path_factory, new_store) as start:
         yield start
 
 
@@ -121,7 +121,7 @@ def cluster(start_cluster):
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory, new_store):
     """Three nodes for a whole file of tests, which leave its nodes and settings alone."""
-    with cluster_starter(tmp_path_factory, new_store) as start:
+    with closing_clusters(tmp_path_factory, new_store) as start:
         yield start()
 
 

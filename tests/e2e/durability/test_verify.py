@@ -5,7 +5,7 @@ import shutil
 import uuid
 
 import pytest
-from conftest import cluster_starter
+from conftest import closing_clusters
 from harness import varve, wait_until
 from s3_proxy import failure, running_proxy
 
@@ -14,7 +14,7 @@ from s3_proxy import failure, running_proxy
 def sound_store(tmp_path_factory):
     """Has a table and a blob in its checkpoint, and a second blob only in its log."""
     store = tmp_path_factory.mktemp("verify") / "store"
-    with cluster_starter(tmp_path_factory, lambda: str(store)) as start:
+    with closing_clusters(tmp_path_factory, lambda: str(store)) as start:
         cluster = start(nodes=1, checkpoint_interval="1h")
         node, values = cluster.nodes[0], random.Random(1)
         node.client().mset({f"row/{key}": values.randbytes(200) for key in range(1000)})
