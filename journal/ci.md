@@ -72,3 +72,8 @@ reproduce it in 120 runs, and an unused window of writes did not cure it. A stor
 the leader reproduced it in 18 of 18. The pause then leaves a record unconfirmed, so the follower seals the epoch
 after a lease, and knows that the write was not applied. That answer is right. The test now uses a lease of 30 s,
 and passed 12 of 12 on the slow stores.
+
+**A loader after an overdue backlog.** Under load the node refused 1,006,534 writes, where the test allows a million. The fault was the node's. At each look
+while old input was left, it moved the end of its refusals past all that had arrived since, and a socket holds up to 32 MiB. It now marks that end once.
+
+**A slow MinIO.** The set-up of `test_verify_does_not_visit_blobs_one_by_one` once got `UNKNOWN` for a write, with six stages running. The cause was not found.

@@ -101,11 +101,14 @@ void LateWriteGuard::OnInspection(Instant now, const Input& input, bool busy) {
   std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.bytes <= input.parsed; });
   // Under TLS an arrival may lie past the end of the input.
   if (input.parsed == input.received + input.unread) arrivals_ = {};
-  if (!arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime) {
+  const bool overdue = !arrivals_.empty() && now >= arrivals_.front().by + kBacklogTime;
+  if (overdue) {
     overdue_before_ = EndOfHeldInput(input);
-    if (now >= moved_at_ + kBacklogTime) DistrustInput(input);
-  } else if (busy) {
-    arrivals_.push_back({now, input.received + input.unread});
+    arrivals_.clear();  // All later input is new, so its wait starts now.
+  }
+  if (busy || overdue) arrivals_.push_back({now, input.received + input.unread});
+  if (has_backlog() && input.parsed < overdue_before_ && now >= moved_at_ + kBacklogTime) {
+    DistrustInput(input);
   }
 }
 

@@ -216,5 +216,17 @@ TEST(LateWriteGuard, BacklogSpoilsPlainWritesOnlyIfItStandsStill) {
   EXPECT_TRUE(moving.IsStale(kRequestBytes, /*takes_token=*/true));
 }
 
+TEST(LateWriteGuard, OverdueBacklogSpoilsNothingThatIsSentLater) {
+  Story story;
+  story.Send(100 * kRequestBytes);
+  story.Pass(kBacklogTime);
+  story.input.started = story.input.parsed = kRequestBytes;
+  story.Pass(kInspectionInterval);
+  story.input.unread = 2 * LateWriteGuard::kMostHeldBytes;
+  story.guard.OnInspection(story.now + kInspectionInterval, story.input, /*busy=*/true);
+  EXPECT_TRUE(story.IsStale(2 * kRequestBytes, /*takes_token=*/true));
+  EXPECT_FALSE(story.IsStale(story.input.unread, /*takes_token=*/true));
+}
+
 }  // namespace
 }  // namespace varve
