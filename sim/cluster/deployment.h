@@ -32,6 +32,8 @@ struct NodeOptions {
   bool watches_store = false;
   // What its connections share, of which reads get a quarter.
   size_t buffer_bytes = SIZE_MAX;
+  // A real process exits at a format that it cannot read. Unless this is set, that fails the run.
+  bool may_meet_newer_format = false;
 };
 
 // A store whose clients can each be given a go-between.

@@ -109,7 +109,12 @@ void Machine::Start() {
           .trust_clock = options_.trust_clock,
           .store_answers = [&run] { return run.watch->answers(); },
           .on_light_work = [this,
-                            &run](bool light) { process_->RideOn(light ? run.serving : nullptr); }},
+                            &run](bool light) { process_->RideOn(light ? run.serving : nullptr); },
+          .on_fatal =
+              [this](const Error& error) {
+                INVARIANT(options_.may_meet_newer_format && error.code == ErrorCode::kInvalid,
+                          error.message);
+              }},
       Member{name_, name_, name_, options_.may_lead}, options_.tuning);
   protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
 }

@@ -24,7 +24,11 @@ class Rig : public sim::Deployment {
  public:
   explicit Rig(bool may_lead)
       : Deployment(1, kSettings),
-        node_(*this, "node", {.tuning = kEagerTuning, .cache_bytes = kMiB, .may_lead = may_lead}) {}
+        node_(*this, "node",
+              {.tuning = kEagerTuning,
+               .cache_bytes = kMiB,
+               .may_lead = may_lead,
+               .may_meet_newer_format = true}) {}
   ~Rig() { outside().Crash(); }
 
   sim::Machine& node() { return node_; }
