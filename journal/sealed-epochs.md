@@ -75,6 +75,7 @@ Safety held in every sweep of the simulator from the first. Every failure was a 
 | A candidate whose claim was overwritten takes the next number at once | It deposed rivals that had won, and then waited out their lease: 14 of 20,000 | It waits twice its own campaign's time for the rival's start |
 | Double the wait for a rival with each unused number | Quick collisions made later waits long | Double only for campaigns that were seen to stand still |
 | A leader that gave up waits like any rival | After 17 epochs with no record, it waited 7 s and more for itself: 1 seed in 100,000 | The wait does not double for a node's own epoch |
+| Every candidate has at least 1 s | With a short lease, one that died cost far more than a leader that died | The first has only a lease |
 | A lease runs from its own record | A dead leader's late record cost a second lease, as before | It runs from the record that it confirms. Leases then lapse once a commit takes about a third of one, and reads use looks. |
 | A late record never restarts the wait | Near nodes deposed a distant leader that they could not reach | Only after a long gap, from a leader that is silent, and it still earns a heartbeat |
 | A get and a look for each step of a search for roots | Twice the requests | Looks only, and one get |

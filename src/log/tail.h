@@ -8,7 +8,7 @@
 
 namespace varve {
 
-// However short the lease, a candidate has this long for each step of its campaign.
+// However short the lease, each candidate but the first has this long for a step of its campaign.
 inline constexpr Duration kLeastTimeForRival = 1s;
 
 // What a reader has seen at the end of the log. Elections are timed by it.

@@ -90,6 +90,14 @@ TEST_F(ElectionTest, LeavesARivalTimeForItsStartAfterTheLease) {
   EXPECT_EQ(ClaimTime(100ms), 1050ms + 9ms + kLeastTimeForRival / 4);
 }
 
+TEST_F(ElectionTest, WaitsOnlyALeaseForTheFirstRival) {
+  given_.lease_setting = 200ms;
+  tail_.OnLastClaim(2, kBegin + 2s);
+  EXPECT_EQ(ClaimTime(2s), 2200ms);
+  tail_.OnLastClaim(3, kBegin + 2200ms);
+  EXPECT_EQ(ClaimTime(2200ms), 2200ms + kLeastTimeForRival);
+}
+
 TEST_F(ElectionTest, WaitsEverLongerForRivalsThatCutEachOtherShort) {
   std::vector<Duration> waits;
   Duration at = 2s;

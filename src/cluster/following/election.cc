@@ -27,6 +27,7 @@ Duration Patience(const Tail& tail, const Election::Circumstances& given) {
   const Duration to_take_over = std::max({given.lease_setting, kRequestsToTakeOver * given.request,
                                           tail.handover.value_or(Successor{}).time_needed});
   if (tail.campaigns() > 0) {
+    if (tail.campaigns() == 1) return to_take_over;
     const int64_t doublings = std::clamp<int64_t>(tail.campaigns_outwaited - 1, 0, kMostDoublings);
     return std::max(to_take_over, kLeastTimeForRival * (given.won_last ? 1 : 1 << doublings));
   }
