@@ -12,3 +12,5 @@ most of a failover is counted by the successor's own clock. The allowance now co
 After a pause of over 100 s, dates in its last second may be refused.
 
 **Test.** `DateBeforeAFailover.IsNotTooNewIfTheSuccessorsClockIsFast`.
+
+The lower bound had the same flaw. With the cluster's clock 0.9 s ahead, one seed's date was just over 1 s too old. A date now leaves 20 ms for that.

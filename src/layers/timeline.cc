@@ -68,7 +68,7 @@ void DoubtIfSetBack(Spans& spans, const Span& next) {
     return next.date.most + Gained(span, next) < span.date.least - kClockTolerance;
   };
   if (std::ranges::none_of(spans, belied)) return;
-  for (Span& span : spans) span.date.least = kUnknownLead.least;
+  for (Span& span : spans) span.date.least = std::min(span.date.least, kUnknownLead.least);
 }
 
 void JoinCheapest(Spans& spans) {
@@ -134,7 +134,9 @@ Result<Timestamp> Timeline::AtDate(Timestamp date, Timestamp dated_ts) const {
   const Timestamp estimate = date - std::min(std::max(last.date.least, {}), Shift(last));
   if (estimate > dated_ts) return estimate;
   const Found found = Newest(spans, [&](const Span& span) { return date - Shift(span); });
-  if (found.missed + found.span->date.least < date - kClockTolerance) return Undated();
+  // The lower bound was read up to 2 s earlier, and a fast steady clock has gained since.
+  const Timestamp earliest = found.missed + found.span->date.least - 2 * kClockGrain;
+  if (earliest < date - kClockTolerance) return Undated();
   return found.Toward(date);
 }
 
