@@ -217,6 +217,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
 | [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
+| [A follower waited for the store between records that it already held](pushed-records-wait-for-the-store.md) | fixed | none |
 | [After a pause of 40 s, a loader of `PUT`s was refused to its end](put-loader-refused-to-its-end.md) | fixed | none |
 | [The Python client went on with another cluster's node](python-client-joins-other-cluster.md) | fixed | one more round trip for each new connection; a client must connect anew to a restored cluster |
 | [The Python client reported a setting as refused after it had changed](python-config-set-error-but-applied.md) | fixed | none |

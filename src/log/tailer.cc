@@ -93,6 +93,7 @@ void Tailer::Offer(Record record, size_t spare_bytes) {
 Task<Result<Tailer::Found>> Tailer::Poll() {
   Deliver();
   if (failure_) co_return *failure_;
+  if (ahead_.contains(next_.slot)) co_return Found::kMore;
   if (LosesGround()) {
     CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Advance());
     if (root.cut_slot >= next_.slot + kLeastJump) co_return Found::kCollected;
