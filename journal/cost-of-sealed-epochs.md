@@ -6,7 +6,7 @@ These runs say what it did. No answer was wrong in any of them, no request faile
 
 ## Method
 
-Each section ran on its own idle virtual machine, with 32 AMD EPYC cores and 126 GiB, which carried 16 nodes and the generator.
+Each comparison of timings ran on an idle virtual machine, with 32 AMD EPYC cores and 126 GiB, which carried 16 nodes and the generator.
 The store was a directory, and the data fitted in the page cache. The builds ran in turn, and each cell has every run, in order.
 Waits are in ms. During a run with a star, the host withheld 0.7 to 6.1 cores. During the others it withheld at most 0.23.
 
@@ -90,6 +90,33 @@ This is the peak with trusted clocks, as above but for 20 s. The old heap is the
 
 My guess was that the look made lulls work less well. It was wrong: on a near store, sealed epochs leave reads as they were.
 The heap saves 160 MiB, and may add a little to the tail, though the ranges overlap. So the loss comes from another commit.
+
+[TLS on peer links](peer-links.md) was the next suspect. These runs had trusted clocks, 2 million rows and 10 s.
+
+| | 12453ce | 283f76e, three commits later, with TLS |
+| --- | --- | --- |
+| Reads: p50 | 1.25\*, 1.36\*, 1.02 | 1.95\*, 1.18, 1.10 |
+| Reads: p99 | 5.8\*, 5.4\*, 3.1 | 9.5\*, 4.4, 3.9 |
+| Reads: p99 in the worst second | 7.8\*, 6.6\*, 3.7 | 13\*, 8.3, 4.7 |
+| Writes: p50 | 9.5\*, 10\*, 7.7 | 13\*, 9.2, 8.7 |
+| Writes: p99 | 22\*, 20\*, 12 | 30\*, 17, 14 |
+| The leader's cores | 1.52\*, 1.45\*, 1.41 | 1.64\*, 1.62, 1.54 |
+| Loading, s | 9.4\*, 7.1\*, 6.5 | 10.4\*, 10.7, 9.4 |
+
+TLS seems to account for most of the loss: about 1 ms of the reads' p99, and half as long again for a load. Only one pair was free of the
+host's noise, but it agrees with the table before. The leader now encrypts each record once for each of 15 followers, which
+is the likely cause. No profile was taken.
+
+## An idle cluster
+
+These are the rises of `INFO`'s `varve_store_` counters over 30 s, summed over 16 nodes, from 40 s after their last write. Each is one run, on a busy machine.
+
+| | Creates | Gets | Looks | Listings | Deletes |
+| --- | --- | --- | --- | --- | --- |
+| 8884255 | 157 | 1,767 | Counted as gets | 28 | 158 |
+| With sealed epochs | 158 | 625 | 1,319 | 28 | 156 |
+
+[Sizing](../docs/sizing.md) had said 0.5 gets a second, which was already wrong for 8884255.
 
 ## The whole main job
 
