@@ -24,7 +24,9 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
     }
   }
   return last < batch.closed.ts && IsSound(batch.closed) && IsSound(batch.dated_ts) &&
-         batch.dated_ts <= batch.closed.ts && (!batch.state || IsSound(*batch.state));
+         batch.dated_ts <= batch.closed.ts &&
+         (!batch.state ||
+          (IsSound(*batch.state) && batch.state->timeline.dated_ts() <= batch.closed.ts));
 }
 
 std::vector<RowView> RowsOf(const Batch& batch, Space space) {
