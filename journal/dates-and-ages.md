@@ -80,6 +80,10 @@ Past 64 spans, the two neighbours whose merging blurs the least time are merged.
 - A simulated leader whose monotonic clock ran 1% fast gave a date 11 ms too new, since a later reading then understates an earlier lead.
 - On S3, looks had their own connections, whose dates were not read. So a proof carried a date from before a freeze, and ages were too old by all of it. A model-made test
   on MinIO found it, which the simulator cannot.
+- A successor took its leader's last word to be later than every timestamp below it. But the leader's clock had been slewed back, so a commit after a freeze was stamped
+  36 µs below a word from before it. A date was 195 ms too new (1 seed in 100,000). A word now counts only for timestamps 10 ms below it.
+- Bounds that drift had widened past 1 s were later narrowed by those before them, which were nearly as wide. A date was just over 1 s too old (1 seed in 100,000).
+  Only narrow bounds now settle a later doubt.
 - A new leader called past dates `FUTURE` until its first batch had shown its step.
 - A successor took the lower bound of a span in which the clocks were far apart for a sure one, and gave a date 3 s too old (1 seed in about 20,000).
 

@@ -56,7 +56,8 @@ void Reconcile(Spans& spans, const Span& next) {
     const Duration earliest = std::min(date.least, undated->store.least);
     date.most = std::clamp(next.date.most + Gained(*undated, next), earliest, date.most);
     date.least = std::min(date.least, date.most);
-    if (before == nullptr) continue;
+    // Drift alone can take bounds that were already wide past the limit.
+    if (before == nullptr || before->date.width() > kClockTolerance / 2) continue;
     const Duration least = before->date.least - Gained(*before, *undated);
     date.least = std::clamp(std::min(least, next.date.least), date.least, date.most);
   }

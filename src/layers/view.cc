@@ -17,7 +17,9 @@ ClusterTime View::EstimateTime(Instant now) const {
 }
 
 std::optional<ClusterTime> View::WritersTime(Timestamp since, Instant now) const {
-  if (!freshness.clock || freshness.clock->ts < since || freshness.clock_epoch != last_batch.epoch)
+  // A word may be ahead of later timestamps by one slew of the clock.
+  if (!freshness.clock || freshness.clock->ts < since + kClockGrain ||
+      freshness.clock_epoch != last_batch.epoch)
     return std::nullopt;
   return EstimateTime(now);
 }

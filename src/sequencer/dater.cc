@@ -29,7 +29,7 @@ Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolut
   const Lead to_steady{-steady.most, -steady.most};
   // Where the two were far apart, only the lower of their bounds is sure.
   const Lead date = last.HasDates() ? last.date : Hull(last.date, last.store);
-  Timestamp dated = view.dated_ts;
+  Timestamp dated = std::max(view.dated_ts, last.until);
   const auto inherit = [&](Timestamp until, Duration missed) {
     if (until <= dated) return;
     wants_last_record_ = true;
@@ -41,7 +41,7 @@ Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolut
     dated = until;
   };
   const Timestamp heard =
-      std::min(view.freshness.clock.value_or(ClusterTime{}).ts, view.last_commit_ts);
+      std::min(view.freshness.clock.value_or(ClusterTime{}).ts - kClockGrain, view.last_commit_ts);
   if (const std::optional<ClusterTime> told = view.WritersTime(heard, now_at)) {
     inherit(heard, std::max(told->steady() - now.steady(), {}));
   }

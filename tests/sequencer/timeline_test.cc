@@ -167,6 +167,23 @@ TEST(Timeline, NeedsNoNewStateWhileTheClocksKeepTime) {
   EXPECT_EQ(*timeline.AtDate(kStart + 1min, timeline.dated_ts()), kStart + 1min);
 }
 
+TEST(Timeline, KeepsRefusingDatesThatDriftTookPastTheLimit) {
+  Timeline timeline;
+  timeline.Add({kStart, kStart + 10s, {-900ms, 0s}});
+  timeline.Add({kStart + 11s, kStart + 50s, {-1100ms, 0s}});
+  timeline.Add({kStart + 51s, kStart + 60s});
+  EXPECT_TRUE(timeline.AtDate(kStart + 5s, timeline.dated_ts()).ok());
+  EXPECT_TRUE(timeline.AtDate(kStart + 40s, timeline.dated_ts()).Is(ErrorCode::kInvalid));
+}
+
+TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
+  View view;
+  view.freshness.clock = ClusterTime{kStart};
+  view.freshness.clock_at = {};
+  EXPECT_TRUE(view.WritersTime(kStart - kClockGrain, {}));
+  EXPECT_FALSE(view.WritersTime(kStart - 1ms, {}));
+}
+
 TEST(Timeline, KeepsTheDoubtsOfAnOldFormat) {
   format2::ClusterState old;
   old.added->earlier_doubts = {{kStart + 10s, kStart + 20s}};
