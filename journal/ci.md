@@ -77,3 +77,6 @@ and passed 12 of 12 on the slow stores.
 while old input was left, it moved the end of its refusals past all that had arrived since, and a socket holds up to 32 MiB. It now marks that end once.
 
 **A slow MinIO.** The set-up of `test_verify_does_not_visit_blobs_one_by_one` once got `UNKNOWN` for a write, with six stages running. The cause was not found.
+
+**A store that runs out of inodes.** It once had no leader for good. The log had taken all 1,500 inodes in under a second. The reserve starts to hold inodes at the
+512th record, but its task learned that only after a pause of up to 0.5 s, and after its paced uploads. It is now woken, and takes the inodes first. Commits do not wait for it, so this is still a race.

@@ -92,6 +92,13 @@ Reserve::Shares Reserve::shares() const {
 
 size_t Reserve::WantedCrumbs() const { return last_slot_ < kCrumbsFromSlot ? 0 : kCrumbs; }
 
+// A quick log can take the last inodes within one of KeepWhole's pauses.
+void Reserve::SetLastSlot(Slot slot) {
+  const size_t wanted = WantedCrumbs();
+  last_slot_ = slot;
+  if (WantedCrumbs() > wanted) wake_.Notify();
+}
+
 double Reserve::LogShareUsed(int64_t records) const {
   const Shares wanted = shares();
   return static_cast<double>(records * kRecordFootprint + wanted.flush) /
@@ -212,7 +219,7 @@ Task<> Reserve::KeepWhole() {
     Status done = kOk;
     if (!listed_) {
       done = co_await filler_.List();
-    } else if (filler_.bytes() < wanted) {
+    } else if (filler_.bytes() < wanted && (hurried_ || filler_.crumbs() >= WantedCrumbs())) {
       done = co_await Grow(wanted - filler_.bytes());
     } else if (filler_.crumbs() < WantedCrumbs()) {
       done = co_await filler_.AddCrumb();

@@ -33,7 +33,7 @@ class Reserve {
 
   // The size of the verdicts that are not yet in ingest.
   void SetUnapplied(uint64_t bytes) { unapplied_bytes_ = bytes; }
-  void SetLastSlot(Slot slot) { last_slot_ = slot; }
+  void SetLastSlot(Slot slot);
   // Whether more commits may be judged. They wait while the reserve could not flush them.
   bool Covers();
   // Fails with kFull if there is no room for a verdict's mutations.
