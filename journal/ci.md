@@ -24,8 +24,8 @@ averages of 50 to 270. So they are somewhat high, and wall times say little.
 
 That is 26,000 in all, or 13.5 minutes of 32 cores. A run of the cluster tests adds up to 2,800 s, of which
 it computes for 750. With 20 workers it took 184 s. The longest chain is the first two builds, the audits,
-the ASan build and its cluster tests, one of which waits for 4 minutes. That suggests about 17 minutes on an
-idle machine. On the shared one, with the first two builds already made, a whole run took 29.
+the ASan build and its cluster tests, one of which waits for 4 minutes. A whole run from a fresh clone, with an
+empty compiler cache, took 1,101 s. Five of its stages failed, each for one cause.
 
 ## What each change gains
 
@@ -80,3 +80,10 @@ while old input was left, it moved the end of its refusals past all that had arr
 
 **A store that runs out of inodes.** It once had no leader for good. The log had taken all 1,500 inodes in under a second. The reserve starts to hold inodes at the
 512th record, but its task learned that only after a pause of up to 0.5 s, and after its paced uploads. It is now woken, and takes the inodes first. Commits do not wait for it, so this is still a race.
+
+**The audits, on a busy machine.** Both failed beside a sweep on 16 cores. The one on a directory said that the machine was too busy to judge, and a
+probe saw syncs of 0.6 and 1 s at that moment. The other's log was not read.
+
+**The audit on MinIO. Still open.** On a quiet machine it broke `failover` with seed 59820. The leader lost the store in the middle of a record, and MinIO
+[locked that name](bugs/stuck-request-holds-up-failover.md) for 30 s. The guarantees assume a MinIO that is set not to, and the audit's is not.
+Giving it `MINIO_IDLE_TIMEOUT=2s` is the likely cure. That is untried: the failover may still outlast the audit's limit, and the setting may affect the fault that stops the store.

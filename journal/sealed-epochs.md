@@ -83,6 +83,20 @@ Safety held in every sweep of the simulator from the first. Every failure was a 
 | A leader in a full store waits for slow nodes before it writes a root | Leaders that died young left no root, and candidates used up the last room: no leader, in 1 of 6 seeds | It writes the root at once, and only the deletes wait |
 | A new leader replies once its first batch is applied | With tiny records on a slow store that took seconds, and the lead went round: 1 seed in 1,000 | It replies from its first record |
 
+## Sweeps
+
+None lost a write, and none passed whole.
+
+| Commit | 100,000 seeds from | Failed | Wrong answers among them |
+| --- | --- | --- | --- |
+| Just before b1e0cc0 | 4000000 | 12 | Two dates were [18 ms too new](bugs/drift-hides-a-short-freeze.md). Fixed. |
+| 937c56c | 8000000 | 9 | One date was 195 ms too new, and one [too old](dates-and-ages.md#wrong-guesses). Fixed. |
+| ca536f7 | 9000000 | 9 | None |
+
+In the last, ages got `ERR` in 9014129, 9030238, 9079161 and 9085756, and `LAGGING` in 9077814 and 9094803. They look like [the known kind](bugs/ages-wait-for-evidence.md),
+but were not traced. Elections outlasted the checker's allowance in 9026011, 9030681 and 9033951. In the last of those, two claims replaced each other, one
+candidate was killed, and the others waited a lease for it. The first two were not traced.
+
 ## Limits
 
 - A false "absent" from `Exists` loses data in any design. [It is taken from the request that the store is least able to get wrong](proof-of-absence.md).
