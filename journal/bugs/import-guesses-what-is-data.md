@@ -36,13 +36,16 @@ The search for the header and the tests of resemblance moved to files of their o
 | `## Section`, `-- note` | They count as comments |
 | `(1 row(s) affected)`, `1 record(s) selected.`, `Time: 0.412 ms` | They count as an SQL shell's last lines |
 | `**Total**,3` | A total's label between asterisks is decoration. Any other bold key is data. |
+| `Total (2),3`, `East Total,3` | A label may have a remark, or end as a spreadsheet's subtotal does. `Total Recall` and `total:7` are data. |
+| `Page 2`, or a footer such as `Source: the port,,` | A page's number is decoration. So are words alone in a row of several columns, unless an earlier key had a blank. |
+| The real header, below a title such as `ID,456` | A row stops, and names `--header-line`, if its key is exactly `--key`, or if it names the key column and holds no number while the header does. |
 
 The closing fence is now skipped under `--decoration keep` too. Otherwise it would fail as a short row, and no option would let in the rows after it.
 One wider rule, such as "a key with a blank or with no letter or digit", would have caught most of these, and stopped at `New York` or `€`.
 
 **What cannot be known.** `id,Indonesian` under `id,name` is, byte for byte, both a row and the header of another table, so it
 stops. The same is true of `ID,Indonesia`, and of any other row. The line is drawn at the exact name, so a second header that changes the
-key column's case and renames the others is data. Likewise, in a file of one column, free text such as `Page 2` is a key.
+key column's case and renames the others is data. Likewise, in a file of one column, free text such as `See below` is a key.
 
 **Other ways to save a file.** Three samples were saved in 131 ways. None lost a row or gained one. Each gave the clean result, the
 cells and columns as typed, or a message with its line. An empty file of JSON Lines prints "Imported 0 rows", since an empty export is sound.

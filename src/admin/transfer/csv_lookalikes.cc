@@ -7,7 +7,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/strip.h>
 
 namespace varve::transfer {
 namespace {
@@ -53,11 +52,32 @@ bool IsComment(std::string_view text) {
   return text.starts_with("# ");
 }
 
+bool HasLetter(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isalpha); }
+
+bool IsNumber(std::string_view text) {
+  return std::ranges::any_of(text, absl::ascii_isdigit) &&
+         text.find_first_not_of("0123456789+-.,/: ") == std::string_view::npos;
+}
+
+bool IsPageNumber(const std::string& text) {
+  const std::string numbers = absl::StrReplaceAll(text, {{" of ", " "}});
+  return absl::StartsWithIgnoreCase(text, "page ") && IsNumber(std::string_view(numbers).substr(5));
+}
+
+// The label may have a remark, as in "Total (2 rows)", "Sum: all" or "Total 2026".
 bool IsTotalsLabel(const std::string& text) {
-  static constexpr std::array kLabels{"total", "totals", "subtotal", "grand total", "sum"};
-  const absl::string_view word = absl::StripSuffix(text, ":");
-  return std::ranges::any_of(
-      kLabels, [&](const char* label) { return absl::EqualsIgnoreCase(word, label); });
+  static constexpr std::array<std::string_view, 5> kLabels{"total", "totals", "subtotal",
+                                                           "grand total", "sum"};
+  // A spreadsheet names the subtotal of a group so.
+  if (text.ends_with(" Total")) return true;
+  const std::string lower = absl::AsciiStrToLower(text);
+  return std::ranges::any_of(kLabels, [&](std::string_view label) {
+    if (!lower.starts_with(label)) return false;
+    const std::string_view rest = std::string_view(lower).substr(label.size());
+    return rest.empty() || rest == ":" || (rest.starts_with(' ') && !HasLetter(rest)) ||
+           std::ranges::any_of(std::array{"(", " (", ": ", " of ", " for "},
+                               [&](const char* opening) { return rest.starts_with(opening); });
+  });
 }
 
 }  // namespace
@@ -66,9 +86,15 @@ bool SameName(const std::string& one, const std::string& other) {
   return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(one), absl::StripAsciiWhitespace(other));
 }
 
-bool LooksLikeHeader(Cells cells, Cells names, size_t key_index) {
+bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::string& key_column) {
+  const auto names_key = [&](const std::string& cell) { return SameName(cell, key_column); };
+  if (std::ranges::any_of(cells, names_key) && std::ranges::any_of(names, IsNumber) &&
+      std::ranges::none_of(cells, IsNumber)) {
+    return true;
+  }
   if (key_index >= cells.size()) return false;
   const std::string& key = cells[key_index];
+  if (key == key_column) return true;
   if (std::ranges::none_of(names, [&](const auto& name) { return SameName(name, key); }))
     return false;
   if (absl::c_linear_search(names, key) && absl::c_linear_search(cells, names[key_index]))
@@ -91,7 +117,11 @@ bool LooksLikeDecoration(Cells cells) {
   const std::string& first = cells.front();
   if (IsComment(first)) return true;
   return cells.size() == 1 && (first.starts_with(kCodeFence) || first.starts_with("sep=") ||
-                               IsRowCount(first) || IsTiming(first));
+                               IsRowCount(first) || IsTiming(first) || IsPageNumber(first));
+}
+
+bool LooksLikeRemark(Cells cells, size_t columns) {
+  return columns > 1 && cells.size() == 1 && absl::StrContains(cells.front(), ' ');
 }
 
 }  // namespace varve::transfer

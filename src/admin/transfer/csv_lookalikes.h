@@ -15,19 +15,24 @@ inline constexpr std::string_view kCodeFence = "```";
 // Ignores case, and blanks at either end.
 bool SameName(const std::string& one, const std::string& other);
 
-// Whether the record may be the header of another file, joined to one whose columns are `names`.
-// Either it has all of several names, in any order and case, or it holds the key column's name and
-// has a column's name for its key, both exactly.
-bool LooksLikeHeader(Cells cells, Cells names, size_t key_index);
+// Whether the record may be a header, below one whose columns are `names`. Any of these will do:
+// - It has all of several names, in any order and case.
+// - Its key is exactly `key_column`, as the user gave it.
+// - It holds the key column's name and has a column's name for its key, both exactly.
+// - It names the key column and holds no number, while `names` do, as a title like "ID,456" would.
+bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::string& key_column);
 
-// Whether the key is a word such as "Total", as in a spreadsheet's own sum.
+// Whether the key is a label such as "Total" or "Total (2)", as in a spreadsheet's own sum.
 bool LooksLikeTotals(Cells cells, size_t key_index);
 
 // Whether the key is such a word between Markdown's asterisks, as in "**Total**".
 bool LooksLikeStyledTotals(Cells cells, size_t key_index);
 
 // Whether the record is one that tools draw around a table: a rule or other filler, a comment, a
-// code fence, Excel's "sep=;", or an SQL shell's "(3 rows)" or "Time: 0.4 ms".
+// code fence, a page's number, Excel's "sep=;", or an SQL shell's "(3 rows)" or "Time: 0.4 ms".
 bool LooksLikeDecoration(Cells cells);
+
+// Whether the record is a few words in the first of several columns, as a spreadsheet's footer is.
+bool LooksLikeRemark(Cells cells, size_t columns);
 
 }  // namespace varve::transfer

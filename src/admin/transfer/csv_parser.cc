@@ -79,6 +79,7 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
   ASSIGN_OR_RETURN(const bool data, IsData(cells, splitter_->first_line()));
   if (!data) return kOk;
   ASSIGN_OR_RETURN(FileRow row, MakeRow(splitter_->cells(), splitter_->first_line()));
+  keys_have_blanks_ |= row.key.find(' ') != std::string::npos;
   rows.push_back(std::move(row));
   return kOk;
 }
@@ -94,12 +95,14 @@ Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
     return false;
   };
   const Cells names = header_.names;
-  if (headers_.choice != Choice::kKeep && LooksLikeHeader(cells, names, header_.key_index)) {
+  if (headers_.choice != Choice::kKeep &&
+      LooksLikeHeader(cells, names, header_.key_index, key_column_)) {
     if (!std::ranges::equal(cells, names, SameName)) {
       return BadLine(line,
                      "this may be data, or another header than the one on line {}. Give --headers "
-                     "keep if it is data, or else import each part by itself",
-                     header_.line);
+                     "keep if it is data, or --header-line {} if the table starts here, or else "
+                     "import each part by itself",
+                     header_.line, line);
     }
     const bool several = names.size() - std::ranges::count(names, "") > 1;
     return skip_or_stop(headers_, several && std::ranges::equal(cells, names),
@@ -118,7 +121,8 @@ Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
   }
   const bool after_block = finder_.fenced() && !in_code_block_;
   in_code_block_ |= fence;  // The table may go on in another block.
-  if (decoration_.choice != Choice::kKeep && (after_block || LooksLikeDecoration(cells) ||
+  const bool remark = !keys_have_blanks_ && LooksLikeRemark(cells, names.size());
+  if (decoration_.choice != Choice::kKeep && (after_block || remark || LooksLikeDecoration(cells) ||
                                               LooksLikeStyledTotals(cells, header_.key_index))) {
     const auto shown = std::ranges::find_if_not(cells, std::ranges::empty);
     return skip_or_stop(decoration_, false,

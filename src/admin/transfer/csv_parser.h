@@ -64,6 +64,7 @@ class CsvParser final : public RowParser {
   CsvHeader header_;
   std::vector<std::string> labels_;  // Each column's name as `"name":`, or empty if it has none.
   bool in_code_block_ = false;
+  bool keys_have_blanks_ = false;  // Then words alone in a row are no sign of a remark.
 };
 
 }  // namespace varve::transfer

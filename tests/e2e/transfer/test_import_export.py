@@ -231,6 +231,7 @@ ONLY_DATA = {
     "that code beside a name": ("id,name\nID,Indonesia\nId,Freud\n", "ID Id"),
     "columns' names in other columns": ("id,country,port,kind\n2,ID,Jakarta,Port\n", "2"),
     "those names exactly": ("id,language,port,kind\n2,id,Jakarta,port\n", "2"),
+    "that code beside years": ("id,2025,2026\nID,281,283\n", "ID"),
     "a column's name as a key": ("id,name\nname,name\n", "name"),
     "punctuation beside text": ("id,name\n-,minus\n#f00,red\n7,---\n", "#f00 - 7"),
 }
@@ -291,6 +292,8 @@ IN_DOUBT = {
             "Db2's count": "  1 record(s) selected.",
             "the count of pandas": "[1 rows x 1 columns]",
             "psql's timing": "Time: 0.412 ms",
+            "a page's number": "Page 2",
+            "a page among others": "PAGE 2 of 7",
             "a heading": "## Section",
             "a comment in SQL": "-- note",
             "Ctrl-Z": "\x1a",
@@ -298,6 +301,21 @@ IN_DOUBT = {
             "a no-break space": "\xa0",
         }.items()
     },
+    **{
+        label: (f"id,a\n1,x\n{label},3\n", 3, {"--totals=skip": "1", "--totals=keep": f"1,{label}"})
+        for label in ["Total (2)", "Total: 2 rows", "TOTAL 2026", "Sum of a", "East Total"]
+    },
+    "a spreadsheet's footer": (
+        "id,a,b\n1,x,y\nSource: the port,,\n",
+        3,
+        {"--decoration=skip": "1", "--decoration=keep": "1,Source: the port"},
+    ),
+    "a title with the key column's name": (
+        "ID,A-456\nid,name\n1,x\n",
+        2,
+        {"--header-line=2": "1", "--headers=keep": "1,id"},
+    ),
+    "such a title with a number": ("id,456\nName,ID\nx,1\n", 2, {"--header-line=2": "1"}),
     "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
     "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
     "a list above a table": (
@@ -322,8 +340,14 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
 def test_keys_that_only_start_like_decoration_are_data(tool, prefix):
     keys = ["#fff", "##2", "--force", "-1", "Time: 10:30", "4 record labels", "2 rowers", "…and"]
     keys += ["**Alice**", "sum*", "_total", "\xa0x", "€", "£", "中"]
+    keys += ["total:7", "Total Recall", "sum-1", "Page Street", "page/2"]
     tool("import", "--key=id", "--prefix", prefix, data="\n".join(["id", *keys]))
     assert stored(tool, prefix) == dict.fromkeys(keys, "{}")
+
+
+def test_words_alone_in_a_row_are_a_key_among_keys_like_them(tool, prefix):
+    tool("import", "--key=id", "--prefix", prefix, data="id,a\nLe Havre,x\nNew York,\n")
+    assert stored(tool, prefix) == {"Le Havre": '{"a":"x"}', "New York": '{"a":""}'}
 
 
 def test_whatever_is_skipped_is_reported(tool, prefix):
