@@ -62,7 +62,8 @@ Task<Result<Target>> Rig::Start() {
                          "--lease=" + FormatDuration(options_.lease)},
       .serve_arguments = {fmt::format("--cache-memory={}", options_.cache_memory_bytes),
                           fmt::format("--cache-disk={}", options_.cache_disk_bytes),
-                          "--store-delay=" + FormatDuration(options_.store_delay)},
+                          "--store-delay=" + FormatDuration(options_.store_delay),
+                          "--store-tail=" + FormatDuration(options_.store_tail)},
       // Its data is made up, so a power cut can lose nothing of value.
       .environment = {"VARVE_ACCEPT_NO_JOURNAL=yes"},
       .floor = options_.floor};
@@ -81,9 +82,10 @@ uint64_t Rig::FreeDiskBytes() const {
 }
 
 Json Rig::Describe(const Scenario& scenario) const {
-  Json setting = {{"machine", DescribeMachine()},
-                  {"cluster", fmt::format("{} nodes beside the generator, with --threads {}",
-                                          options_.nodes, options_.node_threads)}};
+  std::string cluster = fmt::format("{} nodes beside the generator, with --threads {}",
+                                    options_.nodes, options_.node_threads);
+  if (options_.trust_clock && !options_.floor) cluster += " --trust-clock";
+  Json setting = {{"machine", DescribeMachine()}, {"cluster", cluster}};
   if (options_.floor) return setting;
   const uint64_t data = (scenario.rows * Dataset::kMeanShipmentBytes) +
                         (scenario.documents * Dataset::kMeanDocumentBytes);
@@ -101,6 +103,7 @@ Json Rig::Describe(const Scenario& scenario) const {
                   verb(memory - std::min(memory, options_.nodes * options_.cache_memory_bytes)));
   std::string store = options_.store_url.empty() ? "a directory" : options_.store_url;
   if (options_.store_delay > 0s) store += ", delayed by " + FormatDuration(options_.store_delay);
+  if (options_.store_tail > 0s) store += ", with a p99 of " + FormatDuration(options_.store_tail);
   setting["store"] = store;
   setting["caches"] = caches;
   return setting;

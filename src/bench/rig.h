@@ -20,9 +20,10 @@ struct RigOptions {
   // The rig makes a directory of its own in here. Empty for the system's temporary directory.
   std::filesystem::path parent;
   bool keep = false;
-  bool trust_clock = true;  // The nodes share one machine, so none can be frozen alone.
-  std::string store_url;    // Empty for a store in that directory.
+  bool trust_clock = false;
+  std::string store_url;  // Empty for a store in that directory.
   Duration store_delay{};
+  Duration store_tail{};
   Duration retention = 60s;
   Duration checkpoint_interval = 30s;
   Duration lease = 1s;

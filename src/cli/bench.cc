@@ -11,6 +11,7 @@
 #include "cli/options.h"
 #include "cli/subcommands.h"
 #include "net/stop_signals.h"
+#include "store/open_store.h"
 
 namespace varve {
 namespace {
@@ -191,10 +192,11 @@ void AddRigOptions(CLI::App& group, bench::RigOptions& rig) {
   group.add_option("--dir", rig.parent, "Where to make the run's directory, instead of $TMPDIR")
       ->type_name("DIR");
   group.add_flag("--keep", rig.keep, "Leave that directory, with the store and the logs");
-  group.add_flag("!--no-trust-clock", rig.trust_clock, "Run the nodes without --trust-clock");
+  group.add_flag("--trust-clock", rig.trust_clock, "As for `varve serve`");
   group.add_option("--store", rig.store_url, "Another store, such as s3://bucket/prefix")
       ->type_name("URL");
   AddDuration(group, "--store-delay", rig.store_delay, "Added to each store request");
+  AddDuration(group, "--store-tail", rig.store_tail, "Makes that a median, and this its p99");
   AddDuration(group, "--retention", rig.retention, "As for `varve init`");
   AddDuration(group, "--checkpoint-interval", rig.checkpoint_interval, "As for `varve init`");
   AddDuration(group, "--lease", rig.lease, "As for `varve init`");
@@ -247,6 +249,7 @@ Status Complete(const CLI::App& command, BenchOptions& options) {
   if (scenario.fault != Fault::kNone && options.own_cluster && options.rig.nodes < 2) {
     return Error{ErrorCode::kInvalid, "--fault needs at least two nodes"};
   }
+  RETURN_IF_ERROR(CheckDelays(options.rig.store_delay, options.rig.store_tail));
   for (const CLI::Option* option : command.get_option_group(kOwnCluster)->get_options()) {
     if (options.own_cluster || option->count() == 0) continue;
     return MakeError(ErrorCode::kInvalid,

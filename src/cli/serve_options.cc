@@ -57,6 +57,8 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
                           "Memory for all clients' requests and unread replies"));
   FromEnvironment(AddDuration(command, "--store-delay", options.store.delay,
                               "Added to each store request, to try out a distant store"));
+  FromEnvironment(AddDuration(command, "--store-tail", options.store.tail,
+                              "Makes that delay a median, and this its 99th percentile"));
   FromEnvironment(
       command.add_flag("--trust-clock", options.trust_clock,
                        "This machine is never frozen with its clock: save reads a round trip"));

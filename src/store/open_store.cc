@@ -1,6 +1,8 @@
 #include "store/open_store.h"
 
+#include <cmath>
 #include <optional>
+#include <random>
 
 #include <absl/strings/match.h>
 
@@ -23,8 +25,8 @@ Counter written_bytes("store_written_bytes", "Bytes sent to the store.");
 // Counts and delays a back end's requests.
 class BackedStore : public Store {
  public:
-  BackedStore(std::unique_ptr<Backend> backend, Duration delay)
-      : backend_(std::move(backend)), delay_(delay) {
+  BackedStore(std::unique_ptr<Backend> backend, Duration delay, Duration tail)
+      : backend_(std::move(backend)), delay_(delay), tail_(tail) {
     if (delay > 0s) timer_.emplace(1);
   }
 
@@ -77,6 +79,14 @@ class BackedStore : public Store {
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:
+  Duration DrawDelay() const {
+    if (tail_ <= delay_) return delay_;
+    constexpr double kDeviationsToP99 = 2.326;
+    thread_local std::mt19937_64 random(std::random_device{}());
+    std::lognormal_distribution factor(0.0, std::log(1.0 * tail_ / delay_) / kDeviationsToP99);
+    return std::chrono::duration_cast<Duration>(factor(random) * delay_);
+  }
+
   template <typename T, typename Operation, typename... Args>
   Future<Result<T>> Send(Operation operation, Args... args) {
     Promise<Result<T>> promise;
@@ -86,7 +96,7 @@ class BackedStore : public Store {
       (*backend_.*operation)(std::move(args)..., std::move(reply));
     };
     if (timer_) {
-      timer_->PostAfter(delay_, std::move(send));
+      timer_->PostAfter(DrawDelay(), std::move(send));
     } else {
       send();
     }
@@ -95,6 +105,7 @@ class BackedStore : public Store {
 
   const std::unique_ptr<Backend> backend_;
   const Duration delay_;
+  const Duration tail_;
   std::optional<Workers> timer_;
 };
 
@@ -122,9 +133,15 @@ Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
 
 }  // namespace
 
+Status CheckDelays(Duration delay, Duration tail) {
+  if (tail == 0s || (delay > 0s && tail >= delay)) return kOk;
+  return Error{ErrorCode::kInvalid, "--store-tail needs a --store-delay, and must be no shorter"};
+}
+
 Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options) {
+  RETURN_IF_ERROR(CheckDelays(options.delay, options.tail));
   ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, OpenBackend(options));
-  return std::make_unique<BackedStore>(std::move(backend), options.delay);
+  return std::make_unique<BackedStore>(std::move(backend), options.delay, options.tail);
 }
 
 }  // namespace varve

@@ -19,8 +19,13 @@ struct StoreOptions {
   bool only_reads = false;
   // Added to every request, to try a distant store on one machine.
   Duration delay{};
+  // Unless zero, delays are log-normal, with `delay` as their median and this as their p99.
+  Duration tail{};
   StoreTuning tuning;  // For an S3 store.
 };
+
+// Fails with kInvalid unless the two can be StoreOptions' `delay` and `tail`.
+Status CheckDelays(Duration delay, Duration tail);
 
 // The store counts its requests and bytes. Destroying it waits for its threads, and leaves
 // unfinished requests unanswered.

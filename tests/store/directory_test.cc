@@ -188,6 +188,17 @@ TEST_F(DirectoryStore, RequestsAreDelayedAndCounted) {
   EXPECT_EQ(CounterTotal("store_creates"), creates + 1);
 }
 
+TEST_F(DirectoryStore, ATailNeedsADelayThatIsNoLonger) {
+  const auto open = [&](Duration delay, Duration tail) {
+    return OpenStore({.url = directory_.path(), .delay = delay, .tail = tail});
+  };
+  EXPECT_TRUE(open(0s, 5ms).Is(ErrorCode::kInvalid));
+  EXPECT_TRUE(open(6ms, 5ms).Is(ErrorCode::kInvalid));
+  BlockingStore uneven({.url = directory_.path(), .delay = 1ms, .tail = 5ms});
+  ASSERT_TRUE(uneven.Create("a", "bytes").ok());
+  EXPECT_EQ(uneven.Text("a"), "bytes");
+}
+
 TEST(Mount, NfsMustAskItsServerAboutMissingFilesAndForListings) {
   const auto verdict = [](std::string_view options, int minor = 52) {
     const std::string mounts = fmt::format(
