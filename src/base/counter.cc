@@ -22,10 +22,4 @@ uint64_t Counter::total() const {
   return total;
 }
 
-size_t Counter::ThreadStripe() {
-  static std::atomic<size_t> threads = 0;
-  thread_local const size_t stripe = threads++ % kStripes;
-  return stripe;
-}
-
 }  // namespace varve

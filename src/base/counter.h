@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/striped.h"
+
 namespace varve {
 
 // A process-wide total that INFO and /metrics report as `varve_<name>`. Define one at namespace
@@ -25,13 +27,9 @@ class Counter {
   std::string_view help() const { return help_; }
 
  private:
-  static constexpr size_t kStripes = 32;
-
   struct alignas(64) Stripe {
     std::atomic<uint64_t> total = 0;
   };
-
-  static size_t ThreadStripe();
 
   std::string_view name_;
   std::string_view help_;

@@ -43,6 +43,8 @@ class NodeProcess {
 
   // Both are empty until Start succeeds.
   std::vector<InfoField> Info() const;
+  // Null until it serves.
+  const RequestStats* request_stats() const { return server_ ? &server_->stats() : nullptr; }
   // With those that have left lately, so that a node that died does not just vanish.
   std::vector<Member> Members() const;
 

@@ -62,7 +62,9 @@ Task<> StatusPort::Survey() {
 }
 
 Task<HttpReply> StatusPort::Metrics() {
-  co_return HttpReply{200, FormatMetrics(process_.Info()), "text/plain; version=0.0.4"};
+  std::string text = FormatMetrics(process_.Info()) + FormatStoreWaits();
+  if (const RequestStats* stats = process_.request_stats()) text += FormatRequests(*stats);
+  co_return HttpReply{200, std::move(text), "text/plain; version=0.0.4"};
 }
 
 Task<HttpReply> StatusPort::Live() { co_return Verdict(co_await process_.CheckLive()); }

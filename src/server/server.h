@@ -34,6 +34,7 @@ class Server {
 
   // What INFO reports. Any executor may call this.
   std::vector<InfoField> Info() const { return service_.Info(); }
+  const RequestStats& stats() const { return service_.stats; }
 
  private:
   void Assign(Descriptor socket, Instant since);

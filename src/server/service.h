@@ -11,6 +11,7 @@
 #include "server/alarm.h"
 #include "server/info.h"
 #include "server/options.h"
+#include "server/request_stats.h"
 #include "server/scan_table.h"
 
 namespace varve::resp {
@@ -35,6 +36,7 @@ struct Service {
   MemoryBudget memory{options.buffer_bytes};
   Alarm overflow;  // Rung when `memory` is exceeded.
   ReadBudget reads{memory};
+  RequestStats stats;
 };
 
 }  // namespace varve::resp

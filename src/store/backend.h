@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/counter.h"
+#include "store/request_waits.h"
 #include "store/store.h"
 
 namespace varve {
@@ -17,13 +18,15 @@ inline Counter store_read_bytes("store_read_bytes", "Bytes read from the store."
 template <typename T>
 class Reply {
  public:
-  explicit Reply(Promise<Result<T>> promise) : promise_(std::move(promise)) {}
+  Reply(Promise<Result<T>> promise, std::optional<StoreStopwatch> stopwatch)
+      : promise_(std::move(promise)), stopwatch_(stopwatch) {}
   Reply(Reply&&) noexcept = default;
   Reply& operator=(Reply&&) noexcept = default;
 
   // Called at most once, on any thread, perhaps before the request's own call returns.
   void operator()(Result<T> result) const {
     if constexpr (std::is_same_v<T, Bytes>) store_read_bytes.Add(result.ok() ? result->size() : 0);
+    if (stopwatch_) stopwatch_->Stop();
     promise_.Set(std::move(result));
   }
 
@@ -32,6 +35,7 @@ class Reply {
 
  private:
   Promise<Result<T>> promise_;
+  std::optional<StoreStopwatch> stopwatch_;
 };
 
 // One kind of object storage. The operations and their contracts are Store's. OpenStore adds what

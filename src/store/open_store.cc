@@ -22,7 +22,7 @@ Counter lists("store_lists", "Listings of the store.");
 Counter deletes("store_deletes", "Objects that the store was asked to delete.");
 Counter written_bytes("store_written_bytes", "Bytes sent to the store.");
 
-// Counts and delays a back end's requests.
+// Counts, times and delays a back end's requests.
 class BackedStore : public Store {
  public:
   BackedStore(std::unique_ptr<Backend> backend, Duration delay, Duration tail)
@@ -33,23 +33,24 @@ class BackedStore : public Store {
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     creates.Add();
     written_bytes.Add(bytes.size());
-    return Send<Done>(&Backend::Create, std::move(name), std::move(bytes), lane);
+    const auto timed_as = lane == Lane::kLog ? kLogCreate : kCreate;
+    return Send<Done>(timed_as, &Backend::Create, std::move(name), std::move(bytes), lane);
   }
 
   Future<Status> CreateOnce(std::string name, Bytes bytes) override {
     creates.Add();
     written_bytes.Add(bytes.size());
-    return Send<Done>(&Backend::CreateOnce, std::move(name), std::move(bytes));
+    return Send<Done>(kLogCreate, &Backend::CreateOnce, std::move(name), std::move(bytes));
   }
 
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     looks.Add();
-    return Send<bool>(&Backend::Exists, std::move(name), lane);
+    return Send<bool>(kLook, &Backend::Exists, std::move(name), lane);
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     gets.Add();
-    return Send<Bytes>(&Backend::Get, std::move(name), options);
+    return Send<Bytes>(kGet, &Backend::Get, std::move(name), options);
   }
 
   bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
@@ -62,12 +63,13 @@ class BackedStore : public Store {
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
                                                Lane lane) override {
     lists.Add();
-    return Send<std::vector<ObjectInfo>>(&Backend::List, std::move(prefix), std::move(after), lane);
+    return Send<std::vector<ObjectInfo>>(kList, &Backend::List, std::move(prefix), std::move(after),
+                                         lane);
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {
     deletes.Add(names.size());
-    return Send<Done>(&Backend::Delete, std::move(names));
+    return Send<Done>(kDelete, &Backend::Delete, std::move(names));
   }
 
   bool outage() const override { return backend_->outage(); }
@@ -75,10 +77,14 @@ class BackedStore : public Store {
   std::optional<Timestamp> date() const override { return backend_->date(); }
   bool has_exact_date() const override { return backend_->has_exact_date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
-  Task<Status> CheckServer() override { co_return co_await Send<Done>(&Backend::CheckServer); }
+  Task<Status> CheckServer() override {
+    co_return co_await Send<Done>(std::nullopt, &Backend::CheckServer);
+  }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:
+  using enum StoreOperation;
+
   Duration DrawDelay() const {
     if (tail_ <= delay_) return delay_;
     constexpr double kDeviationsToP99 = 2.326;
@@ -88,10 +94,11 @@ class BackedStore : public Store {
   }
 
   template <typename T, typename Operation, typename... Args>
-  Future<Result<T>> Send(Operation operation, Args... args) {
+  Future<Result<T>> Send(std::optional<StoreOperation> timed_as, Operation operation,
+                         Args... args) {
     Promise<Result<T>> promise;
     Future<Result<T>> future = promise.future();
-    Reply<T> reply(std::move(promise));
+    Reply<T> reply(std::move(promise), std::optional<StoreStopwatch>(timed_as));
     auto send = [this, operation, ... args = std::move(args), reply = std::move(reply)]() mutable {
       (*backend_.*operation)(std::move(args)..., std::move(reply));
     };

@@ -23,6 +23,16 @@ TEST(Histogram, RoundsUpByAtMostOnePartIn64) {
   }
 }
 
+TEST(Histogram, CountsNoWaitUnderALimitThatItPassed) {
+  Histogram waits;
+  for (const Duration wait : {100us, 101us, 4900us, 5001us}) waits.Add(wait);
+  EXPECT_EQ(waits.CountUpTo(99us), 0);
+  EXPECT_EQ(waits.CountUpTo(100us), 1);
+  EXPECT_EQ(waits.CountUpTo(5ms), 3);
+  EXPECT_EQ(waits.CountUpTo(1h), 4);
+  EXPECT_EQ(waits.total(), 10'102us);
+}
+
 TEST(Histogram, CountsAFailureAsAnInfiniteWait) {
   Histogram waits;
   for (int answer = 0; answer < 99; ++answer) waits.Add(1ms);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/report/histogram.h"
+#include "base/histogram.h"
 #include "bench/workload/popularity.h"
 #include "generator/driver.h"
 #include "generator/ledger.h"
@@ -34,8 +34,8 @@ struct Tally {
 
   uint64_t reads = 0;  // Or rows scanned.
   uint64_t writes = 0;
-  bench::Histogram read_waits;
-  bench::Histogram write_waits;
+  Histogram read_waits;
+  Histogram write_waits;
   uint64_t faults = 0;  // Errors, and wrong or missing answers.
   std::string first_fault;
 };

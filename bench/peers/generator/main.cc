@@ -61,7 +61,7 @@ json RunAll(std::deque<Worker>& workers, double length_seconds) {
     seconds = std::max(seconds, outcome.seconds);
     busiest_seconds = std::max(busiest_seconds, outcome.cpu_seconds);
   }
-  const bench::Histogram& waits = tally.reads > 0 ? tally.read_waits : tally.write_waits;
+  const Histogram& waits = tally.reads > 0 ? tally.read_waits : tally.write_waits;
   return {{"reads", reads / seconds},
           {"writes", writes / seconds},
           {"p99_ms", waits.PercentileMs(0.99)},

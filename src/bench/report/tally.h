@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/histogram.h"
 #include "base/result.h"
-#include "bench/report/histogram.h"
 
 namespace varve::bench {
 

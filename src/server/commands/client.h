@@ -61,6 +61,7 @@ struct Client {
   Callback on_progress;
   int64_t id;
   std::string name;
+  Instant last_input = Now();  // A request's wait counts from this.
   bool logged_in = false;
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.

@@ -33,6 +33,12 @@ Error Oversized() {
       kLimits.argument_bytes, kLimits.arguments, kLimits.request_bytes);
 }
 
+RequestKind KindOf(const Read& read) {
+  if (std::holds_alternative<RangeQuery>(read.query)) return RequestKind::kScan;
+  if (read.when == When::Latest()) return RequestKind::kLatestRead;
+  return read.when == When::Recent() ? RequestKind::kRecentRead : RequestKind::kPastRead;
+}
+
 }  // namespace
 
 Interpreter::~Interpreter() {
@@ -63,9 +69,9 @@ bool Interpreter::TryRun(Request& request, IsStale is_stale) {
 
   commands.Add();
   if (reader != nullptr) {
-    BeginRead(*reader, request);
+    BeginRead(**admitted, request);
   } else if (planner != nullptr) {
-    BeginWrite(*planner, request);
+    BeginWrite(**admitted, request);
   } else {
     RunAlone(admitted, request);
   }
@@ -78,13 +84,17 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
   if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
     client_.reply.Fail("NOAUTH Authentication required.");
     FailSafe(request);
+    CountRejection(spec);
   } else if (spec == nullptr) {
     Refuse(request, admitted.error());
+    CountRejection(FindCommand(request[0]));
   } else if (Queues(*spec)) {
     Enqueue(*spec, request);
+    CountCall({spec, client_.last_input});
   } else if (const auto* run = std::get_if<Immediate>(&spec->handler)) {
     const Status status = (*run)(MakeCall(request));
     if (!status.ok()) client_.reply.Fail(status.error());
+    CountCall({spec, client_.last_input});
   } else {
     return tasks_.Spawn(Run(*spec, request));
   }
@@ -134,6 +144,16 @@ Call Interpreter::MakeCall(const Request& request) {
   return {client_, request, client_.reply, client_.plain_when()};
 }
 
+void Interpreter::CountCall(const Begun& begun) {
+  client_.service.stats.AddCall(begun.spec->name.data(), begun.kind, Elapsed(begun.arrived, Now()),
+                                client_.reply.TakeErrors());
+}
+
+void Interpreter::CountRejection(const CommandSpec* spec) {
+  client_.service.stats.AddRejection(spec != nullptr ? spec->name.data() : nullptr,
+                                     client_.reply.TakeErrors());
+}
+
 void Interpreter::Refuse(const Request& request, const Error& error) {
   client_.reply.Fail(error);
   FailSafe(request);
@@ -173,6 +193,7 @@ bool Interpreter::AnswerTurnedAway() {
   client_.reply.Fail(Error{ErrorCode::kOverloaded,
                            "too much was sent before the replies were read; nothing was applied, "
                            "so send it again in a shorter pipeline"});
+  CountRejection(nullptr);
   return true;
 }
 
@@ -187,6 +208,8 @@ void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
 
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   running_ = true;
+  const Begun begun{&spec, client_.last_input,
+                    spec.changes() ? RequestKind::kWrite : RequestKind::kOther};
   const auto run = [&] {
     return spec.Has(kTransacts) ? RunInTransaction(spec, request)
                                 : std::get<Waiting>(spec.handler)(MakeCall(request));
@@ -194,6 +217,7 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   // Only a read may be run again from its start. Transact has its own way to wait for room.
   const Status status = co_await (spec.changes() ? run() : reservation().Run(run));
   if (!status.ok()) Refuse(request, status.error());
+  CountCall(begun);
   request.Clear();
   running_ = false;
   client_.on_progress();
@@ -203,7 +227,7 @@ Task<Status> Interpreter::RunInTransaction(const CommandSpec& spec, const Reques
   const Step step{&spec, request};
   const Watches none;
   CO_ASSIGN_OR_RETURN(auto reply, co_await Transact(client_, {&step, 1}, none));
-  client_.reply.bytes().Splice(reply.value().bytes());
+  client_.reply.Splice(reply.value());
   co_return kOk;
 }
 
@@ -220,14 +244,16 @@ void Interpreter::AddReplies() {
   }
 }
 
-void Interpreter::BeginWrite(Planner plan, Request& request) {
-  Result<Write> write = plan(request);
+void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
+  Result<Write> write = std::get<Planner>(spec.handler)(request);
   const size_t bytes = request.bytes() + kWriteOverheadBytes +
                        (write.ok() ? write->commit.ops.size() * sizeof(Op) : 0);
   writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
                                 : Future<Result<Receipt>>::Ready(write.error()),
-                     write.ok() ? write->answer : Answer::kTimestamp, bytes,
-                     reads_answered_ + reads().size()});
+                     write.ok() ? write->answer : Answer::kTimestamp,
+                     bytes,
+                     reads_answered_ + reads().size(),
+                     {&spec, client_.last_input, RequestKind::kWrite}});
   bytes_in_flight_ += bytes;
   request.Clear();
   AddReplies();
@@ -242,6 +268,7 @@ Task<> Interpreter::AwaitWrite() {
 
 void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
   Tell(writes_.front().answer, verdict, client_.reply);
+  CountCall(writes_.front().begun);
   bytes_in_flight_ -= writes_.front().bytes;
   writes_.pop_front();
   // A node that is cut off refuses reads at once.
@@ -251,13 +278,15 @@ void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
   }
 }
 
-void Interpreter::BeginRead(const Reader& reader, Request& request) {
+void Interpreter::BeginRead(const CommandSpec& spec, Request& request) {
+  const auto& reader = std::get<Reader>(spec.handler);
   ReadCall& read = *pool_.Take().release();  // PopRead gives it back.
   read.reader = &reader;
   std::swap(read.request, request);
   const Call call = MakeCall(read.request);
   read.when = call.when;
   read.status = reader.plan(call, read);
+  read.begun = {&spec, client_.last_input, KindOf(read)};
   // Behind other reads, the buffers that it has from the pool may lie idle for long.
   read.counted_bytes =
       sizeof(read) + read.request.bytes() + (reads().empty() ? 0 : read.kept_bytes());
@@ -273,12 +302,14 @@ void Interpreter::AnswerRead(const ReadCall& read) {
   } else {
     return tasks_.Spawn(AnswerReadSlowly(read));
   }
+  CountCall(read.begun);
   PopRead();
 }
 
 Task<> Interpreter::AnswerReadSlowly(const ReadCall& read) {
   running_ = true;
   co_await std::get<Reader::SlowTeller>(read.reader->tell)(read, MakeCall(read.request));
+  CountCall(read.begun);
   PopRead();
   running_ = false;
   client_.on_progress();

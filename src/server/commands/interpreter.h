@@ -53,6 +53,7 @@ class Interpreter {
     Answer answer;
     size_t bytes;
     uint64_t reads_before;
+    Begun begun;
   };
 
   Result<const CommandSpec*> Admit(const Request& request, IsStale is_stale) const;
@@ -62,6 +63,9 @@ class Interpreter {
   ReadPipeline& reads() { return client_.session.reads(); }
   const ReadPipeline& reads() const { return client_.session.reads(); }
   Call MakeCall(const Request& request);
+  // Call one of these as soon as a request's reply has been added.
+  void CountCall(const Begun& begun);
+  void CountRejection(const CommandSpec* spec);
 
   void RunAlone(const Result<const CommandSpec*>& admitted, Request& request);
   void Refuse(const Request& request, const Error& error);
@@ -70,11 +74,11 @@ class Interpreter {
   Task<> Run(const CommandSpec& spec, Request& request);
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
 
-  void BeginWrite(Planner plan, Request& request);
+  void BeginWrite(const CommandSpec& spec, Request& request);
   Task<> AwaitWrite();
   void AnswerWrite(const Result<Receipt>& verdict);
 
-  void BeginRead(const Reader& reader, Request& request);
+  void BeginRead(const CommandSpec& spec, Request& request);
   void AnswerRead(const ReadCall& read);
   Task<> AnswerReadSlowly(const ReadCall& read);
   void PopRead();

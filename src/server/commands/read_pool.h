@@ -7,9 +7,17 @@
 
 namespace varve::resp {
 
+// What the statistics need of a request that has begun.
+struct Begun {
+  const CommandSpec* spec = nullptr;
+  Instant arrived;
+  RequestKind kind = RequestKind::kOther;
+};
+
 // A read, with the request that holds its keys.
 struct ReadCall : Read {
   const Reader* reader = nullptr;
+  Begun begun;
   Request request;
   size_t counted_bytes = 0;  // Toward its connection's memory.
 };

@@ -169,6 +169,7 @@ void Connection::OnData(std::string_view bytes) {
   guard_.OnInput(worker_.pauses().checked_at(), received_);
   HeedGuard();
   NoteIfSocketDrained();
+  interpreter_.client().last_input = worker_.pauses().checked_at();
   interpreter_.client().session.MarkArrival();
   Pump(bytes);
   worker_.gateway().VisitIfMany();

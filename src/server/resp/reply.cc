@@ -4,6 +4,16 @@
 
 namespace varve::resp {
 
+void Reply::Splice(Reply& other) {
+  bytes_.Splice(other.bytes_);
+  std::ranges::move(other.TakeErrors(), std::back_inserter(errors_));
+}
+
+void Reply::Fail(std::string_view word_and_message) {
+  errors_.emplace_back(word_and_message.substr(0, word_and_message.find(' ')));
+  Line('-', word_and_message);
+}
+
 void Reply::Fail(const Error& error) { Fail(fmt::format("{}", error)); }
 
 void Reply::Text(std::string_view text) {

@@ -2,7 +2,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include <fmt/compile.h>
 
@@ -24,10 +27,14 @@ class Reply {
   void set_protocol(Protocol protocol) { protocol_ = protocol; }
   WriteQueue& bytes() { return bytes_; }
   size_t size() const { return bytes_.size(); }
+  // Moves all that `other` holds to the end of this.
+  void Splice(Reply& other);
+  // The first word of each error that was added since the last call.
+  std::vector<std::string> TakeErrors() { return std::exchange(errors_, {}); }
 
   // Line breaks in these become spaces, so that no text can end its reply early.
   void Simple(std::string_view text) { Line('+', text); }
-  void Fail(std::string_view word_and_message) { Line('-', word_and_message); }
+  void Fail(std::string_view word_and_message);
   void Fail(const Error& error);
 
   void Ok() { bytes_.Append("+OK\r\n"); }
@@ -71,6 +78,7 @@ class Reply {
 
   Protocol protocol_;
   WriteQueue bytes_;
+  std::vector<std::string> errors_;
 };
 
 }  // namespace varve::resp

@@ -10,6 +10,7 @@
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
 #include "server/commands/deadline.h"
+#include "server/commands/native/info.h"
 #include "server/commands/redis/glob.h"
 
 namespace varve::resp {
@@ -124,32 +125,6 @@ Status RunNodes(Call call) {
     call.reply.Bulk(member.client_address);
     call.reply.Bulk(member.name == leader ? "leader" : "follower");
   }
-  return kOk;
-}
-
-bool WantsSection(const Request& request, std::string_view section) {
-  for (size_t i = 1; i < request.size(); ++i) {
-    for (const std::string_view word : {section, {"all"}, {"default"}, {"everything"}}) {
-      if (IsWord(request[i], word)) return true;
-    }
-  }
-  return request.size() == 1;
-}
-
-Status RunInfo(Call call) {
-  std::string text;
-  std::string_view section;
-  bool wanted = false;
-  for (const InfoField& field : call.client.service.Info()) {
-    if (std::exchange(section, field.section) != field.section) {
-      wanted = WantsSection(call.request, section);
-      if (wanted) text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", section);
-    }
-    if (!wanted) continue;
-    std::visit([&](const auto& value) { text += fmt::format("{}:{}\r\n", field.name, value); },
-               field.value);
-  }
-  call.reply.Text(text);
   return kOk;
 }
 

@@ -66,7 +66,7 @@ Task<Status> Execute(Call call, Multi& multi, Watches watches) {
   }
   if (replies) {
     call.reply.Array(steps.size());
-    call.reply.bytes().Splice(replies->bytes());
+    call.reply.Splice(*replies);
   } else {
     call.reply.NilArray();
   }

@@ -1,11 +1,13 @@
-#include "bench/report/histogram.h"
+#include "base/histogram.h"
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
+#include <span>
 
-namespace varve::bench {
+namespace varve {
 namespace {
 
 constexpr uint64_t kBucketsPerDoubling = 64;
@@ -28,6 +30,7 @@ void Histogram::Add(Duration wait) {
   if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
   ++buckets_[bucket];
   ++answers_;
+  total_us_ += us;
   longest_us_ = std::max(longest_us_, us);
 }
 
@@ -38,7 +41,14 @@ void Histogram::Merge(const Histogram& other) {
   }
   answers_ += other.answers_;
   failures_ += other.failures_;
+  total_us_ += other.total_us_;
   longest_us_ = std::max(longest_us_, other.longest_us_);
+}
+
+uint64_t Histogram::CountUpTo(Duration limit) const {
+  const size_t end = std::min(BucketOf(limit.count() + 1), buckets_.size());
+  const auto shorter = std::span(buckets_).first(end);
+  return std::reduce(shorter.begin(), shorter.end());
 }
 
 double Histogram::PercentileMs(double fraction) const {
@@ -52,4 +62,4 @@ double Histogram::PercentileMs(double fraction) const {
   return std::numeric_limits<double>::infinity();
 }
 
-}  // namespace varve::bench
+}  // namespace varve

@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace varve::bench {
+namespace varve {
 
 // Waits, to the microsecond or to 1 part in 64, always rounded up. A failure is an infinite wait.
 class Histogram {
@@ -17,6 +17,10 @@ class Histogram {
 
   uint64_t count() const { return answers_ + failures_; }
   uint64_t failures() const { return failures_; }
+  // The sum of the waits that did not fail.
+  Duration total() const { return Duration(total_us_); }
+  // How many were no longer than `limit`, once rounded up.
+  uint64_t CountUpTo(Duration limit) const;
 
   // The wait that `fraction` of all did not exceed: zero if there were none.
   double PercentileMs(double fraction) const;
@@ -26,7 +30,7 @@ class Histogram {
   // All that it holds, for packing.
   static auto FieldsOf(auto& histogram) {
     return std::tie(histogram.buckets_, histogram.answers_, histogram.failures_,
-                    histogram.longest_us_);
+                    histogram.longest_us_, histogram.total_us_);
   }
 
  private:
@@ -34,6 +38,7 @@ class Histogram {
   uint64_t answers_ = 0;
   uint64_t failures_ = 0;
   uint64_t longest_us_ = 0;
+  uint64_t total_us_ = 0;
 };
 
-}  // namespace varve::bench
+}  // namespace varve
