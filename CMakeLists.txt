@@ -69,6 +69,11 @@ target_link_libraries(varve PRIVATE varve_cli ${allocator})
 add_subdirectory(packaging)
 add_subdirectory(tests/next_release)
 
+file(GLOB blob_server_sources CONFIGURE_DEPENDS bench/blob_server/*.cc)
+add_executable(blob_server ${blob_server_sources})
+target_include_directories(blob_server PRIVATE .)
+target_link_libraries(blob_server PRIVATE varve_store nlohmann_json::nlohmann_json CLI11::CLI11
+                      ${allocator})
 add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
 target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)
 add_executable(shape_bench EXCLUDE_FROM_ALL bench/shape/main.cc bench/shape/job_driver.cc

@@ -97,8 +97,10 @@ class Run {
         observations_(scenario.floor),
         rows_({Dataset::Kind::kShipments, scenario.rows, scenario.seed}, scenario.share,
               observations_),
-        documents_({Dataset::Kind::kDocuments, scenario.documents, scenario.seed}, scenario.share,
-                   observations_),
+        documents_({scenario.sparse_documents ? Dataset::Kind::kSparseDocuments
+                                              : Dataset::Kind::kDocuments,
+                    scenario.documents, scenario.seed},
+                   scenario.share, observations_),
         row_threads_(RowThreads(scenario, target_.own != nullptr)),
         document_threads_(
             ThreadsFor(scenario, scenario.document_share, kDocumentRequestsPerThread)),
@@ -315,7 +317,8 @@ Task<> Run::CheckFinalState() {
   // If this fails, the next run only waits longer.
   std::ignore = co_await MarkStopped(client, scenario(), observations_.doubt());
   for (Ledger* ledger : {&rows_, &documents_}) {
-    const Status audited = co_await Audit(crew_, target_, *ledger);
+    const double share = ledger == &documents_ ? scenario().audit_share : 1;
+    const Status audited = co_await Audit(crew_, target_, *ledger, share);
     if (!audited.ok()) NoteBreakdown("the final check", audited.error());
     results_.answers_checked += ledger->claims_judged();
   }

@@ -25,7 +25,9 @@ struct Scenario {
   uint64_t seed = 0;
   uint64_t rows = 40'000'000;
   uint64_t documents = 0;
-  uint64_t rerun = 0;  // How many runs have used this data before. Only the first loads it.
+  bool sparse_documents = false;
+  double audit_share = 1;  // The part of the documents that the final check reads.
+  uint64_t rerun = 0;      // How many runs have used this data before. Only the first loads it.
 
   double reads_per_s = 350'000;
   double writes_per_s = 25'000;

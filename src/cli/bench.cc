@@ -141,6 +141,10 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--rows", scenario.rows, 0, Dataset::kMaxKeys, "Shipments to load");
   AddNumber(group, "--documents", scenario.documents, 0, Dataset::kMaxKeys, "Documents to load")
       ->default_str("rows/100, if the disk allows");
+  group.add_flag("--sparse-documents", scenario.sparse_documents,
+                 "Make them mostly zeros, which bench/blob_server need not hold");
+  AddNumber(group, "--audit-share", scenario.audit_share, 1e-6, 1,
+            "The part of them that the final check reads");
   AddNumber(group, "--reads", scenario.reads_per_s, 0, 1e7, "Reads a second");
   AddNumber(group, "--writes", scenario.writes_per_s, 0, 1e7, "Writes a second");
   AddNumber(group, "--rate", options.rate_factor, 1e-4, 20, "Multiplies both of those");

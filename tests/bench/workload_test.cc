@@ -37,6 +37,17 @@ TEST(Dataset, DocumentsAre4KbTo1MbWithAMeanOf75Kb) {
   EXPECT_EQ(dataset.Identify(3, dataset.Value(3, 8)), 8);
 }
 
+TEST(Dataset, SparseDocumentsAreMostlyZerosAndStillSealed) {
+  const Dataset dataset(Dataset::Kind::kSparseDocuments, 100, 1);
+  for (uint64_t key = 0; key < dataset.size(); ++key) {
+    std::string value = dataset.Value(key, 2);
+    EXPECT_LT(value.size() - std::ranges::count(value, '\0'), 300);
+    EXPECT_EQ(dataset.Identify(key, value), 2);
+    value[value.size() / 2] ^= 1;
+    EXPECT_EQ(dataset.Identify(key, value), std::nullopt);
+  }
+}
+
 TEST(Dataset, EachSeedHasValuesOfItsOwn) {
   const std::string value = Dataset(Dataset::Kind::kShipments, 9, 1).Value(3, 0);
   const Dataset other(Dataset::Kind::kShipments, 9, 2);

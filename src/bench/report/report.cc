@@ -233,6 +233,8 @@ Json ScenarioOf(const Results& results) {
   return {{"seed", scenario.seed},
           {"rows", scenario.rows},
           {"documents", scenario.documents},
+          {"sparse_documents", scenario.sparse_documents},
+          {"audit_share", scenario.audit_share},
           {"reads_per_s", scenario.reads_per_s},
           {"writes_per_s", scenario.writes_per_s},
           {"connections", scenario.connections},

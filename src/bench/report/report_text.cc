@@ -159,6 +159,10 @@ std::string Setting(const Json& summary) {
            fmt::format("{} rows of 200 to 1,200 bytes, {} documents of 4 KB to 1 MB; seed {}",
                        Count(scenario["rows"]), Count(scenario["documents"]),
                        scenario["seed"].get<uint64_t>()));
+  if (scenario["sparse_documents"] == true) text += Line("", "The documents are mostly zeros.");
+  if (const double share = Real(scenario["audit_share"]); share < 1) {
+    text += Line("", fmt::format("The final check read {:g}% of the documents.", 100 * share));
+  }
   const Json setting = summary.value("setting", Json::object());
   for (const auto& [key, value] : setting.items()) {
     text += Line(absl::AsciiStrToUpper(key.substr(0, 1)) + key.substr(1), Text(value));

@@ -9,6 +9,7 @@
 #include <fmt/compile.h>
 
 #include "base/split_mix.h"
+#include "base/types.h"
 #include "client/resp.h"
 
 namespace varve::bench {
@@ -23,6 +24,8 @@ constexpr size_t kSealEnd = kBeforeSeal.size() + kSealDigits;
 constexpr std::string_view kBeforeWrite = R"(","rev":)";
 constexpr size_t kWriteStart = kSealEnd + kBeforeWrite.size();
 constexpr size_t kKeyDigits = 9;
+// A blob's chunk, so that no two chunks are alike.
+constexpr size_t kSparseStride = 32 * kKiB;
 
 constexpr auto kStatuses = std::to_array<std::string_view>(
     {"booked", "collected", "loaded", "in_transit", "at_customs", "held", "released", "delivered"});
@@ -63,10 +66,11 @@ void AppendShipment(std::string& out, size_t size, SplitMix& random) {
   out += "\"}";
 }
 
-void AppendDocument(std::string& out, size_t size, SplitMix& random) {
+// Zeros, with a word of noise every `stride` bytes.
+void AppendDocument(std::string& out, size_t size, size_t stride, SplitMix& random) {
   size_t filled = out.size();
   out.resize(size + sizeof(uint64_t));
-  for (; filled < size; filled += sizeof(uint64_t)) {
+  for (; filled < size; filled += stride) {
     const uint64_t noise = random.Next();
     std::memcpy(&out[filled], &noise, sizeof(noise));
   }
@@ -131,7 +135,8 @@ std::string Dataset::SaltedValue(uint64_t salt, WriteId write) const {
   SplitMix random(Seal(salt, value));
   const size_t size = ValueBytes(random.Fraction());
   if (documents()) {
-    AppendDocument(value, size, random);
+    AppendDocument(value, size, kind_ == Kind::kDocuments ? sizeof(uint64_t) : kSparseStride,
+                   random);
   } else {
     AppendShipment(value, size, random);
   }

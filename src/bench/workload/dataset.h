@@ -17,6 +17,8 @@ class Dataset {
   enum class Kind : uint8_t {
     kShipments,  // JSON of 200 to 1,200 bytes.
     kDocuments,  // 4 KB to 1 MB of noise.
+    // The same sizes, but zeros with a word of noise in each 32 KiB, for bench/blob_server.
+    kSparseDocuments,
   };
 
   static constexpr uint64_t kMaxKeys = 999'999'999;
@@ -25,7 +27,7 @@ class Dataset {
 
   Dataset(Kind kind, uint64_t size, uint64_t seed) : kind_(kind), size_(size), seed_(seed) {}
 
-  bool documents() const { return kind_ == Kind::kDocuments; }
+  bool documents() const { return kind_ != Kind::kShipments; }
   std::string_view name() const { return documents() ? "document" : "shipment"; }
   uint64_t size() const { return size_; }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 
 #include "bench/workload/requests.h"
 #include "client/pin.h"
@@ -97,20 +98,25 @@ Task<Status> ScanPart(const Target& target, Ledger& ledger, Part part, Timestamp
 }
 
 // Reads the ledger's share under a pin at LATEST, and gives how many of its keys were present.
-Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledger, Use use) {
+// Of each part that a job reads, it reads only the fraction `sampled`.
+Task<Result<uint64_t>> ScanShare(Crew& crew, const Target& target, Ledger& ledger, Use use,
+                                 double sampled = 1) {
   const uint64_t keys = ledger.own_keys();
   if (keys == 0) co_return 0;
   client::Client client = ClientOf(target, 0);
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take("LATEST"));
   CheckLatest(ledger, 0, ts, ledger.observations().acknowledged());
-  const auto sweep = std::make_shared<Sweep>("Checking", ledger, keys);
+  const auto sample_of = [sampled](uint64_t count) {
+    return static_cast<uint64_t>(std::ceil(static_cast<double>(count) * sampled));
+  };
+  const auto sweep = std::make_shared<Sweep>("Checking", ledger, sample_of(keys));
   const size_t parts = std::max(crew.threads(), target.Serving().size() / ledger.share().count);
   const uint64_t part_keys = ((keys / ledger.batch_keys() / parts) + 1) * ledger.batch_keys();
   std::vector<Crew::Job> jobs;
   for (uint64_t first = 0; first < keys; first += part_keys) {
     const Part part{(ledger.share().index * parts) + jobs.size(), first,
-                    std::min(first + part_keys, keys)};
+                    first + sample_of(std::min(part_keys, keys - first))};
     jobs.emplace_back(
         [=, &target, &ledger] { return ScanPart(target, ledger, part, ts, use, *sweep); });
   }
@@ -168,8 +174,8 @@ Task<Status> Adopt(Crew& crew, const Target& target, Ledger& ledger) {
                       ledger.own_keys(), ledger.dataset().name());
 }
 
-Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger) {
-  CO_RETURN_IF_ERROR(co_await ScanShare(crew, target, ledger, ScanCheck::Use::kJudge));
+Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger, double sampled) {
+  CO_RETURN_IF_ERROR(co_await ScanShare(crew, target, ledger, ScanCheck::Use::kJudge, sampled));
   co_return kOk;
 }
 

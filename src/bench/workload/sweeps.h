@@ -21,6 +21,7 @@ Task<Status> Load(Crew& crew, const Target& target, Ledger& ledger);
 Task<Status> Adopt(Crew& crew, const Target& target, Ledger& ledger);
 
 // Reads the share under a pin at LATEST and checks it, which shows any write that was lost.
-Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger);
+// It reads only the fraction `sampled` of the keys, in stripes.
+Task<Status> Audit(Crew& crew, const Target& target, Ledger& ledger, double sampled);
 
 }  // namespace varve::bench
