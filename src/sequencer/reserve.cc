@@ -30,6 +30,8 @@ constexpr Duration kHurriedTime = 500ms;
 // long, crumbs hold room for a minute of heartbeats.
 constexpr Slot kCrumbsFromSlot{512};
 constexpr size_t kCrumbs = 256;
+// Commits wait for a crumb after every so many records, or a quick log could take the last inodes.
+constexpr size_t kRecordsForACrumb = 4;
 constexpr size_t kCrumbsForARecord = 4;
 constexpr size_t kCrumbsForAJob = 16;
 
@@ -92,11 +94,9 @@ Reserve::Shares Reserve::shares() const {
 
 size_t Reserve::WantedCrumbs() const { return last_slot_ < kCrumbsFromSlot ? 0 : kCrumbs; }
 
-// A quick log can take the last inodes within one of KeepWhole's pauses.
 void Reserve::SetLastSlot(Slot slot) {
-  const size_t wanted = WantedCrumbs();
   last_slot_ = slot;
-  if (WantedCrumbs() > wanted) wake_.Notify();
+  if (WantedCrumbs() > 0) ++records_with_crumbs_;
 }
 
 double Reserve::LogShareUsed(int64_t records) const {
@@ -118,10 +118,11 @@ Task<> Reserve::MakeRoom(uint64_t bytes) {
 bool Reserve::Covers() {
   if (full() || !listed_) return true;
   const Shares wanted = shares();
-  if (filler_.bytes() < wanted.all()) wake_.Notify();
+  if (filler_.bytes() < wanted.all() || filler_.crumbs() < WantedCrumbs()) wake_.Notify();
   // The first writes of a new cluster do not wait.
   commits_wait_ = wanted.flush + wanted.log / 2 > std::max(filler_.bytes(), wanted.log);
   hurried_ |= commits_wait_;
+  commits_wait_ |= filler_.crumbs() < std::min(records_with_crumbs_ / kRecordsForACrumb, kCrumbs);
   return !commits_wait_;
 }
 

@@ -34,7 +34,8 @@ class Reserve {
   // The size of the verdicts that are not yet in ingest.
   void SetUnapplied(uint64_t bytes) { unapplied_bytes_ = bytes; }
   void SetLastSlot(Slot slot);
-  // Whether more commits may be judged. They wait while the reserve could not flush them.
+  // Whether more commits may be judged. They wait while the reserve could not flush them, or
+  // is behind with its crumbs.
   bool Covers();
   // Fails with kFull if there is no room for a verdict's mutations.
   Status Admit(const Verdict& verdict);
@@ -95,6 +96,7 @@ class Reserve {
   Instant seek_at_ = kLongAgo;
   Duration seek_pause_{};
   Slot last_slot_;
+  size_t records_with_crumbs_ = 0;  // This leader's, since the log was long enough for them.
   bool listed_ = false;
   uint64_t unapplied_bytes_ = 0;
   bool commits_wait_ = false;

@@ -326,6 +326,21 @@ TEST(AmpleStore, GetsBackTheFillerOfEarlierLeadersAndIsThenLeftAlone) {
   EXPECT_EQ(cluster.store().Names("reserve/"), filler);
 }
 
+// Or the log could take a file system's last inodes before the reserve had any.
+TEST(AmpleStore, TakesNoMoreCommitsWhileItsCrumbsAreHeldUp) {
+  TestCluster cluster;
+  cluster.Put("k", "first");
+  cluster.RunFor(1s);
+  SimStore::Trap crumbs(cluster.store(), {.op = StoreOp::kCreate, .prefix = "reserve/"},
+                        Fate::kHold);
+  int commits = 0;
+  while (commits < 600 && cluster.leader().Submit(Write(OpKind::kPut, "k", "v")).ok()) ++commits;
+  EXPECT_GT(commits, 200);
+  EXPECT_LT(commits, 520);
+  crumbs.Release();
+  for (int more = 0; more < 600; ++more) cluster.Put("k", "v");
+}
+
 INSTANTIATE_TEST_SUITE_P(All, FullStore,
                          testing::Values(Shape{"SmallRows", 500, 1000},
                                          Shape{"BulkyCommits", 2 * kKiB, 1000},
