@@ -79,11 +79,11 @@ while old input was left, it moved the end of its refusals past all that had arr
 **A slow MinIO.** The set-up of `test_verify_does_not_visit_blobs_one_by_one` once got `UNKNOWN` for a write, with six stages running. The cause was not found.
 
 **A store that runs out of inodes.** It once had no leader for good. The log had taken all 1,500 inodes in under a second. The reserve starts to hold inodes at the
-512th record, but its task learned that only after a pause of up to 0.5 s, and after its paced uploads. It is now woken, and takes the inodes first. Commits do not wait for it, so this is still a race.
+512th record, but its task learned that only after a pause of up to 0.5 s, and after its paced uploads. Waking it only made the race narrower. Commits now wait for one of those inodes after every four records.
 
 **The audits, on a busy machine.** Both failed beside a sweep on 16 cores. The one on a directory said that the machine was too busy to judge, and a
 probe saw syncs of 0.6 and 1 s at that moment. The other's log was not read.
 
-**The audit on MinIO. Still open.** On a quiet machine it broke `failover` with seed 59820. The leader lost the store in the middle of a record, and MinIO
-[locked that name](bugs/stuck-request-holds-up-failover.md) for 30 s. The guarantees assume a MinIO that is set not to, and the audit's is not.
-Giving it `MINIO_IDLE_TIMEOUT=2s` is the likely cure. That is untried: the failover may still outlast the audit's limit, and the setting may affect the fault that stops the store.
+**The audit on MinIO.** On a quiet machine it broke `failover` with seed 59820. The leader lost the store in the middle of a record, and MinIO
+[locked that name](bugs/stuck-request-holds-up-failover.md) for 30 s. The guarantees assume a MinIO that is set not to, and the audit's was not.
+The 2 s that the docs advised would not have done, since the lock then lasts 2.3 s and the audit allows a failover 2. The docs and the audit now use 1 s. The audit's limits and faults are unchanged.

@@ -23,6 +23,17 @@ That was not built, since it would risk acknowledged writes to save a wait that 
   takes only `NoSuchKey` for proof.
 - A dead server's lock may lie on a record that has landed and been acknowledged. Nobody can read it then, and no fence helps.
 
+With [sealed epochs](../sealed-epochs.md) the question came up again. These are the waits of a `HEAD` behind an upload that stopped after 5 of its 20 KB, three times each.
+
+| The upload | `MINIO_IDLE_TIMEOUT=2s` | `1s` |
+| --- | --- | --- |
+| With `If-None-Match` | 2.28 to 2.29 s | 1.25 to 1.29 s |
+| Without | None | None |
+
+So only a conditional create holds the lock while its body arrives, and a record, which has one writer, needs no condition. But then every late or hedged copy would
+replace an acknowledged record, and nothing shows that MinIO keeps the old one when a replacement fails on some of its drives. That would risk a loss to save a wait. The advice
+is now 1 s, since 2 s misses the promise of a failover in a little over one lease.
+
 Records of under 64 KiB leave in one piece with their headers, so a pause cannot split those.
 
 Tests: `test_a_locked_slot_is_explained` in `tests/e2e/durability/test_failed_drives.py`. `test_a_locked_slot_does_not_hold_up_a_failover` in the same file is expected to fail.

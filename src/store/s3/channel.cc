@@ -158,7 +158,7 @@ Task<> S3Channel::WarnIfLocked(const S3Request& request) {
   spdlog::warn(
       "the store answers, but not for s3://{}/{}. MinIO locks a name whose upload has stopped half "
       "way, and if it is the log's next record, nobody can lead meanwhile. That lasts up to 30 s "
-      "unless MinIO has MINIO_IDLE_TIMEOUT=2s, or two minutes if one of its servers has died",
+      "unless MinIO has MINIO_IDLE_TIMEOUT=1s, or two minutes if one of its servers has died",
       settings_.bucket, request.key);
 }
 

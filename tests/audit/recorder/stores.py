@@ -137,7 +137,9 @@ class Minio:
         self._start()
 
     def _start(self) -> None:
-        command = self._server.command(self._data, "minio", MINIO_FS_OSYNC="on")
+        # The settings that docs/stores.md asks for, and that the guarantees assume.
+        settings = {"MINIO_FS_OSYNC": "on", "MINIO_IDLE_TIMEOUT": "1s"}
+        command = self._server.command(self._data, "minio", **settings)
         log = self._data.parent / "minio.log"
         self._process = launch(STORE, command, {"HOME": str(self._data)}, log)
         self._server.wait_until_ready()
