@@ -76,13 +76,15 @@ NodeProcess::NodeProcess(ServeOptions options)
       compressors_(kCompressors),
       serving_(options_.threads),
       ride_(protocol_, serving_.front(), {}) {
-  protocol_.Start("protocol");
+  protocol_.StartWatched("protocol");
   sharing_.Start("sharing");
   background_.Start("background");
   flush_.Start("flush", kFlushNiceness, &spare_time_);
   compaction_.Start("compaction", kCompactionNiceness, &spare_time_);
   for (EventLoop& loop : compressors_) loop.Start("compressor", kFlushNiceness, &spare_time_);
-  for (size_t i = 0; i < serving_.size(); ++i) serving_[i].Start(fmt::format("serving-{}", i));
+  for (size_t i = 0; i < serving_.size(); ++i) {
+    serving_[i].StartWatched(fmt::format("serving-{}", i));
+  }
 }
 
 Task<Result<Identity>> NodeProcess::CheckStore() {

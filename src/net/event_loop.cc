@@ -95,6 +95,11 @@ void EventLoop::Start(std::string name, int niceness, SpareTime* spare_time) {
   });
 }
 
+void EventLoop::StartWatched(const std::string& name) {
+  Start(name);
+  Post([this, name] { slow_turns_.emplace(name, Now()); });
+}
+
 void EventLoop::Stop() {
   if (thread_.joinable()) {
     Post([this] { finished_ = true; });
@@ -150,10 +155,12 @@ Timestamp EventLoop::WallTime() const {
 }
 
 void EventLoop::Turn() {
+  if (slow_turns_) slow_turns_->Begin(Now());
   if (PauseUntilPoll()) Poll();
   if (spare_time_) spare_time_->GiveWay();
   FinishTurn();
   if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
+  if (slow_turns_) slow_turns_->End(Now());
 }
 
 void EventLoop::FinishTurn() {
@@ -173,6 +180,7 @@ bool EventLoop::PauseUntilPoll() {
   rest_ = Rest::kPause;
   const bool posted = pause_ended_.wait_for(lock, end - now, [this] { return !posted_.empty(); });
   rest_ = Rest::kNone;
+  if (slow_turns_) slow_turns_->OnSlept(std::min(end, Now()));
   return !posted;
 }
 
@@ -199,6 +207,7 @@ std::span<epoll_event> EventLoop::Wait(bool sleep) {
   if (sleep && spare_time_) spare_time_->StopGivingWay();
   const int count = epoll_wait(poller_.number(), events_.data(), static_cast<int>(events_.size()),
                                sleep ? -1 : 0);
+  if (sleep && slow_turns_) slow_turns_->OnSlept(Now());
   return std::span(events_).first(std::max(count, 0));
 }
 

@@ -19,6 +19,7 @@
 #include "base/executor.h"
 #include "net/descriptor.h"
 #include "net/pacer.h"
+#include "net/slow_turns.h"
 #include "net/spare_time.h"
 
 namespace varve {
@@ -78,6 +79,8 @@ class EventLoop final : public Executor {
   // Starts a thread that shows as `name` (up to 15 bytes). A higher `niceness` yields the CPU. With
   // `spare_time`, which must outlive the thread, it gives way to all other threads while it can.
   void Start(std::string name, int niceness = 0, SpareTime* spare_time = nullptr);
+  // The same, for a thread that clients wait for. Its slow turns are counted and logged.
+  void StartWatched(const std::string& name);
 
   // Runs the loop on this thread until `task` is done. Other work stays queued for the next call.
   template <typename T>
@@ -159,6 +162,7 @@ class EventLoop final : public Executor {
   std::mt19937_64 random_;
   bool finished_ = false;
   std::optional<SpareTime::Thread> spare_time_;
+  std::optional<SlowTurns> slow_turns_;
   Ride* ride_taken_ = nullptr;
   Ride* ride_given_ = nullptr;
 

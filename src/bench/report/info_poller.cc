@@ -16,13 +16,18 @@ bool IsReported(std::string_view field) {
          field == "varve_horizon_ts" || field == "varve_epoch";
 }
 
-void Measure(NodeRecord& node, const client::Info& info, Duration since_last) {
+void Measure(NodeRecord& node, const client::Info& info, Duration since_last, int64_t second) {
   node.peak_memory_bytes = std::max(node.peak_memory_bytes, info.Integer("used_memory_rss"));
   node.lag.Add(std::chrono::milliseconds(info.Integer("varve_lag_ms")));
   node.watched += since_last;
   for (const auto& [field, text] : node.info.fields) {
     if (!IsReported(field)) continue;
     node.rises[field] += std::max(0.0, info.Real(field) - node.info.Real(field));
+  }
+  for (const char* cause : kSlowTurnCauses) {
+    const std::string field = fmt::format("varve_slow_turn_{}_microseconds", cause);
+    const double rise = info.Real(field) - node.info.Real(field);
+    if (rise > 0 && !node.info.fields.empty()) node.slow_turn_ms[{cause, second}] += rise / 1000;
   }
 }
 
@@ -48,7 +53,10 @@ Task<> InfoPoller::Watch(std::string address, client::Credentials credentials,
     node.answering = info.ok();
     if (!info.ok()) continue;
     const double pickups = node.Rise("varve_checkpoints_adopted");
-    if (Now() >= schedule_.measured_from) Measure(node, *info, Elapsed(last, Now()));
+    if (Now() >= schedule_.measured_from) {
+      const Duration since_last = Elapsed(last, Now());
+      Measure(node, *info, since_last, schedule_.SecondOf(last + since_last / 2));
+    }
     if (node.Rise("varve_checkpoints_adopted") > pickups) {
       node.pickup_seconds.insert({schedule_.SecondOf(last), schedule_.SecondOf(Now())});
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -10,6 +11,8 @@
 #include "client/client.h"
 
 namespace varve::bench {
+
+inline constexpr std::array kSlowTurnCauses{"work", "no_core", "blocked", "host"};
 
 // What one node said about itself.
 struct NodeRecord {
@@ -22,6 +25,7 @@ struct NodeRecord {
   std::map<std::string, double> rises;
   std::set<int64_t> pickup_seconds;  // In which it may have picked a checkpoint up.
   Duration watched{};                // The time that the rises took.
+  std::map<std::pair<std::string, int64_t>, double> slow_turn_ms;  // By cause and second.
   int64_t peak_memory_bytes = 0;
   Histogram lag;
 };

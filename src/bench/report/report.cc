@@ -165,6 +165,19 @@ void AddPickupSeconds(const Results& results, Json& summary) {
   summary["other_seconds"] = spread(std::move(without));
 }
 
+// Summed over the nodes.
+void AddSlowTurns(const Results& results, Json& summary) {
+  std::map<std::string, std::vector<double>> by_cause;
+  for (const char* cause : kSlowTurnCauses) by_cause[cause].resize(results.seconds.size());
+  for (const NodeRecord& node : results.nodes) {
+    for (const auto& [where, ms] : node.slow_turn_ms) {
+      const auto& [cause, second] = where;
+      if (second >= 0 && second < std::ssize(results.seconds)) by_cause[cause][second] += ms;
+    }
+  }
+  summary["slow_turn_ms_by_second"] = by_cause;
+}
+
 void AddStalls(const Results& results, Json& summary) {
   constexpr std::array kNames = {"latest_reads", "past_reads", "writes", "document_reads",
                                  "document_writes"};
@@ -383,6 +396,7 @@ Json Summarize(const Results& results) {
   AddStolenTime(results, summary);
   AddPickupSeconds(results, summary);
   AddStalls(results, summary);
+  AddSlowTurns(results, summary);
   AddCosts(results, summary);
   AddVerdict(results, summary);
   return summary;

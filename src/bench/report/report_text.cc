@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -86,6 +87,21 @@ std::string Seconds(const Json& summary) {
                                      Count(within["count"]), Count(within["of"]),
                                      100 * Real(within["share"]), Real(within["limit_ms"]))) +
          Line("Stolen time", text);
+}
+
+std::string SlowTurns(const Json& summary) {
+  const size_t worst = summary["worst_second"]["second"];
+  if (worst == 0 || IsFloor(summary)) return "";
+  std::vector<std::string> usual;
+  std::vector<std::string> at_worst;
+  for (const auto& [cause, series] : summary["slow_turn_ms_by_second"].items()) {
+    const std::vector<double> ms = series;
+    const std::string label = absl::StrReplaceAll(cause, {{"_", " "}});
+    usual.push_back(fmt::format("{} {:.0f}", label, std::reduce(ms.begin(), ms.end()) / ms.size()));
+    at_worst.push_back(fmt::format("{} {:.0f}", label, ms.at(worst - 1)));
+  }
+  return Line("Slow turns", fmt::format("ms a second on all nodes: {}", fmt::join(usual, ", "))) +
+         Line("", fmt::format("in the worst second: {}", fmt::join(at_worst, ", ")));
 }
 
 std::string CatchUp(const Json& summary) {
@@ -222,7 +238,7 @@ std::string Describe(const Json& summary) {
     text += WaitsTable("Without " + Text(summary["struck_node"]), summary["waits_on_other_nodes"]);
   }
   text += NodesTable(summary["nodes"]) + WorstSeconds(summary) + Seconds(summary) +
-          CatchUp(summary) + Work(summary);
+          SlowTurns(summary) + CatchUp(summary) + Work(summary);
   if (!IsFloor(summary)) {
     text += Upkeep(summary) + Line("Store work", StoreRequests(summary["store_requests"]));
   }
