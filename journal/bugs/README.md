@@ -30,6 +30,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
+| [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [A fast clock on a successor made a date too new](drift-hides-a-short-freeze.md) | fixed before its release | a date in the second before a pause or a failover reads earlier by 1% of its length |

@@ -53,7 +53,8 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view) {
   time.ts = time.ts + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
   // The leader's clock may have stood still after a word that is older than that batch.
   if (const auto told = view.WritersTime(view.applied_ts(), request.arrived)) {
-    time = std::ranges::max(time, *told, {}, &ClusterTime::steady);
+    // Without what it has gained since, which may be a step that the timeline lacks.
+    time.ts = std::max(time.ts, told->steady() + time.gained);
   }
   Result<Timestamp> ts = view.state->timeline.AtAge(
       request.when.ago, time, view.freshness.StoreDateAt(request.arrived), view.dated_ts);

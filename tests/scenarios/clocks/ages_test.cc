@@ -192,6 +192,26 @@ TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
   EXPECT_EQ(follower.Get("k", When::Ago(100ms)), "new");
 }
 
+// The leader's word has the step from the batch's first record on, and the state from its last.
+TEST(AgesAtAStep, GainNothingFromItBeforeAllOfItsBatchIsIn) {
+  TestCluster cluster(
+      {.nodes = 1, .node = {.tuning = {.record_bytes = 64, .records_in_flight = 1}}});
+  TestNode& node = cluster.leader();
+  cluster.store().SetDelay(node.name(), 20ms);
+  node.Put("k", "old");
+  cluster.RunFor(20s);
+  node.Put("k", "new");
+  cluster.RunFor(10s);
+  node.StepWallClock(3s);
+  cluster.store().StepWallClock(3s);
+  std::vector<Pending<std::string>> reads;
+  for (Duration age = 12s; age < 14s; age += 10ms, cluster.RunFor(10ms)) {
+    reads.push_back(node.GetAsync("k", When::Ago(age)));
+  }
+  ASSERT_GT(cluster.times_reached("clock.majority_step"), 0);
+  for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("old", "ERR"));
+}
+
 class LoneNode : public Ages {
  protected:
   LoneNode() : Ages(1) {}
