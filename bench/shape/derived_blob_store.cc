@@ -56,11 +56,12 @@ Future<Result<Bytes>> DerivedBlobStore::Get(std::string name, GetOptions options
       Bytes(std::string(whole.view().substr(options.offset, options.size))));
 }
 
-Future<Result<std::vector<ObjectInfo>>> DerivedBlobStore::List(std::string prefix,
-                                                               std::string after, Lane lane) {
-  if (!IsBlob(prefix)) return others_.List(std::move(prefix), std::move(after), lane);
+Future<Result<std::vector<ObjectInfo>>> DerivedBlobStore::List(std::string prefix, NameRange range,
+                                                               Lane lane) {
+  if (!IsBlob(prefix)) return others_.List(std::move(prefix), std::move(range), lane);
   std::vector<ObjectInfo> objects;
-  for (auto blob = blobs_.upper_bound(after); blob != blobs_.end(); ++blob) {
+  for (auto blob = blobs_.upper_bound(range.after);
+       blob != blobs_.end() && range.Contains(blob->first); ++blob) {
     objects.push_back({blob->first, OffsetOf(blob->second.documents)});
   }
   list_requests_ += 1 + (objects.size() / 1000);

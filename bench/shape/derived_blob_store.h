@@ -37,7 +37,7 @@ class DerivedBlobStore final : public Store {
     return others_.Exists(std::move(name), lane);
   }
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override;
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override;
   Future<Status> Delete(std::vector<std::string> names) override;
 

@@ -292,7 +292,8 @@ Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
   const StoreFilter filter{
       random_.OneOf({StoreOp::kCreate, StoreOp::kCreate, StoreOp::kCreate, StoreOp::kGet,
                      StoreOp::kGet, StoreOp::kList, StoreOp::kDelete}),
-      random_.OneOf({"", "log/", "log/", "epochs/", "roots/", "manifests/", "tables/", "blobs/"}),
+      random_.OneOf(
+          {"", "log/", "log/", "epochs/", "roots/", "manifests/", "deltas/", "tables/", "blobs/"}),
       random_.Chance(0.5) ? victim.name() : "", random_.OneOf<size_t>({1, 3, SIZE_MAX})};
   const Fate fate = random_.OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
                                    Fate::kHold, Fate::kHoldSync, Fate::kHoldReply});
@@ -306,7 +307,8 @@ Task<> Nemesis::TrapRequests(Machine& victim, Duration length) {
 
 Task<> Nemesis::GarbleReads(Machine& victim, Duration length) {
   const StoreFilter filter{
-      StoreOp::kGet, random_.OneOf({"", "log/", "epochs/", "manifests/", "tables/", "blobs/"}),
+      StoreOp::kGet,
+      random_.OneOf({"", "log/", "epochs/", "manifests/", "deltas/", "tables/", "blobs/"}),
       victim.name(), random_.Spread(1, 1000)};
   Announce(fmt::format("garble reads of '{}'", filter.prefix), victim, length);
   const SimStore::Trap trap(stage_.store(), filter, Fate::kGarble);

@@ -20,6 +20,8 @@ StorageTuning DrawStorageTuning(Random& random) {
   Shake(random, tuning.page_bytes, 1, 64 * kKiB);
   Shake(random, tuning.page_steps, 1, 1000);
   Shake(random, tuning.skip_rows, 1, 4);
+  Shake(random, tuning.manifest_bytes, 1, 1000);
+  Shake(random, tuning.listed_objects, 10, 100);
   return tuning;
 }
 

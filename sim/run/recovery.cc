@@ -61,6 +61,11 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   const ViewPtr view = stage.Leader().view();
   const Manifest& manifest = view->checkpoint->manifest();
   std::set<std::string> needed = {"cluster", ManifestName(manifest.ref)};
+  if (manifest.chain) {
+    for (CheckpointId id = manifest.chain->first; id <= manifest.ref.id; id = id + 1) {
+      needed.insert(DeltaName({id, manifest.ref.nonce}));
+    }
+  }
   for (const Space space : {Space::kRows, Space::kTokens}) {
     for (const Run& run : manifest.tree.runs(space)) {
       for (const TableInfo& table : run.tables) {

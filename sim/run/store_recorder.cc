@@ -64,9 +64,9 @@ class StoreRecorder::Tap : public Store {
     return store_->GetResident(name, offset, out);
   }
 
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
-    return recorder_.Follow({node_, prefix, recorder_.now()}, store_->List(prefix, after, lane));
+    return recorder_.Follow({node_, prefix, recorder_.now()}, store_->List(prefix, range, lane));
   }
 
   // Requests wait only for the deletes that give the log room, so others' faults excuse nothing.
@@ -100,9 +100,9 @@ class StoreRecorder::WatchTap : public Store {
                   store_->Get(name, options));
   }
 
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
-    return Follow({node_, prefix, recorder_.now()}, store_->List(prefix, after, lane));
+    return Follow({node_, prefix, recorder_.now()}, store_->List(prefix, range, lane));
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {

@@ -58,11 +58,11 @@ class SimStore::Client : public Store {
     return store_.GetResident(process_, name, offset, out);
   }
 
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane /*lane*/) override {
     return store_.Submit<std::vector<ObjectInfo>>(
         store_.Admit(process_, StoreOp::kList, {prefix}),
-        [&store = store_, prefix, after](Request&) { return store.List(prefix, after); });
+        [&store = store_, prefix, range](Request&) { return store.List(prefix, range); });
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {
@@ -275,12 +275,12 @@ bool SimStore::GetResident(const Process& client, std::string_view name, uint64_
 }
 
 Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
-                                                     const std::string& after) {
+                                                     const NameRange& range) {
   if (conditions_.list_delay > 0s) co_await Sleep(conditions_.list_delay);
   std::vector<ObjectInfo> listed;
-  for (auto it = objects_.lower_bound(std::max(prefix, after));
+  for (auto it = objects_.lower_bound(std::max(prefix, range.after));
        it != objects_.end() && it->first.starts_with(prefix); ++it) {
-    if (it->first > after && !unreadable_.contains(it->first))
+    if (range.Contains(it->first) && !unreadable_.contains(it->first))
       listed.push_back({it->first, it->second.bytes.size(), it->second.modified});
   }
   co_await Travel();

@@ -186,7 +186,7 @@ class SimStore {
   bool GetResident(const Process& client, std::string_view name, uint64_t offset,
                    std::span<char> out);
   Timestamp Date() const;
-  Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const std::string& after);
+  Task<Result<std::vector<ObjectInfo>>> List(const std::string& prefix, const NameRange& range);
   Task<Status> Delete(const std::vector<std::string>& names);
 
   World& world_;

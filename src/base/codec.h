@@ -38,6 +38,10 @@ inline constexpr bool kIsList = kIsA<T, std::vector>;
 template <typename T, size_t kInlined>
 inline constexpr bool kIsList<absl::InlinedVector<T, kInlined>> = true;
 
+// A list that cannot be filled in place names the kind that it can be made from.
+template <typename T>
+concept MadeFromList = kIsList<typename T::EncodedAs>;
+
 template <typename T>
 inline constexpr bool kIsText = std::is_same_v<T, std::string> ||
                                 std::is_same_v<T, std::string_view> || std::is_same_v<T, Bytes>;
@@ -123,7 +127,7 @@ void Emit(Sink& sink, const T& value) {
   } else if constexpr (kIsA<T, std::optional>) {
     sink.Number(value.has_value());
     if (value) Emit(sink, *value);
-  } else if constexpr (kIsList<T>) {
+  } else if constexpr (kIsList<T> || MadeFromList<T>) {
     sink.Number(value.size());
     for (const auto& element : value) Emit(sink, element);
   } else if constexpr (kIsA<T, std::variant>) {
@@ -169,6 +173,10 @@ class Decoder {
       value.clear();
       value.reserve(std::min(left, kMostReserved));
       for (; left > 0 && ok_; --left) Read(value.emplace_back());
+    } else if constexpr (MadeFromList<T>) {
+      typename T::EncodedAs list;
+      Read(list);
+      value = T(list);
     } else if constexpr (kIsA<T, std::variant>) {
       constexpr size_t kKinds = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kKinds>(Number(kKinds - 1),

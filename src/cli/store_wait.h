@@ -30,7 +30,7 @@ inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   const auto is_a_clusters = [](const ObjectInfo& object) {
     const std::string top = object.name.substr(0, object.name.find('/'));
     return absl::StrContains(
-        " blobs cluster complaints log manifests origin probes reserve roots tables ",
+        " blobs cluster complaints deltas log manifests origin probes reserve roots tables ",
         " " + top + " ");
   };
   co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);

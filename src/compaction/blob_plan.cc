@@ -32,8 +32,7 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
     dead += DeadBytes(*blob);
     if (DeadShare(blob) >= kCheapDeadShare) cheap += DeadBytes(*blob);
   }
-  uint64_t stored = 0;
-  for (const BlobInfo& blob : tree.blobs) stored += blob.size;
+  uint64_t stored = tree.blobs.totals().bytes;
   uint64_t tables = 0;
   for (const Run& run : tree.row_runs) tables += run.bytes();
   const auto exceeds = [&](uint64_t bytes, uint64_t percent) {
@@ -109,23 +108,19 @@ bool HasBlobTooLargeToDrain(const Manifest& manifest, const StorageTuning& tunin
 }
 
 bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
-  uint64_t left = 0;
-  for (const BlobInfo& blob : tree.blobs) left += blob.draining ? blob.live_bytes : 0;
-  if (left <= DrainBytes(Extent::Of(tree), tuning)) return false;
-  for (BlobInfo& blob : tree.blobs) blob.draining = false;
+  if (tree.blobs.totals().draining_live_bytes <= DrainBytes(Extent::Of(tree), tuning)) return false;
+  tree.blobs = tree.blobs.WithNoneDraining();
   return true;
 }
 
 void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree) {
   if (blobs.empty()) return;
   REACHED("blob.drain_started");
-  for (const ObjectId id : blobs) {
-    std::ranges::lower_bound(tree.blobs, id, {}, &BlobInfo::id)->draining = true;
-  }
-  const Timestamp oldest = std::ranges::find_if(tree.blobs, &BlobInfo::draining)->id.ticket;
-  const bool any_large = std::ranges::any_of(tree.blobs, [&](const BlobInfo& blob) {
-    return blob.draining && !IsSmallBlob(blob.size, tuning);
-  });
+  tree.blobs = tree.blobs.WithDraining(blobs);
+  const std::vector<BlobInfo> draining = tree.blobs.Draining();
+  const Timestamp oldest = draining.front().id.ticket;
+  const bool any_large = std::ranges::any_of(
+      draining, [&](const BlobInfo& blob) { return !IsSmallBlob(blob.size, tuning); });
   for (Run& run : tree.row_runs) {
     for (TableInfo& table : run.tables) {
       table.due |= table.blob_bytes > 0 && (any_large || table.newest_small_blob >= oldest);

@@ -79,7 +79,7 @@ bool CompactionIsBehind(const Checkpoint& checkpoint) {
 
 bool DrainHasStalled(const Checkpoint& checkpoint) {
   const Tree& tree = checkpoint.manifest().tree;
-  return !AnyTableIsDue(tree.row_runs) && std::ranges::any_of(tree.blobs, &BlobInfo::draining);
+  return !AnyTableIsDue(tree.row_runs) && tree.blobs.totals().draining_live_bytes > 0;
 }
 
 Task<Result<TreeEdit>> Compact(Job job) {
@@ -98,7 +98,7 @@ Task<Result<TreeEdit>> Compact(Job job) {
   edit.start_draining = BlobsToDrainNow(*job.base, job.room);
   StartDraining(edit.start_draining, tuning, tree);
 
-  Rewriter rewriter(job, tuning, tree.blobs);
+  Rewriter rewriter(job, tuning, tree.blobs.Draining());
   for (const Space space : kSpaces) {
     std::vector<Run>& runs = tree.runs(space);
     SinkTables(runs, tuning);

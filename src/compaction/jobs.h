@@ -51,9 +51,17 @@ bool DrainHasStalled(const Checkpoint& checkpoint);
 
 // Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
 // neither it nor any later one can use. A root must already name it, or a later one.
-Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept);
-// The same, and then CollectLog. Both delete all that they can before they report a failure.
+// `last_swept`, if given, spares the next sweep from loading this one's manifest.
+Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept = nullptr);
+
+// How far one leader's collections have come.
+struct CollectionMark {
+  Manifest swept;
+  LogMark log;
+};
+
+// Sweep, and then CollectLog. Both delete all that they can before they report a failure.
 Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot last,
-                     std::shared_ptr<LogMark> mark);
+                     std::shared_ptr<CollectionMark> mark);
 
 }  // namespace varve

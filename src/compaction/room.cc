@@ -29,10 +29,8 @@ Extent Extent::Of(const Tree& tree) {
       extent.largest_tables += largest;
     }
   }
-  for (const BlobInfo& blob : tree.blobs) {
-    extent.blobs += blob.size;
-    extent.largest_blob = std::max(extent.largest_blob, blob.size);
-  }
+  extent.blobs = tree.blobs.totals().bytes;
+  extent.largest_blob = tree.blobs.totals().largest;
   return extent;
 }
 

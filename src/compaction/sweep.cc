@@ -1,7 +1,5 @@
 #include <algorithm>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "compaction/jobs.h"
@@ -10,81 +8,118 @@
 namespace varve {
 namespace {
 
-Counter objects_swept("objects_swept", "Tables, blobs and manifests deleted from the store");
-
-// With more blobs than one page of a listing holds, all of them are listed only once in so many
-// checkpoints. That finds uploads that landed late, and deletes that failed or that a power cut
-// undid.
-constexpr size_t kFewBlobs = 1000;
-constexpr int64_t kCheckpointsBetweenListings = 64;
+Counter objects_swept("objects_swept",
+                      "Tables, blobs, manifests and deltas deleted from the store");
 
 using Names = std::vector<std::string>;
 
-Timestamp ClosedBlobTicket(const Manifest& manifest) {
-  if (PLANTED_BUG("open_ticket_swept")) return manifest.closed_job_ticket;
-  return std::min(manifest.closed_job_ticket, manifest.cut.state.closed_blob_ticket);
-}
-
-// Names that Varve did not make are left alone.
-Task<Result<std::vector<ObjectId>>> ListObjects(Store& store, ObjectKind kind, std::string after) {
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<ObjectInfo> objects,
-      co_await store.List(std::string(ObjectPrefix(kind)), std::move(after), Lane::kBulk));
-  std::vector<ObjectId> ids;
-  for (const ObjectInfo& object : objects) {
-    if (const auto id = ParseObjectName(kind, object.name)) ids.push_back(*id);
-  }
-  co_return ids;
-}
-
-bool ListsAllBlobs(const Manifest& kept, CheckpointRef swept) {
-  return kept.tree.blobs.size() <= kFewBlobs || swept.id.value / kCheckpointsBetweenListings !=
-                                                    kept.ref.id.value / kCheckpointsBetweenListings;
-}
-
-// Manifests are deleted last, so the oldest one left was swept to the end. New garbage is then
-// either a blob that it used, or one under a ticket that it had not closed.
-Task<Result<std::vector<ObjectId>>> SuspectBlobs(const Checkpoint& kept, CheckpointRef swept) {
-  Store& store = *kept.storage().store;
-  if (!ListsAllBlobs(kept.manifest(), swept)) {
-    if (const Result<Manifest> before = co_await LoadManifest(kept.storage(), swept); before.ok()) {
-      const ObjectId last_closed{ClosedBlobTicket(*before), UINT64_MAX};
-      CO_ASSIGN_OR_RETURN(std::vector<ObjectId> ids,
-                          co_await ListObjects(store, ObjectKind::kBlob,
-                                               ObjectName(ObjectKind::kBlob, last_closed)));
-      for (const BlobInfo& blob : before->tree.blobs) {
-        if (blob.id <= last_closed) ids.push_back(blob.id);
+// What a checkpoint says of the objects of one kind: one that has a closed ticket and is not used
+// is garbage for good.
+struct Usage {
+  Usage(const Manifest& manifest, ObjectKind kind)
+      : kind(kind), last_closed{manifest.closed_job_ticket, UINT64_MAX} {
+    if (kind == ObjectKind::kBlob) {
+      if (!PLANTED_BUG("open_ticket_swept")) {
+        last_closed.ticket = std::min(last_closed.ticket, manifest.cut.state.closed_blob_ticket);
       }
-      co_return ids;
+      used.reserve(manifest.tree.blobs.size());
+      for (const BlobInfo& blob : manifest.tree.blobs) used.push_back(blob.id);
+      return;
     }
+    for (const Space space : {Space::kRows, Space::kTokens}) {
+      for (const Run& run : manifest.tree.runs(space)) {
+        for (const TableInfo& table : run.tables) used.push_back(table.id);
+      }
+    }
+    std::ranges::sort(used);
   }
-  co_return co_await ListObjects(store, ObjectKind::kBlob, "");
-}
 
-void CondemnTables(const Manifest& kept, const std::vector<ObjectId>& tables, Names& condemned) {
-  absl::flat_hash_set<ObjectId> used;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
-    for (const Run& run : kept.tree.runs(space)) {
-      for (const TableInfo& table : run.tables) used.insert(table.id);
-    }
-  }
-  for (const ObjectId id : tables) {
-    if (id.ticket <= kept.closed_job_ticket && !used.contains(id)) {
-      condemned.push_back(ObjectName(ObjectKind::kTable, id));
-    }
-  }
-}
+  std::string NameOf(ObjectId id) const { return ObjectName(kind, id); }
 
-void CondemnBlobs(const Manifest& kept, const std::vector<ObjectId>& blobs, Names& condemned) {
-  const Timestamp closed = ClosedBlobTicket(kept);
-  for (const ObjectId id : blobs) {
-    if (std::ranges::binary_search(kept.tree.blobs, id, {}, &BlobInfo::id)) continue;
-    if (id.ticket <= closed) {
-      condemned.push_back(ObjectName(ObjectKind::kBlob, id));
+  ObjectKind kind;
+  ObjectId last_closed;
+  std::vector<ObjectId> used;  // In order.
+};
+
+// Finds the garbage of one kind by listing little more than what is new.
+class Finder {
+ public:
+  Finder(const Checkpoint& kept, ObjectKind kind)
+      : kept_(kept),
+        usage_(kept.manifest(), kind),
+        stripes_(std::ssize(usage_.used) / static_cast<int64_t>(stripe_size()) + 1) {}
+
+  // Whether a search from this earlier checkpoint would list every stripe.
+  bool ListsAll(CheckpointId swept) const {
+    return std::max<int64_t>(kept_.id() - swept, 1) >= stripes_;
+  }
+
+  // All that `swept` condemned has been deleted. So new garbage is either something that it used,
+  // or under a ticket that it had not closed. If it is null, everything is listed.
+  Task<Status> Find(const Manifest* swept, Names& condemned) {
+    std::vector<ObjectId> suspects;
+    if (swept == nullptr || ListsAll(swept->ref.id)) {
+      CO_RETURN_IF_ERROR(co_await List("", suspects));
     } else {
-      REACHED("sweep.open_ticket_spared");
+      REACHED("sweep.listed_in_part");
+      const Usage before(*swept, usage_.kind);
+      std::ranges::set_difference(before.used, usage_.used, std::back_inserter(suspects));
+      if (before.last_closed < usage_.last_closed && !PLANTED_BUG("closed_tickets_not_listed")) {
+        const NameRange closed(before.NameOf(before.last_closed),
+                               usage_.NameOf(usage_.last_closed));
+        CO_RETURN_IF_ERROR(co_await List(closed, suspects));
+      }
+      for (CheckpointId id = std::min(swept->ref.id + 1, kept_.id()); id <= kept_.id();
+           id = id + 1) {
+        CO_RETURN_IF_ERROR(co_await List(StripeOf(id), suspects));
+      }
+      std::ranges::sort(suspects);
+      suspects.erase(std::ranges::unique(suspects).begin(), suspects.end());
     }
+    for (const ObjectId id : suspects) {
+      if (std::ranges::binary_search(usage_.used, id)) continue;
+      if (id <= usage_.last_closed) {
+        condemned.push_back(usage_.NameOf(id));
+      } else {
+        REACHED("sweep.open_ticket_spared");
+      }
+    }
+    co_return kOk;
   }
+
+ private:
+  size_t stripe_size() const { return kept_.storage().tuning.listed_objects; }
+
+  // Checkpoints take the stripes in turn. That finds uploads that landed late, and deletes that
+  // failed or that a power cut undid.
+  NameRange StripeOf(CheckpointId id) const {
+    const size_t first = static_cast<size_t>(id.value % stripes_) * stripe_size();
+    const size_t end = first + stripe_size();
+    const ObjectId last = end <= usage_.used.size() ? usage_.used[end - 1] : usage_.last_closed;
+    return {first == 0 ? "" : usage_.NameOf(usage_.used[first - 1]), usage_.NameOf(last)};
+  }
+
+  // Names that Varve did not make are left alone.
+  Task<Status> List(NameRange range, std::vector<ObjectId>& ids) const {
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                        co_await kept_.storage().store->List(std::string(ObjectPrefix(usage_.kind)),
+                                                             std::move(range), Lane::kBulk));
+    for (const ObjectInfo& object : objects) {
+      if (const auto id = ParseObjectName(usage_.kind, object.name)) ids.push_back(*id);
+    }
+    co_return kOk;
+  }
+
+  const Checkpoint& kept_;
+  const Usage usage_;
+  const int64_t stripes_;
+};
+
+// A later checkpoint's chain either begins after this one, or continues its own (C3).
+bool MayNeedDelta(const Manifest& kept, CheckpointRef delta) {
+  if (delta.id >= kept.ref.id) return true;
+  return kept.chain && delta.nonce == kept.ref.nonce && delta.id >= kept.chain->first &&
+         !PLANTED_BUG("chain_swept");
 }
 
 Task<Status> Delete(Store& store, Names names) {
@@ -96,39 +131,55 @@ Task<Status> Delete(Store& store, Names names) {
 
 }  // namespace
 
-Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept) {
+Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept) {
   const Manifest& kept = oldest_kept->manifest();
   Store& store = *oldest_kept->storage().store;
   CO_ASSIGN_OR_RETURN(std::vector<CheckpointRef> older, co_await ListManifests(store, Lane::kBulk));
   std::erase_if(older, [&](CheckpointRef ref) { return ref.id >= kept.ref.id; });
-  CO_ASSIGN_OR_RETURN(const std::vector<ObjectId> tables,
-                      co_await ListObjects(store, ObjectKind::kTable, ""));
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<ObjectId> blobs,
-      co_await SuspectBlobs(*oldest_kept, older.empty() ? kept.ref : older.front()));
+  CO_ASSIGN_OR_RETURN(const std::vector<CheckpointRef> deltas,
+                      co_await ListManifests(store, Lane::kBulk, kDeltaPrefix));
 
+  // Manifests are deleted after objects, so the oldest one left was swept to the end.
+  const CheckpointRef from = older.empty() ? kept.ref : older.front();
+  Finder tables(*oldest_kept, ObjectKind::kTable);
+  Finder blobs(*oldest_kept, ObjectKind::kBlob);
+  const bool lists_all = tables.ListsAll(from.id) && blobs.ListsAll(from.id);
+  const Manifest* swept = older.empty() ? &kept : last_swept;
+  std::optional<Manifest> loaded;
+  if (!lists_all && (swept == nullptr || swept->ref != from)) {
+    if (auto read = co_await LoadManifest(oldest_kept->storage(), from); read.ok()) {
+      loaded = *std::move(read);
+    }
+    swept = loaded ? &*loaded : nullptr;
+  }
   Names objects;
-  CondemnTables(kept, tables, objects);
-  CondemnBlobs(kept, blobs, objects);
+  for (Finder* finder : {&tables, &blobs}) {
+    CO_RETURN_IF_ERROR(co_await finder->Find(lists_all ? nullptr : swept, objects));
+  }
   const Status objects_deleted = co_await Delete(store, std::move(objects));
 
+  // The oldest says where a retry must look, so it stays until everything is listed again.
+  if (!objects_deleted.ok() && !older.empty() && !lists_all) {
+    older.erase(older.begin());
+  } else if (last_swept != nullptr) {
+    *last_swept = kept;
+  }
   Names manifests;
   for (const CheckpointRef ref : older) manifests.push_back(ManifestName(ref));
-  // The oldest says where a retry must look for blobs, so it stays until all are listed again.
-  if (!objects_deleted.ok() && !older.empty() && !ListsAllBlobs(kept, older.front())) {
-    manifests.erase(manifests.begin());
+  for (const CheckpointRef ref : deltas) {
+    if (!MayNeedDelta(kept, ref)) manifests.push_back(DeltaName(ref));
   }
   CO_RETURN_IF_ERROR(co_await Delete(store, std::move(manifests)));
   co_return objects_deleted;
 }
 
 Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, Slot last,
-                     std::shared_ptr<LogMark> mark) {
+                     std::shared_ptr<CollectionMark> mark) {
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
-  const Status swept = co_await Sweep(oldest_kept);
+  const Status swept = co_await Sweep(oldest_kept, &mark->swept);
   CO_RETURN_IF_ERROR(
-      co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, *mark));
+      co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, mark->log));
   co_return swept;
 }
 

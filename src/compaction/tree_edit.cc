@@ -47,28 +47,17 @@ void EditRowRuns(const TreeEdit& edit, std::vector<Run>& runs) {
 }
 
 // A blob leaves the list with its last pointer, and comes back if its open ticket brings another.
-std::vector<BlobInfo> EditBlobs(const TreeEdit& edit, const std::vector<BlobInfo>& before) {
-  std::vector<BlobInfo> after;
-  after.reserve(before.size() + edit.blobs.size());
-  auto next = before.begin();
+BlobList EditBlobs(const TreeEdit& edit, BlobList blobs) {
+  std::vector<BlobInfo> changes;
   for (const auto& [listing, live_change] : edit.blobs) {
-    while (next != before.end() && next->id < listing.id) after.push_back(*next++);
-    BlobInfo blob = next != before.end() && next->id == listing.id ? *next++ : listing;
+    const BlobInfo* listed = blobs.Find(listing.id);
+    BlobInfo& blob = changes.emplace_back(listed != nullptr ? *listed : listing);
     const int64_t live_bytes = static_cast<int64_t>(blob.live_bytes) + live_change;
     INVARIANT_LE(0, live_bytes, "a blob loses only pointers that were counted");
     blob.live_bytes = live_bytes;
-    if (live_bytes > 0) after.push_back(blob);
   }
-  after.insert(after.end(), next, before.end());
-
-  if (edit.stop_draining) {
-    for (BlobInfo& blob : after) blob.draining = false;
-  }
-  for (const ObjectId id : edit.start_draining) {
-    const auto blob = std::ranges::lower_bound(after, id, {}, &BlobInfo::id);
-    if (blob != after.end() && blob->id == id) blob->draining = true;
-  }
-  return after;
+  blobs = blobs.With(changes);
+  return (edit.stop_draining ? blobs.WithNoneDraining() : blobs).WithDraining(edit.start_draining);
 }
 
 }  // namespace

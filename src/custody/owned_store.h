@@ -49,9 +49,9 @@ class OwnedStore : public Store {
   bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
     return store_.GetResident(name, offset, out);
   }
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
-    return store_.List(std::move(prefix), std::move(after), lane);
+    return store_.List(std::move(prefix), std::move(range), lane);
   }
   bool outage() const override { return store_.outage(); }
   bool may_misplace() const override { return store_.may_misplace(); }

@@ -8,17 +8,11 @@
 #include <vector>
 
 #include "base/task.h"
-#include "layers/manifest.h"
+#include "layers/manifest_store.h"
 #include "table/open_run.h"
 #include "table/storage.h"
 
 namespace varve {
-
-// Fails with kNotFound, kUnavailable or kCorrupt.
-Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref);
-Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
-// Oldest first. Some may never have been committed.
-Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane);
 
 // A manifest, open for reading through the cache. All threads share it, and what it
 // answers never changes.

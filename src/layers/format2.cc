@@ -119,7 +119,7 @@ varve::Manifest Upgrade(const Manifest& old) {
           .closed_job_ticket = old.closed_job_ticket,
           .tree = {.row_runs = Each(old.row_runs, UpgradeRun),
                    .token_runs = Each(old.token_runs, UpgradeRun),
-                   .blobs = Each(old.blobs, UpgradeBlob)}};
+                   .blobs = BlobList(Each(old.blobs, UpgradeBlob))}};
 }
 
 }  // namespace varve::format2

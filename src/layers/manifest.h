@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/optional_fields.h"
 #include "base/types.h"
@@ -10,6 +12,7 @@
 namespace varve {
 
 // Finds a manifest. A leader that dies may leave one that never commits, hence the nonce.
+// A leader keeps one nonce for as long as its chain of deltas is sound.
 struct CheckpointRef {
   CheckpointId id;
   uint64_t nonce = 0;
@@ -40,6 +43,13 @@ struct Cut {
   OptionalFields optional_fields;
 };
 
+// The deltas that make up a checkpoint's tree: those with its nonce, from `first` up to its own id.
+struct DeltaChain {
+  CheckpointId first;
+  // Their bytes, with each small one rounded up.
+  uint64_t weight_bytes = 0;
+};
+
 // A checkpoint: every row committed up to a cut, less what compaction dropped at or below the cut's
 // horizon.
 struct Manifest {
@@ -48,11 +58,19 @@ struct Manifest {
   // No later checkpoint adds an object that a leader uploaded under a ticket at or before this.
   Timestamp closed_job_ticket;
   Tree tree;
+  // If set, the stored manifest has an empty tree.
+  std::optional<DeltaChain> chain;
   OptionalFields optional_fields;
 };
 
-inline std::string ManifestName(CheckpointRef ref) {
-  return fmt::format("manifests/{:016x}-{:016x}", ref.id, ref.nonce);
+inline constexpr std::string_view kManifestPrefix = "manifests/";
+// Apart from the manifests, since a delta outlasts its checkpoint and a manifest must not (L4).
+inline constexpr std::string_view kDeltaPrefix = "deltas/";
+
+inline std::string NameUnder(std::string_view prefix, CheckpointRef ref) {
+  return fmt::format("{}{:016x}-{:016x}", prefix, ref.id, ref.nonce);
 }
+inline std::string ManifestName(CheckpointRef ref) { return NameUnder(kManifestPrefix, ref); }
+inline std::string DeltaName(CheckpointRef ref) { return NameUnder(kDeltaPrefix, ref); }
 
 }  // namespace varve

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/optional_fields.h"
+#include "layers/blob_list.h"
 #include "layers/space.h"
-#include "store/object_id.h"
 #include "table/table_info.h"
 
 namespace varve {
@@ -25,23 +25,11 @@ struct Run {
   }
 };
 
-struct BlobInfo {
-  ObjectId id;
-  uint64_t size = 0;
-  // The bytes that this checkpoint's rows point to.
-  uint64_t live_bytes = 0;
-  // Compaction wrote it, as full as it could, so being small is no reason to write it again.
-  bool repacked = false;
-  // Compaction moves each of its values that it meets to a new blob.
-  bool draining = false;
-  OptionalFields optional_fields;
-};
-
 // Runs are newest first: a key's rows in one run are all newer than its rows in the next.
 struct Tree {
   std::vector<Run> row_runs;
   std::vector<Run> token_runs;
-  std::vector<BlobInfo> blobs;  // In order of id.
+  BlobList blobs;
   OptionalFields optional_fields;
 
   const std::vector<Run>& runs(Space space) const {

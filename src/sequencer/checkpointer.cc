@@ -26,6 +26,12 @@ Task<Result<TreeEdit>> StopStalledDrain(Job job) {
   co_return TreeEdit{.stop_draining = DrainHasStalled(*job.base)};
 }
 
+Task<Result<CheckpointPtr>> Save(CheckpointPtr base, Manifest next) {
+  CO_ASSIGN_OR_RETURN(Manifest saved, co_await SaveNextManifest(base->storage(), base->manifest(),
+                                                                std::move(next)));
+  co_return std::make_shared<const Checkpoint>(base->storage(), std::move(saved));
+}
+
 double FillBytesPerSecond(const Generation& generation, Timestamp until) {
   return static_cast<double>(generation.bytes()) / ((until - generation.after_ts()) / 1.0s);
 }
@@ -206,7 +212,7 @@ Task<> Checkpointer::PaceUploads() {
 
 Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const {
   Manifest manifest = base_->manifest();
-  manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
+  manifest.ref = {manifest.ref.id + 1};
   if (cut != nullptr) manifest.cut = *cut;
   ApplyEdit(edit, manifest.tree);
   const Timestamp oldest_open =
@@ -216,14 +222,21 @@ Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const 
 }
 
 Task<> Checkpointer::Publish(Manifest manifest) {
-  const auto checkpoint = std::make_shared<const Checkpoint>(base_->storage(), std::move(manifest));
+  auto broken = RunOn(*options_.flush,
+                      [base = base_] { return IsChainBroken(base->storage(), base->manifest()); });
+  if (co_await broken) nonce_ = Executor::Current().Random();
+  manifest.ref.nonce = nonce_;
+  const auto next = std::make_shared<const Manifest>(std::move(manifest));
+  CheckpointPtr checkpoint;
   for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
-    const Status saved = co_await RunOn(*options_.flush, [checkpoint] {
-      return SaveManifest(checkpoint->storage(), checkpoint->manifest());
-    });
-    if (saved.ok()) break;
+    const Result<CheckpointPtr> saved =
+        co_await RunOn(*options_.flush, [base = base_, next] { return Save(base, *next); });
+    if (saved.ok()) {
+      checkpoint = *saved;
+      break;
+    }
     if (saved.Is(ErrorCode::kFull)) {
-      co_await options_.reserve->MakeRoom(Extent::Of(checkpoint->manifest().tree).manifest);
+      co_await options_.reserve->MakeRoom(Extent::Of(next->tree).manifest);
     } else {
       Report("saving a manifest", saved.error());
     }

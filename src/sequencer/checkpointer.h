@@ -57,6 +57,8 @@ class Checkpointer {
 
   const ViewCell& views_;
   Options options_;
+  // Of its manifests. A new one starts a new chain.
+  uint64_t nonce_ = Executor::Current().Random();
   CheckpointPtr base_;
   std::multiset<Timestamp> open_tickets_;
   // As of the newest flush.

@@ -71,7 +71,7 @@ Task<> Collector::SweepLoop() {
   for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
   Instant retry_at = Instant::max();
   Duration pause = kRetryPause;
-  const auto mark = std::make_shared<LogMark>();
+  const auto mark = std::make_shared<CollectionMark>();
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
     // The log usually stays for one more root, so that fewer nodes must jump over it.

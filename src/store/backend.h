@@ -52,7 +52,7 @@ class Backend {
                            std::span<char> /*out*/) {
     return false;
   }
-  virtual void List(std::string prefix, std::string after, Lane lane,
+  virtual void List(std::string prefix, NameRange range, Lane lane,
                     Reply<std::vector<ObjectInfo>> reply) = 0;
   virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;
   virtual bool outage() const { return false; }

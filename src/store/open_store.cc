@@ -60,10 +60,10 @@ class BackedStore : public Store {
     return true;
   }
 
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
     lists.Add();
-    return Send<std::vector<ObjectInfo>>(kList, &Backend::List, std::move(prefix), std::move(after),
+    return Send<std::vector<ObjectInfo>>(kList, &Backend::List, std::move(prefix), std::move(range),
                                          lane);
   }
 

@@ -41,6 +41,21 @@ enum class Refusal : uint8_t {
   kKey,    // It is wrong, has expired, or lacks a permission.
 };
 
+// The names that sort after `after`, up to and including `last` if that is given.
+struct NameRange {
+  // NOLINTBEGIN(google-explicit-constructor,*-explicit-conversions): most listings have no end.
+  NameRange(const char* after) : after(after) {}
+  NameRange(std::string after, std::optional<std::string> last = {})
+      : after(std::move(after)), last(std::move(last)) {}
+  // NOLINTEND(google-explicit-constructor,*-explicit-conversions)
+
+  bool EndsBefore(std::string_view name) const { return last && *last < name; }
+  bool Contains(std::string_view name) const { return after < name && !EndsBefore(name); }
+
+  std::string after;
+  std::optional<std::string> last;
+};
+
 struct ObjectInfo {
   std::string name;
   uint64_t size = 0;
@@ -86,9 +101,9 @@ class Store {
     return false;
   }
 
-  // The objects at any depth under `prefix` (empty, or ending in "/") whose names sort after
-  // `after`, in order. Objects created or deleted meanwhile may or may not appear.
-  virtual Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  // The objects at any depth under `prefix` (empty, or ending in "/") whose names are in `range`,
+  // in order. Objects created or deleted meanwhile may or may not appear.
+  virtual Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                        Lane lane) = 0;
 
   // Deleting a missing object succeeds, and one that cannot be deleted does not save the rest. A

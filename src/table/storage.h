@@ -28,6 +28,10 @@ struct StorageTuning {
   size_t runs = 8;
   // One step of compaction reads about this many bytes.
   size_t step_bytes = 512 * kMiB;
+  // A tree of more bytes than this is stored as a chain of deltas, and not in its manifest.
+  size_t manifest_bytes = 32 * kKiB;
+  // A sweep looks for strays among about this many tables, and as many blobs, for each checkpoint.
+  size_t listed_objects = 900;
   // A page of a scan ends once it holds this many bytes, or has stepped over this many rows.
   size_t page_bytes = 4 * kMiB;
   size_t page_steps = 200'000;

@@ -19,6 +19,8 @@ struct RowSample {
   uint64_t weight = 0;
   // The horizon from which no read needs the row. Zero while it is its key's current value.
   Timestamp dead_ts;
+
+  friend bool operator==(const RowSample&, const RowSample&) = default;
 };
 
 // What a manifest knows about a table: enough to skip it, open it, or choose it for compaction.
@@ -45,6 +47,8 @@ struct TableInfo {
   // In a table of tokens, the latest NOTAFTER of their writes.
   Timestamp latest_deadline;
   OptionalFields optional_fields;
+
+  friend bool operator==(const TableInfo&, const TableInfo&) = default;
 };
 
 inline bool TokensHaveExpired(const TableInfo& table, Timestamp token_horizon) {

@@ -182,10 +182,10 @@ TEST(BlobCollection, DamagedAndMissingBlobsStopNoCheckpointAndHideNoError) {
 }
 
 TEST(Sweep, WithManyBlobsFindsNewGarbageAtOnceAndLateUploadsInTime) {
-  TestTree tree({.large_value_bytes = 1});
+  TestTree tree({.large_value_bytes = 1, .listed_objects = 40});
   for (int i = 0; i < 2000; ++i) tree.Put(Key(i), tree.Noise(100));
   tree.Cycle();
-  const std::string late = ObjectName(ObjectKind::kBlob, {Timestamp{1}, 1});
+  const std::string late = ObjectName(ObjectKind::kBlob, {Timestamp{1500}, 1});
   tree.objects().Write(late, Bytes());
 
   for (int i = 0; i < 900; ++i) tree.Delete(Key(i));
@@ -195,7 +195,7 @@ TEST(Sweep, WithManyBlobsFindsNewGarbageAtOnceAndLateUploadsInTime) {
   EXPECT_TRUE(tree.objects().Read(late)) << "old tickets were not listed again";
   EXPECT_EQ(tree.objects().Names("blobs/").size(), 1100 + 1);
 
-  for (int i = 0; i < 64; ++i) tree.Cycle();
+  for (int i = 0; i < 1100 / 40 + 1; ++i) tree.Cycle();
   tree.ExpectNoGarbage();
 }
 

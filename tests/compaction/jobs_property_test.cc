@@ -16,6 +16,8 @@ StorageTuning DrawTuning(uint64_t seed) {
           .small_blobs = random.Spread(1, 100),
           .runs = random.Spread(1, 8),
           .step_bytes = random.Spread(1, 64 * kKiB),
+          .manifest_bytes = random.Spread(1, 2000),
+          .listed_objects = random.Spread(1, 1000),
           .skip_rows = random.Spread(1, 16)};
 }
 

@@ -103,9 +103,14 @@ Status TestTree::Commit(const Done& done) {
     manifest.cut = *done.cut;
     sealed_.clear();
   }
-  const Status saved = box_.Run(SaveManifest(storage_, manifest));
+  const Manifest& previous = checkpoint_->manifest();
+  const Result<Manifest> saved = box_.Run(SaveNextManifest(storage_, previous, manifest));
   INVARIANT(saved.ok(), saved.error().message);
-  checkpoint_ = std::make_shared<const Checkpoint>(storage_, std::move(manifest));
+  if (saved->chain) {
+    const Result<Manifest> adopted = box_.Run(LoadManifest(storage_, manifest.ref, &previous));
+    EXPECT_TRUE(adopted.ok() && Encode(*adopted) == Encode(*saved));
+  }
+  checkpoint_ = std::make_shared<const Checkpoint>(storage_, *saved);
   for (const TableInfo& table : Tables()) {
     if (tables_seen_.insert(table.id).second) table_bytes_written_ += table.size;
   }
@@ -219,6 +224,12 @@ void TestTree::ExpectBlobsCounted() {
 
 void TestTree::ExpectNoGarbage() {
   std::set<std::string> used = {ManifestName(checkpoint_->manifest().ref)};
+  const Manifest& manifest = checkpoint_->manifest();
+  if (manifest.chain) {
+    for (CheckpointId id = manifest.chain->first; id <= manifest.ref.id; id = id + 1) {
+      used.insert(DeltaName({id, manifest.ref.nonce}));
+    }
+  }
   for (const BlobInfo& blob : tree().blobs) used.insert(ObjectName(ObjectKind::kBlob, blob.id));
   for (const Space space : {Space::kRows, Space::kTokens}) {
     for (const auto& table : Tables(space)) used.insert(ObjectName(ObjectKind::kTable, table.id));

@@ -33,9 +33,9 @@ class Passthrough : public Store {
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     return store_.Get(std::move(name), options);
   }
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
-    return store_.List(std::move(prefix), std::move(after), lane);
+    return store_.List(std::move(prefix), std::move(range), lane);
   }
   Future<Status> Delete(std::vector<std::string> names) override {
     return store_.Delete(std::move(names));

@@ -1,5 +1,6 @@
 // Manifests, tables and blobs, read as clients and compaction read them.
 #include "base/envelope.h"
+#include "layers/tree_delta.h"
 #include "table/blob.h"
 #include "table/block.h"
 #include "table/hash_index_reader.h"
@@ -106,6 +107,40 @@ Inputs ManifestCrashers() {
   return {Text(repeats_a_table)};
 }
 
+Tree WithBlobs(Tree tree, uint64_t first) {
+  std::vector<BlobInfo> blobs;
+  for (uint64_t nonce = first; nonce < first + 4; ++nonce)
+    blobs.push_back({{{}, nonce}, 20, 1 + first});
+  tree.blobs = BlobList(blobs);
+  return tree;
+}
+
+// The input is the body of a delta that follows the sample tree.
+bool RunDelta(const std::string& input) {
+  TestLayers layers(kTiny, kMiB);
+  const Manifest known{.ref = {CheckpointId{1}},
+                       .tree = WithBlobs(WriteSampleTables(layers).tree, 0)};
+  const Manifest next{.ref = {CheckpointId{2}}, .chain = DeltaChain{known.ref.id}};
+  const ClusterId cluster = layers.storage().cluster;
+  layers.objects().Write(ManifestName(next.ref), Seal(cluster, ManifestName(next.ref), next));
+  layers.objects().Write(DeltaName(next.ref), SealAsIs(cluster, DeltaName(next.ref), input));
+  const Result<Manifest> loaded =
+      layers.box().Run(LoadManifest(layers.storage(), next.ref, &known));
+  if (!loaded.ok()) return false;
+  const BlobList& blobs = loaded->tree.blobs;
+  INVARIANT(std::ranges::adjacent_find(blobs, std::greater_equal(), &BlobInfo::id) == blobs.end(),
+            "no delta puts blobs out of order");
+  return ReadAll(layers, *loaded);
+}
+
+Inputs DeltaSeeds() {
+  TestLayers layers(kTiny);
+  const Tree before = WithBlobs(WriteSampleTables(layers).tree, 0);
+  Tree after = WithBlobs(before, 2);
+  after.row_runs[0].tables[0].due = true;
+  return {Text(DeltaBetween(before, after)), Text(DeltaBetween({}, before))};
+}
+
 std::string SealBlock(ClusterId cluster, size_t offset, std::string block) {
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(block.data()),
                                   BlockChecksum(cluster, kId, offset, block));
@@ -192,6 +227,7 @@ Inputs BlobSeeds() {
 }  // namespace
 
 const Target kManifest{"manifest", RunManifest, ManifestSeeds, ManifestCrashers};
+const Target kDelta{"delta", RunDelta, DeltaSeeds};
 const Target kTable{"table", RunTable, TableSeeds};
 const Target kBlob{"blob", RunBlob, BlobSeeds};
 

@@ -26,11 +26,11 @@ struct Target {
   Inputs (*crashers)() = [] { return Inputs(); };
 };
 
-extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kTable, kBlob,
-    kCacheRequests, kCacheReplies, kCsv, kJsonLines, kOldLog;
+extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kDelta, kTable,
+    kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kOldLog;
 inline constexpr std::array kTargets = {
-    &kResp, &kHandshake,     &kToLeader,     &kToFollower, &kLog,       &kManifest, &kTable,
-    &kBlob, &kCacheRequests, &kCacheReplies, &kCsv,        &kJsonLines, &kOldLog};
+    &kResp,  &kHandshake, &kToLeader,      &kToFollower,   &kLog, &kManifest,  &kDelta,
+    &kTable, &kBlob,      &kCacheRequests, &kCacheReplies, &kCsv, &kJsonLines, &kOldLog};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.

@@ -25,7 +25,7 @@ class ManifestTest : public testing::Test {
       .closed_job_ticket = Timestamp{200},
       .tree = {.row_runs = {{{{{Timestamp{8}, 9}, 90, 20, "a", "m", {10}, {11}, 12, 1},
                               {{Timestamp{8}, 10}, 90, 20, "n", "z", {10}, {11}, 12, 1}}}},
-               .blobs = {{{Timestamp{13}, 14}, 15, 16}}}};
+               .blobs = BlobList(std::vector<BlobInfo>{{{Timestamp{13}, 14}, 15, 16}})}};
   std::string name = ManifestName(manifest.ref);
 };
 
@@ -46,7 +46,9 @@ TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
       "080a5a14016e017a0a0b0c01000000000000"
       "000000"            // It is not merging, and no run holds tokens.
       "010d0e0f10000000"  // One blob.
-      "0000";
+      "00"
+      "00"  // No chain.
+      "00";
   EXPECT_EQ(test.Hex(name).substr(0, 12), "564152564503");
   EXPECT_EQ(test.Hex(name).substr(28), expected);
 }
@@ -85,11 +87,11 @@ TEST_F(ManifestTest, DamageToAnyByteIsCorrupt) {
 TEST_F(ManifestTest, ImpossibleTreeIsNeitherSavedNorLoaded) {
   using Edit = void (*)(Tree&);
   const Tree sound = manifest.tree;
-  for (const Edit edit :
-       std::initializer_list<Edit>{[](Tree& tree) { tree.row_runs[0].tables[1].first_key = "m"; },
-                                   [](Tree& tree) { tree.row_runs[0].tables[0].first_key = "x"; },
-                                   [](Tree& tree) { tree.row_runs[0].tables[0].root_size = 91; },
-                                   [](Tree& tree) { tree.blobs.push_back(tree.blobs[0]); }}) {
+  for (const Edit edit : std::initializer_list<Edit>{
+           [](Tree& tree) { tree.row_runs[0].tables[1].first_key = "m"; },
+           [](Tree& tree) { tree.row_runs[0].tables[0].first_key = "x"; },
+           [](Tree& tree) { tree.row_runs[0].tables[0].root_size = 91; },
+           [](Tree& tree) { tree.blobs = BlobList(std::vector(2, *tree.blobs.begin())); }}) {
     edit(manifest.tree = sound);
     test.objects().Remove(name);
     EXPECT_TRUE(Save().Is(ErrorCode::kCorrupt));

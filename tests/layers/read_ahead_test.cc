@@ -33,9 +33,9 @@ class MeteredStore : public Store {
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     return store_.Exists(std::move(name), lane);
   }
-  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, std::string after,
+  Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
-    return store_.List(std::move(prefix), std::move(after), lane);
+    return store_.List(std::move(prefix), std::move(range), lane);
   }
   Future<Status> Delete(std::vector<std::string> names) override {
     return store_.Delete(std::move(names));

@@ -55,7 +55,8 @@ Task<Status> Salvage::OnWon(Slot last_batch) {
 Future<Status> Salvage::CollectBy(CheckpointPtr checkpoint) const {
   return RunOn(*node_.shared.environment.flush, [checkpoint = std::move(checkpoint),
                                                  epoch = node_.replica.view().leadership->epoch] {
-    return Collect(checkpoint, epoch, checkpoint->manifest().cut.slot, std::make_shared<LogMark>());
+    return Collect(checkpoint, epoch, checkpoint->manifest().cut.slot,
+                   std::make_shared<CollectionMark>());
   });
 }
 

@@ -48,7 +48,9 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
                                  CheckpointPtr previous, bool warm) {
   CheckpointPtr checkpoint = std::move(prepared);
   if (!checkpoint || checkpoint->manifest().ref != ref) {
-    CO_ASSIGN_OR_RETURN(Manifest manifest, co_await LoadManifest(storage, ref));
+    CO_ASSIGN_OR_RETURN(
+        Manifest manifest,
+        co_await LoadManifest(storage, ref, previous ? &previous->manifest() : nullptr));
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());

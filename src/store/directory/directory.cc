@@ -240,16 +240,16 @@ Result<std::shared_ptr<const File>> Directory::OpenObject(const std::string& nam
 }
 
 Result<std::vector<ObjectInfo>> Directory::List(const std::string& prefix,
-                                                const std::string& after) const {
+                                                const NameRange& range) const {
   std::vector<ObjectInfo> objects;
-  RETURN_IF_ERROR(ListInto(prefix, after, objects));
+  RETURN_IF_ERROR(ListInto(prefix, range, objects));
   std::ranges::sort(objects, {}, &ObjectInfo::name);
   return objects;
 }
 
-Status Directory::ListInto(const std::string& prefix, const std::string& after,
+Status Directory::ListInto(const std::string& prefix, const NameRange& range,
                            std::vector<ObjectInfo>& objects) const {
-  const bool all_before = prefix < after && !after.starts_with(prefix);
+  const bool all_before = prefix < range.after && !range.after.starts_with(prefix);
   if (all_before || prefix == "lost+found/") return kOk;
   const Result<File> directory = root_.Open(prefix, O_RDONLY | O_DIRECTORY);
   if (directory.Is(ErrorCode::kNotFound)) return kOk;
@@ -258,8 +258,8 @@ Status Directory::ListInto(const std::string& prefix, const std::string& after,
   for (const File::Entry& entry : entries) {
     std::string name = prefix + entry.name;
     if (entry.is_directory) {
-      RETURN_IF_ERROR(ListInto(name + '/', after, objects));
-    } else if (name > after) {
+      RETURN_IF_ERROR(ListInto(name + '/', range, objects));
+    } else if (range.Contains(name)) {
       struct stat status{};
       if (fstatat(directory->fd(), entry.name.c_str(), &status, 0) == 0) {
         objects.push_back(

@@ -29,7 +29,7 @@ class Directory {
   bool GetIfResident(std::string_view name, uint64_t offset, std::span<char> out) {
     return open_files_.ReadIfResident(name, offset, out);
   }
-  Result<std::vector<ObjectInfo>> List(const std::string& prefix, const std::string& after) const;
+  Result<std::vector<ObjectInfo>> List(const std::string& prefix, const NameRange& range) const;
   Status Delete(const std::vector<std::string>& names);
 
   // The file system's, as it stamps new files.
@@ -49,7 +49,7 @@ class Directory {
   Status Publish(const std::string& temporary, const std::string& name) const;
   Status CheckIsAtPath() const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
-  Status ListInto(const std::string& prefix, const std::string& after,
+  Status ListInto(const std::string& prefix, const NameRange& range,
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;

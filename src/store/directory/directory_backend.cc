@@ -47,11 +47,11 @@ class DirectoryBackend : public Backend {
     return directory_.GetIfResident(name, offset, out);
   }
 
-  void List(std::string prefix, std::string after, Lane lane,
+  void List(std::string prefix, NameRange range, Lane lane,
             Reply<std::vector<ObjectInfo>> reply) override {
     Run(WorkersOf(lane), std::move(reply),
-        [this, prefix = std::move(prefix), after = std::move(after)] {
-          return directory_.List(prefix, after);
+        [this, prefix = std::move(prefix), range = std::move(range)] {
+          return directory_.List(prefix, range);
         });
   }
 

@@ -36,7 +36,8 @@ Result<std::string> ReadPage(const Bytes& page, const std::string& store_prefix,
 }  // namespace
 
 Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::string prefix,
-                                                  std::string after) {
+                                                  NameRange range) {
+  const std::string& after = range.after;
   const S3Settings& settings = channel.settings();
   S3Request request = ListRequest(settings, prefix);
   // The store is given `after` only if it lies within the prefix. The filter below covers the rest.
@@ -55,12 +56,12 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
     }
     CO_ASSIGN_OR_RETURN(const std::string token,
                         ReadPage(answer.http.body, settings.prefix, objects));
-    if (token.empty()) break;
+    if (token.empty() || (!objects.empty() && range.EndsBefore(objects.back().name))) break;
     if (std::exchange(request.query["continuation-token"], token) == token) {
       co_return Error{ErrorCode::kUnavailable, "the store repeats a page of a listing"};
     }
   }
-  std::erase_if(objects, [&after](const ObjectInfo& object) { return object.name <= after; });
+  std::erase_if(objects, [&](const ObjectInfo& object) { return !range.Contains(object.name); });
   std::ranges::sort(objects, {}, &ObjectInfo::name);
   co_return objects;
 }

@@ -226,9 +226,9 @@ class S3Backend : public Backend {
     }
   }
 
-  void List(std::string prefix, std::string after, Lane lane,
+  void List(std::string prefix, NameRange range, Lane lane,
             Reply<std::vector<ObjectInfo>> reply) override {
-    Run(ChannelOf(lane), std::move(reply), ListObjects, std::move(prefix), std::move(after));
+    Run(ChannelOf(lane), std::move(reply), ListObjects, std::move(prefix), std::move(range));
   }
 
   void Delete(std::vector<std::string> names, Reply<Done> reply) override {
