@@ -22,6 +22,11 @@ constexpr mode_t kDirectoryMode = 0770;
 // NOLINTNEXTLINE(*-avoid-c-arrays): one allocation, and not zeroed.
 auto NewBuffer(size_t size) { return std::make_shared_for_overwrite<char[]>(size); }
 
+int OpenFromMemory(int directory, const char* name, uint64_t flags) {
+  const open_how how{.flags = flags | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  return static_cast<int>(syscall(SYS_openat2, directory, name, &how, sizeof(how)));
+}
+
 }  // namespace
 
 Error SystemError(std::string_view action, std::string_view path) {
@@ -64,12 +69,23 @@ Result<File> File::Open(const std::string& name, int flags) const {
 
 std::optional<File> File::OpenIfCached(const char* name) const {
   // A time of access would be a write to the journal.
-  const open_how how{.flags = O_RDONLY | O_CLOEXEC | O_NOATIME | O_NONBLOCK,
-                     .resolve = RESOLVE_CACHED};
-  const auto fd = static_cast<int>(syscall(SYS_openat2, fd_, name, &how, sizeof(how)));
+  const int fd = OpenFromMemory(fd_, name, O_RDONLY | O_NOATIME | O_NONBLOCK);
   if (fd < 0) return std::nullopt;
   posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM);
   return File(fd, {});
+}
+
+bool File::IsKnownToLack(const char* name) const {
+  const File found(OpenFromMemory(fd_, name, O_PATH | O_NOFOLLOW), {});
+  return found.fd_ < 0 && errno == ENOENT;
+}
+
+bool File::IsKnownToBeAtPath() const {
+  const File named(OpenFromMemory(AT_FDCWD, path_.c_str(), O_PATH), {});
+  if (named.fd_ < 0) return false;
+  const Result<struct stat> own = Stat();
+  const Result<struct stat> other = named.Stat();
+  return own.ok() && other.ok() && IsSameFile(*own, *other);
 }
 
 Status File::MakeDirectory(const std::string& name) const {

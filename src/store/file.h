@@ -18,6 +18,10 @@ namespace varve {
 // The error for a system call that has just failed: kFull or kUnavailable, with errno's words.
 Error SystemError(std::string_view action, std::string_view path);
 
+inline bool IsSameFile(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
+}
+
 // Never blocks: reads the whole range if it is in the page cache.
 bool ReadIfResident(int fd, uint64_t offset, std::span<char> out);
 
@@ -53,6 +57,10 @@ class File {
   // Never blocks: opens a file for reads at random places, if the kernel has its name in memory.
   // The result has no path.
   std::optional<File> OpenIfCached(const char* name) const;
+  // Never block on a local file system, and are false if the kernel would have to look further than
+  // its memory: whether this directory has no such name, and whether its path still leads to it.
+  bool IsKnownToLack(const char* name) const;
+  bool IsKnownToBeAtPath() const;
   // Succeeds if it exists. Not durable until this directory is synced.
   Status MakeDirectory(const std::string& name) const;
   // The same, and syncs this directory.

@@ -53,6 +53,21 @@ TEST_F(DirectoryStore, RemovedFolderIsMadeAgainUnlessItHeldRecords) {
   EXPECT_TRUE(store_.Create("log/1-a/2", "bytes").Is(ErrorCode::kUnavailable));
 }
 
+TEST_F(DirectoryStore, RememberedAbsenceEndsWithTheNameOrTheDirectory) {
+  const std::string root = directory_ / "store";
+  BlockingStore looker({.url = root, .create_directory = true});
+  BlockingStore rival({.url = root});
+  const std::string absent = looker.Look("epochs/1");
+  EXPECT_EQ(looker.Look("epochs/1"), absent);
+  ASSERT_TRUE(rival.Create("epochs/1", "claim").ok());
+  EXPECT_NE(looker.Look("epochs/1"), absent);
+
+  EXPECT_EQ(looker.Look("epochs/2"), absent);
+  fs::rename(root, directory_ / "moved");
+  fs::create_directory(root);
+  EXPECT_THAT(looker.Look("epochs/2"), HasSubstr("no longer at"));
+}
+
 TEST_F(DirectoryStore, LookThatFailsDoesNotFindAbsent) {
   fs::create_symlink("claim", directory_ / "claim");
   EXPECT_THAT(store_.Look("claim/2"), HasSubstr("symbolic links"));

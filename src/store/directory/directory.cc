@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "store/directory/mount.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -88,9 +90,17 @@ Timestamp Modified(const struct stat& status) {
   return {absl::ToUnixMicros(absl::TimeFromTimespec(status.st_mtim))};
 }
 
+// What a local file system would stamp a file with. A preloaded library can shift the C library's.
+Timestamp KernelDate() {
+  timespec now{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  return {absl::ToUnixMicros(absl::TimeFromTimespec(now))};
+}
+
 }  // namespace
 
-Directory::Directory(File root) : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)) {}
+Directory::Directory(File root)
+    : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)), local_(IsOnLocalMount(root_)) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
   const std::string folder = ParentOf(name);
@@ -187,9 +197,20 @@ Status Directory::MakeDurable(const std::string& name, const File& object) {
   return SetNameInDoubt(copy.file, false);
 }
 
-Result<bool> Directory::Exists(const std::string& name) {
+// A touch waits for the file system's journal, so only a server's clock is read that way.
+void Directory::ReadClock() {
   const Duration asked_at = StoreClock::Uptime();
-  SetClock(asked_at, staging_.Touch());
+  local_ ? clock_.Set(asked_at, KernelDate()) : SetClock(asked_at, staging_.Touch());
+}
+
+bool Directory::IsKnownAbsent(const std::string& name) {
+  if (!local_ || !root_.IsKnownToLack(name.c_str()) || !root_.IsKnownToBeAtPath()) return false;
+  ReadClock();
+  return true;
+}
+
+Result<bool> Directory::Exists(const std::string& name) {
+  ReadClock();
   struct stat status{};
   if (fstatat(root_.fd(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
   // Other processes may have made the name in a directory that has taken this one's place.
@@ -224,7 +245,7 @@ Status Directory::CheckIsAtPath() const {
   if (stat(root_.path().c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
     return SystemError("examine", root_.path());
   }
-  if (named.st_dev == open.st_dev && named.st_ino == open.st_ino) return kOk;
+  if (IsSameFile(named, open)) return kOk;
   return MakeError(ErrorCode::kNotFound, "the store is no longer at {}", root_.path());
 }
 

@@ -23,6 +23,8 @@ class Directory {
 
   Status Create(const std::string& name, std::string_view bytes, Lane lane);
   Result<bool> Exists(const std::string& name);
+  // Never blocks. If it is true, Exists would have been false.
+  bool IsKnownAbsent(const std::string& name);
   Result<Bytes> Get(const std::string& name, const GetOptions& options);
   // Never blocks: gives a range of a table or a blob that is open and in the page cache.
   std::optional<Bytes> GetIfResident(const std::string& name, const GetOptions& options);
@@ -46,6 +48,7 @@ class Directory {
   Status MakeDurable(const std::string& name, const File& object);
   // From a file that has just been stamped.
   void SetClock(Duration asked_at, const Result<struct stat>& touched);
+  void ReadClock();
   Status Publish(const std::string& temporary, const std::string& name) const;
   Status CheckIsAtPath() const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
@@ -54,6 +57,7 @@ class Directory {
 
   const File root_;
   const bool read_only_;
+  const bool local_;
   Staging staging_{root_};
   OpenFiles open_files_;
   StoreClock clock_;

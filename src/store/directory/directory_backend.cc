@@ -30,6 +30,8 @@ class DirectoryBackend : public Backend {
   }
 
   void Exists(std::string name, Lane lane, Reply<bool> reply) override {
+    // Fresh reads and commits wait for this, and a thread's wake-up would take ten times as long.
+    if (lane == Lane::kLog && directory_.IsKnownAbsent(name)) return reply(false);
     Run(lane == Lane::kLog ? log_looks_ : WorkersOf(lane), std::move(reply),
         [this, name = std::move(name)] { return directory_.Exists(name); });
   }

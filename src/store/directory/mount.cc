@@ -110,6 +110,12 @@ Status CheckMount(const File& directory, bool only_reads) {
   return JudgeMount(directory.path(), type, status.st_dev, mountinfo.view());
 }
 
+bool IsOnLocalMount(const File& directory) {
+  struct statfs file_system{};
+  return fstatfs(directory.fd(), &file_system) == 0 &&
+         IsLocal(static_cast<uint32_t>(file_system.f_type));
+}
+
 Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo) {
   if (IsLocal(type)) return kOk;
   if (type != NFS_SUPER_MAGIC) {

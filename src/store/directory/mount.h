@@ -16,6 +16,9 @@ Status CheckMount(const File& directory, bool only_reads);
 // The same for a writer, given statfs's f_type, stat's st_dev and the text of /proc/self/mountinfo.
 Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo);
 
+// Whether only this machine's kernel can change the directory.
+bool IsOnLocalMount(const File& directory);
+
 // Refuses a directory on an ext file system with no journal, whose repair after a power cut can
 // destroy files that were synced, or with `nobarrier`, where a sync does not flush the disk.
 // VARVE_ACCEPT_NO_JOURNAL accepts both. A directory in /tmp is not refused, since nothing would
