@@ -1,7 +1,6 @@
-/* Leases and lulls, which spare a read the look at the gate if clocks are trusted (F1 to F3, F8,
- * F11).
+/* Leases, which spare a read the look at the gate if clocks are trusted (F1 to F3, F11).
  *
- * The promise: while a lease or a lull lasts, its slot covers every acknowledged write. Time passes
+ * The promise: while a lease lasts, its slot covers every acknowledged write. Time passes
  * in ticks, at any moment, and all clocks run at one rate. Each record may state any lease. A
  * candidate is taken to have read each record as it was sent, which is the worst case. A record's
  * lease runs from the sending of the record that it confirms, or of the epoch's first.
@@ -19,8 +18,8 @@
 mtype = {
   F1_FROM_FIRST_ATTEMPT, F1_ONCE_CONFIRMED, F1_REPLACES, F1_HANDOVER_ENDS, F1_NONE_AFTER_HANDOVER,
   F2_WAIT, F2_EVERY_UNCONFIRMED, F2_LAST_CONFIRMED,
-  F8_WITHIN_LEASE, F8_HOLD, F8_NO_HANDOVER, F8_FROM_PROBE, F11_CLOCK_COUNTS_FREEZES,
-  LEASE_BEHIND_CLOSED_GATE, SUCCESSOR_HOLDS_LEASE, HANDOVER_SKIPS_WAIT, READ_IN_LULL
+  F11_CLOCK_COUNTS_FREEZES,
+  LEASE_BEHIND_CLOSED_GATE, SUCCESSOR_HOLDS_LEASE, HANDOVER_SKIPS_WAIT
 };
 
 #define AT(n, slot) ((n) * (SLOTS + 1) + (slot))
@@ -29,15 +28,10 @@ byte young[AT(CANDIDATES + 1, 0)]; /* Of the longest lease that runs from each r
 
 typedef Holder {
   byte lease;   /* What is left of it. */
-  byte lull;    /* What is left of its promise to confirm nothing. */
   byte handover /* The slot of its last record, or 0. */
 }
 Holder holder[CANDIDATES + 1];
 #define my holder[number]
-
-/* The one lull that a follower hears of: any, after any delay. */
-typedef Lull { bool on_its_way; byte slot; byte length; byte remains }
-Lull heard;
 
 #define COUNT_DOWN(timer) timer = MAX(timer, 1) - 1
 
@@ -61,7 +55,7 @@ inline append(stated) {
 }
 
 inline hand_over() {
-  MAY_SEND && !my.handover && (my.lull == 0 || LACKS(F8_NO_HANDOVER)) ->
+  MAY_SEND && !my.handover ->
   when(!LACKS(F1_HANDOVER_ENDS), my.lease = 0);
   send_record();
   my.handover = me.tried
@@ -74,16 +68,6 @@ inline renew() {
   :: my.handover && !LACKS(F1_NONE_AFTER_HANDOVER)
   :: else -> my.lease = MAX(EARNED, (LACKS(F1_REPLACES) -> my.lease : 0))
   fi
-}
-
-/* The longest that is allowed, which is the worst case. */
-inline begin_lull() {
-  my.lease > 0 && heard.length == 0 ->
-  my.lull = (LACKS(F8_WITHIN_LEASE) -> LONGEST_LEASE : my.lease);
-  heard.on_its_way = true;
-  heard.slot = me.confirmed;
-  heard.length = my.lull;
-  heard.remains = my.lull
 }
 
 active [CANDIDATES + 1] proctype Node() {
@@ -100,10 +84,7 @@ active [CANDIDATES + 1] proctype Node() {
   :: d_step { append(LONGEST_LEASE) }
   :: d_step { hand_over() }
   :: d_step { hear_answer() }
-  :: d_step { MAY_CONFIRM && (my.lull == 0 || LACKS(F8_HOLD)) -> confirm(); renew() }
-#ifdef LULLS
-  :: d_step { begin_lull() }
-#endif
+  :: d_step { MAY_CONFIRM -> confirm(); renew() }
   od
 }
 
@@ -112,10 +93,8 @@ active proctype Time() {
   :: d_step {
        for (i : 0 .. AT(CANDIDATES, SLOTS)) { COUNT_DOWN(left[i]); COUNT_DOWN(young[i]) }
        for (i : 0 .. CANDIDATES) {
-         when(!LACKS(F11_CLOCK_COUNTS_FREEZES), COUNT_DOWN(holder[i].lease));
-         COUNT_DOWN(holder[i].lull)
+         when(!LACKS(F11_CLOCK_COUNTS_FREEZES), COUNT_DOWN(holder[i].lease))
        }
-       COUNT_DOWN(heard.remains);
        i = 0
      }
   od
@@ -128,16 +107,6 @@ active proctype Reads() {
        i = 0;
        reach(LEASE_BEHIND_CLOSED_GATE, holder[0].lease && !GATE_OPEN(0));
        reach(SUCCESSOR_HOLDS_LEASE, holder[1].lease && leader[0].confirmed)
-     }
-  :: d_step {
-       heard.on_its_way ->
-       heard.on_its_way = false;
-       when(LACKS(F8_FROM_PROBE), heard.remains = heard.length)
-     }
-  :: d_step {
-       heard.remains && !heard.on_its_way ->
-       assert(heard.slot == acted);
-       reach(READ_IN_LULL, leader[0].created > acted)
      }
   od
 }

@@ -1,4 +1,4 @@
-/* Followers and fresh reads, with no trust in clocks (L1, L5, F3).
+/* Followers and fresh reads, with no trust in clocks (L1, L5, F3, F8).
  *
  * The promises: a follower applies only the one history, and a proof covers every write that was
  * acknowledged before the read arrived. One of the three stories below is told in each run.
@@ -13,7 +13,7 @@
 
 mtype = {
   L1_ONLY_CONFIRMED, L1_START_CONFIRMS_NOTHING, L1_PUSH_OF_OWN_EPOCH,
-  F3_GATE, F3_AFTER_ARRIVAL, F3_START_CONFIRMED,
+  F3_GATE, F3_AFTER_ARRIVAL, F3_START_CONFIRMED, F8_VIEW_FIRST,
   F3_SLOT_ABSENT, F3_EVERY_START_ABSENT, F3_UNCONFIRMED_TOO, L5_CUT_IN_PROOF,
   START_APPLIED, LATEST_AFTER_FAILOVER, RECENT_WITHOUT_LEADER
 };
@@ -35,13 +35,18 @@ inline follow() {
   }
 }
 
-/* A LATEST read, or a follower's probe for one, comes to any node that thinks that it leads. Its
- * confirmed slot is taken first, which is the worst order. */
+/* A LATEST read, or a follower's question for one, comes to any node that thinks that it leads.
+ * The slot is taken first, from its View, while another thread goes on confirming records. */
 #define VOUCHES(n) (HAS_LED(n) || LACKS(F3_START_CONFIRMED) && sent[START(n)])
 
 inline prove_by_gate() {
   atomic { select (epoch : 0 .. CANDIDATES); GATE_OPEN(epoch) || !LACKS(F3_AFTER_ARRIVAL) }
-  d_step { VOUCHES(epoch) -> told = acted; last = leader[epoch].confirmed }
+  d_step {
+    VOUCHES(epoch) ->
+    told = acted;
+    last = leader[epoch].confirmed;
+    when(LACKS(F8_VIEW_FIRST) && last > START_SLOT(epoch), last--)
+  }
   d_step {
     GATE_OPEN(epoch) || LACKS(F3_GATE) || LACKS(F3_AFTER_ARRIVAL) ->
     assert(last >= told);

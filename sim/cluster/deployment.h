@@ -25,7 +25,7 @@ struct NodeOptions {
   ClockError clock;
   // Whether it can read a clock that runs on while it is frozen.
   bool host_clock = false;
-  // As --trust-clock. Stories can then count on leases and lulls. Drawn plans turn it off.
+  // As --trust-clock. Stories can then count on leases. Drawn plans turn it off.
   bool trust_clock = true;
   // Whether it checks each second that the store has its id and its records, as a real process
   // does. No simulated store loses either, so a node that thinks so fails the run.

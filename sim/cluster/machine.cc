@@ -79,7 +79,8 @@ void Machine::Start() {
   run.watched_store = deployment_.store().Connect(*process_, TappedStore::User::kWatch);
   run.watch = std::make_unique<OwnedStore>(*run.watched_store, kIdentityName, cluster);
   if (options_.watches_store) run.protocol_tasks.Spawn(ExpectNoLoss(*run.watch));
-  run.transport = deployment_.network().Listen(*process_);
+  Executor* const proofs = thread();
+  run.transport = deployment_.network().Listen(*process_, proofs);
   if (options_.disk_bytes > 0) run.disk = std::make_shared<SimDisk>(options_.disk_bytes);
   run.cache = Cache::Over(*run.store, cluster,
                           {.memory_bytes = options_.cache_bytes,
@@ -101,6 +102,7 @@ void Machine::Start() {
           .storage = storage,
           .transport = run.transport.get(),
           .protocol = &protocol,
+          .proofs = proofs,
           .background = thread(),
           .flush = thread(),
           .compaction = thread(),

@@ -37,10 +37,9 @@ void ShakeFollower(Random& random, Tuning& tuning) {
   Shake(random, tuning.probes.idle_interval, 20ms, 400ms);
   Shake(random, tuning.probes.verdict_interval, 2ms, 200ms);
   Shake(random, tuning.probes.verdict_time, 1ms, 1s);
-  Shake(random, tuning.probes.overlap_spacing, 10us, 50ms);
-  Shake(random, tuning.probes.spacings_in_lulls, 1, 100);
-  Shake(random, tuning.probes.least_spacing_in_lulls, 1ms, 100ms);
-  Shake(random, tuning.probes.most_spacing_in_lulls, 1ms, 100ms);
+  Shake(random, tuning.probes.late_after, 50ms, 750ms);
+  Shake(random, tuning.proofs.overlap_spacing, 10us, 50ms);
+  Shake(random, tuning.proofs.open_questions, 8, 64);
   Shake(random, tuning.probes.earliness, 1us, 20ms);
   Shake(random, tuning.probes.most_unanswered, 1, 64);
   Shake(random, tuning.probes.most_uncredited, 1, 64);
@@ -55,6 +54,9 @@ void ShakeFollower(Random& random, Tuning& tuning) {
 
 void ShakeLeader(Random& random, Tuning& tuning) {
   Shake(random, tuning.probes.spacing_per_follower, 1us, 500us);
+  Shake(random, tuning.proofs.spacing_per_follower, 1us, 500us);
+  Shake(random, tuning.proofs.most_open, 1, 64);
+  Shake(random, tuning.proofs.overlapping_looks, 1, 32);
   Shake(random, tuning.pushes.look_spacing, 10us, 100ms);
   Shake(random, tuning.pushes.backed_up_memory, 1ms, 2s);
   Shake(random, tuning.pushes.narrow_memory, 10ms, 10s);
@@ -64,8 +66,6 @@ void ShakeLeader(Random& random, Tuning& tuning) {
   Shake(random, tuning.pushes.least_piece_bytes, 1, 64 * kKiB);
   Shake(random, tuning.pushes.roster_spacing_per_follower, 100us, 20ms);
   Shake(random, tuning.relays.suspicion, 10ms, 10s);
-  Shake(random, tuning.lulls.counting_time, 1ms, 1s);
-  Shake(random, tuning.lulls.linger, 1ms, 2s);
   Shake(random, tuning.sequencer.nodes_per_spacing, 1, 8);
   Shake(random, tuning.sequencer.most_spacings, 1, 16);
   Shake(random, tuning.sequencer.longest_pause, 1ms, 1s);
@@ -81,8 +81,6 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.record_bytes, 50, 16 * kKiB);
   Shake(random, tuning.records_in_flight, 1, 16);
   Shake(random, tuning.record_spacing, 10us, 20ms);
-  Shake(random, tuning.lull, 1ms, 100ms);
-  tuning.probes_for_lulls = random.OneOf({1, 1, 2, 20});
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
   tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
   Shake(random, tuning.hurry_bytes_per_second, 1, 1 * kMiB);

@@ -271,10 +271,9 @@ Candidacy* StoreRecorder::NoteRecord(const std::string& node, const std::string&
   if (part == nullptr) return &candidacy;
   if (!part->last) continued_.emplace(next.epoch.nonce, next.slot);
   if (!part->last || continued_.contains({position->epoch.nonce, position->slot})) {
-    // The next part may wait for this one's confirmation, and so for the end of a lull.
-    const Duration lull = plan_.Range([](const Tuning& tuning) { return tuning.lull; }).max;
+    // The next part may wait for this one's confirmation.
     history_.troubles.push_back(
-        {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency + lull});
+        {Harm::kSplitting, node, name, now(), now() + plan_.store.most_latency});
   }
   return &candidacy;
 }

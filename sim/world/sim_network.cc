@@ -82,7 +82,8 @@ class SimNetwork::SimLink : public Link {
 
 class SimNetwork::Listener : public Transport {
  public:
-  Listener(SimNetwork& network, Process& process) : network_(network), process_(process) {
+  Listener(SimNetwork& network, Process& process, Executor* proofs)
+      : network_(network), process_(process), proofs_(proofs) {
     INVARIANT(network_.listeners_.emplace(process.name(), this).second, "an address has one user");
     for (auto& handler : on_accept_) handler = std::make_shared<AcceptHandler>();
   }
@@ -106,11 +107,15 @@ class SimNetwork::Listener : public Transport {
   }
 
   Executor& executor() const { return process_.executor(); }
+  Executor& AcceptorOf(PeerService service) const {
+    return service == PeerService::kProof && proofs_ != nullptr ? *proofs_ : executor();
+  }
 
   void Offer(PeerService service, std::unique_ptr<Link> link) {
-    executor().Post([weak = std::weak_ptr(HandlerOf(service)), link = std::move(link)]() mutable {
-      if (const auto handler = weak.lock(); handler && *handler) (*handler)(std::move(link));
-    });
+    AcceptorOf(service).Post(
+        [weak = std::weak_ptr(HandlerOf(service)), link = std::move(link)]() mutable {
+          if (const auto handler = weak.lock(); handler && *handler) (*handler)(std::move(link));
+        });
   }
 
  private:
@@ -120,11 +125,12 @@ class SimNetwork::Listener : public Transport {
 
   SimNetwork& network_;
   Process& process_;
+  Executor* proofs_;
   std::array<std::shared_ptr<AcceptHandler>, kPeerServices> on_accept_;
 };
 
-std::unique_ptr<Transport> SimNetwork::Listen(Process& process) {
-  return std::make_unique<Listener>(*this, process);
+std::unique_ptr<Transport> SimNetwork::Listen(Process& process, Executor* proofs) {
+  return std::make_unique<Listener>(*this, process, proofs);
 }
 
 void SimNetwork::ForgetClosedEnds() {
@@ -166,7 +172,7 @@ void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> messa
   const size_t bytes = message ? message->size() : 0;
   // TCP gives each connection its share of a bottleneck. Here a peer's links share one queue, which
   // is harsher, except for the one whose purpose is to be a connection of its own.
-  const std::string flow = to->service == PeerService::kSide ? "/side" : "";
+  const std::string flow = to->service == PeerService::kProof ? "/proof" : "";
   if (const auto out = outbound_.find(to->peer_address); out != outbound_.end()) {
     passed = out->second.Pass(to->address + flow, bytes, world_.now());
   }
@@ -223,7 +229,7 @@ void SimNetwork::Accept(const std::shared_ptr<End>& end) {
   auto link = std::make_unique<SimLink>(*this, end);
   const auto listener = listeners_.find(end->address);
   if (listener == listeners_.end()) return;
-  end->executor = &listener->second->executor();
+  end->executor = &listener->second->AcceptorOf(end->service);
   listener->second->Offer(end->service, std::move(link));
 }
 

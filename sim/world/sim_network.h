@@ -29,8 +29,8 @@ class SimNetwork {
  public:
   explicit SimNetwork(World& world) : world_(world) {}
 
-  // Handlers run on the process's first executor.
-  std::unique_ptr<Transport> Listen(Process& process);
+  // Handlers run on the process's first executor, or for accepted links for proofs on `proofs`.
+  std::unique_ptr<Transport> Listen(Process& process, Executor* proofs = nullptr);
 
   NetworkConditions& conditions() { return conditions_; }
 

@@ -1,5 +1,5 @@
 // Connections between nodes. Everything here runs on the node's protocol executor, except that
-// the cache's links may have an executor of their own, for their bulk.
+// a service may have an executor of its own, on which its links are accepted.
 #pragma once
 
 #include <functional>
@@ -40,7 +40,7 @@ class Link {
 };
 
 // What a link is for. The dialler names it, and the other end has a handler for each.
-enum class PeerService : uint8_t { kLeader, kRelay, kCache, kGreeting, kSide };
+enum class PeerService : uint8_t { kLeader, kRelay, kCache, kGreeting, kProof };
 inline constexpr size_t kPeerServices = 5;
 
 // Gives links only to and from peers that have proved that they belong to the cluster.

@@ -77,6 +77,7 @@ NodeProcess::NodeProcess(ServeOptions options)
       serving_(options_.threads),
       ride_(protocol_, serving_.front(), {}) {
   protocol_.StartWatched("protocol");
+  proofs_.StartWatched("proofs");
   sharing_.Start("sharing");
   background_.Start("background");
   flush_.Start("flush", kFlushNiceness, &spare_time_);
@@ -144,7 +145,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                       .compress_records = !ports.peer->endpoint().IsLoopback()};
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(
-        std::move(ports.peer), PeerSecurity{identity.secret, options_.server.tls}, &sharing_);
+        std::move(ports.peer), PeerSecurity{identity.secret, options_.server.tls},
+        std::map{std::pair{PeerService::kCache, &sharing_}, {PeerService::kProof, &proofs_}});
   });
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
@@ -159,6 +161,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
         NodeEnvironment{.storage = storage,
                         .transport = transport_.get(),
                         .protocol = &protocol_,
+                        .proofs = &proofs_,
                         .background = &background_,
                         .flush = &flush_,
                         .compaction = &compaction_,
@@ -217,7 +220,8 @@ Task<> NodeProcess::Stop() {
     if (transport_) transport_->OnAccept(PeerService::kLeader, nullptr);
   });
   for (EventLoop& loop : serving_) loop.Stop();
-  for (EventLoop* loop : {&protocol_, &background_, &flush_, &compaction_, &sharing_}) loop->Stop();
+  for (EventLoop* loop : {&protocol_, &proofs_, &background_, &flush_, &compaction_, &sharing_})
+    loop->Stop();
   for (EventLoop& loop : compressors_) loop.Stop();
 }
 

@@ -56,6 +56,7 @@ class NodeProcess {
   const ServeOptions options_;
   SpareTime spare_time_{{}};
   EventLoop protocol_;
+  EventLoop proofs_;
   EventLoop sharing_;  // Runs the links of the shared cache.
   EventLoop background_;
   EventLoop flush_;

@@ -7,27 +7,37 @@ namespace varve {
 
 // When a follower probes its leader.
 struct ProbeTuning {
-  // With no read waiting. This keeps the lag low, and tells the leader what the follower holds.
+  // This keeps the lag low, and tells the leader what the follower holds.
   Duration idle_interval = 100ms;
-  // While a verdict is due through a relay, since only a reply can show that the relay is late.
+  // While a record is awaited, since only a reply can show that it is withheld, or a relay is late.
   Duration verdict_interval = 15ms;
   // For how long after a command was sent its verdict counts as due.
   Duration verdict_time = 100ms;
   // The leader asks each follower to leave this, times their number, between its packets.
   Duration spacing_per_follower = 50us;
-  // The least time between probes while one is unanswered. Reads need not wait for its reply.
-  Duration overlap_spacing = 1ms;
-  // During lulls reads need no probe, so probes are spaced this many times further apart.
-  int spacings_in_lulls = 8;
-  // Bounds on that. A twentieth of the time since the last probe comes off each lull, for drift.
-  Duration least_spacing_in_lulls = 10ms;
-  Duration most_spacing_in_lulls = 25ms;
   // A probe that is due this soon goes early, if a packet is leaving anyway.
   Duration earliness = 1ms;
-  // With this many probes unanswered, reads ask for no more.
+  // With a probe this old, records that a proof names are taken from the store. With a failover's
+  // wait before it, this still leaves time to be current within the limit on lag.
+  Duration late_after = 750ms;
+  // How many unanswered probes are remembered.
   size_t most_unanswered = 16;
   // How many replies are remembered while the records that they name have not come.
   size_t most_uncredited = 256;
+};
+
+// How often followers ask for proofs for their reads, and the leader looks at its gate for them.
+struct ProofTuning {
+  // The leader asks each follower to leave this, times their number, between its questions.
+  Duration spacing_per_follower = 20us;
+  // The least time between questions while one is open. Later reads need not wait for its answer.
+  Duration overlap_spacing = 1ms;
+  // When answers are slow, questions are spaced so that about this many are open.
+  int open_questions = 32;
+  // How many of a follower's open questions the leader remembers.
+  size_t most_open = 256;
+  // How many looks start in the time that one takes. A read waits half of that spacing on average.
+  int overlapping_looks = 16;
 };
 
 // A follower's end of its link to the leader.
@@ -72,14 +82,6 @@ struct RelayTuning {
   Duration backed_up_patience = 2s;
   // A relay that was left gets no new followers for this long, so the tree cannot change often.
   Duration suspicion = 2s;
-};
-
-// When the leader begins and ends a run of lulls. See also Tuning::lull.
-struct LullTuning {
-  // The time within which Tuning::probes_for_lulls must come.
-  Duration counting_time = 20ms;
-  // Few reads wait during lulls, so each that does keeps them going for this long.
-  Duration linger = 100ms;
 };
 
 }  // namespace varve

@@ -45,11 +45,6 @@ struct Tuning {
   // The least time between two records, unless the first was full. Large clusters multiply it.
   Duration record_spacing = 500us;
 
-  // How long the leader promises to confirm nothing, once this many probes for LATEST reads have
-  // come close together, each from another follower than the last. A write waits up to as long.
-  Duration lull = 4ms;
-  size_t probes_for_lulls = 20;
-
   // The leader cuts early when the open generation reaches the first size. It slows writes as all
   // of ingest nears the second, which must be the larger, and holds them there.
   size_t generation_bytes = 256 * kMiB;
@@ -86,10 +81,10 @@ struct Tuning {
   WindowTuning window;
   ShedTuning shedding;
   ProbeTuning probes;
+  ProofTuning proofs;
   UpstreamTuning upstream;
   PushTuning pushes;
   RelayTuning relays;
-  LullTuning lulls;
   SequencerTuning sequencer;
   UploadTuning uploads;
 };

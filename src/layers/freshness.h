@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/types.h"
@@ -16,7 +17,10 @@ struct Freshness {
     return store_date + Elapsed(complete_at, std::max(moment, complete_at));
   }
 
-  // A lease or a lull: a proof that is dated in the future. A freeze after `since` voids it (F10).
+  // All that a leader's proof moves on.
+  std::array<Instant*, 4> moments() { return {&proved_at, &complete_at, &vouched_at, &fresh_at}; }
+
+  // A lease: a proof that is dated in the future. A freeze after `since` voids it (F10).
   struct Promise {
     Instant since = kLongAgo;
     Instant until = kLongAgo;

@@ -23,8 +23,7 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   if (known_at > noticed_at) return aged;
   freshness.promise = {};
   freshness.serving_until = kLongAgo;
-  for (Instant* moment :
-       {&freshness.fresh_at, &freshness.vouched_at, &freshness.proved_at, &freshness.complete_at}) {
+  for (Instant* moment : freshness.moments()) {
     Duration lost{};
     for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
     *moment = std::max(*moment - lost, kLongAgo);
@@ -32,10 +31,27 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   return aged;
 }
 
+ViewPtr ViewCell::Proved(ViewPtr view) const {
+  if (proved_at_ <= view->freshness.proved_at) return view;
+  const auto proved = std::make_shared<View>(*view);
+  Freshness& freshness = proved->freshness;
+  if (proved_at_ > freshness.complete_at) freshness.store_date = store_date_;
+  for (Instant* moment : freshness.moments()) *moment = std::max(*moment, proved_at_);
+  return proved;
+}
+
 void ViewCell::Publish(ViewPtr view) {
   std::unique_lock lock(mutex_);
-  view = Aged(std::move(view), freezes_);
-  Replace(std::move(view), std::move(lock));
+  published_.swap(view);
+  Replace(Aged(Proved(published_), freezes_), lock);
+}
+
+void ViewCell::Prove(Instant moment, Timestamp store_date) {
+  std::unique_lock lock(mutex_);
+  if (moment <= proved_at_) return;
+  proved_at_ = moment;
+  store_date_ = store_date;
+  Replace(Aged(Proved(published_), freezes_), lock);
 }
 
 void ViewCell::Age(Instant noticed_at, Duration lost) {
@@ -44,11 +60,10 @@ void ViewCell::Age(Instant noticed_at, Duration lost) {
   std::erase_if(freezes_, [&](const Freeze& old) { return old.noticed_at + kMaxLag < noticed_at; });
   freezes_.push_back({noticed_at, std::min<Duration>(lost, 24h)});
   if (!view_) return;
-  ViewPtr view = Aged(view_, std::span(freezes_).last(1));
-  Replace(std::move(view), std::move(lock));
+  Replace(Aged(view_, std::span(freezes_).last(1)), lock);
 }
 
-void ViewCell::Replace(ViewPtr view, std::unique_lock<std::mutex> lock) {
+void ViewCell::Replace(ViewPtr view, std::unique_lock<std::mutex>& lock) {
   view_.swap(view);
   const std::vector<Promise<Done>> watchers = std::exchange(watchers_, {});
   version_.fetch_add(1);

@@ -15,9 +15,14 @@ class ViewCell {
  public:
   void Publish(ViewPtr view);
 
+  // For a leader, which always has every acknowledged write: it still led at `moment`, and after
+  // that the store's clock said `store_date`. This View and all later ones show it. Any thread may
+  // call.
+  void Prove(Instant moment, Timestamp store_date);
+
   // The monotonic clock missed `lost` at some time before `noticed_at`. Any thread may call. From
   // now on, freshness that rests on an earlier moment counts as that much older, and grants no
-  // lease or lull (F10).
+  // lease (F10).
   void Age(Instant noticed_at, Duration lost);
 
   ViewPtr Load() const;
@@ -32,12 +37,17 @@ class ViewCell {
     Duration lost{};
   };
 
+  ViewPtr Proved(ViewPtr view) const;
   static ViewPtr Aged(ViewPtr view, std::span<const Freeze> freezes);
-  void Replace(ViewPtr view, std::unique_lock<std::mutex> lock);
+  // Releases the lock.
+  void Replace(ViewPtr view, std::unique_lock<std::mutex>& lock);
 
   mutable std::mutex mutex_;
   std::vector<Freeze> freezes_;  // Oldest first.
-  ViewPtr view_;
+  Instant proved_at_ = kLongAgo;
+  Timestamp store_date_;
+  ViewPtr published_;
+  ViewPtr view_;  // The same, with the proof and the freezes.
   std::vector<Promise<Done>> watchers_;
   alignas(64) std::atomic<uint64_t> version_ = 0;
 };

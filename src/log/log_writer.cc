@@ -111,7 +111,7 @@ Task<> LogWriter::Create(Attempt& attempt) {
   }
   if (PLANTED_BUG("lease_renewed_by_retry")) attempt.confirmation.lease_from = Now();
   attempt.passed_gate = true;
-  if (!held_ || PLANTED_BUG("confirmed_within_lull")) ConfirmPassed();
+  ConfirmPassed();
 }
 
 Task<Status> LogWriter::Write(Attempt& attempt) {
@@ -169,11 +169,6 @@ Task<Status> LogWriter::LookAfter(Future<Done> stored) const {
     const Status open = co_await options_.look_at_gate();
     if (!open.Is(ErrorCode::kUnavailable)) co_return open;
   }
-}
-
-void LogWriter::Release() {
-  held_ = false;
-  if (!deposed_) ConfirmPassed();
 }
 
 void LogWriter::ConfirmPassed() {

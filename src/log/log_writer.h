@@ -60,11 +60,6 @@ class LogWriter {
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
   void HandOver(const Bytes& batch, Successor successor);
 
-  // Records that become durable between these two are confirmed by Release.
-  void Hold() { held_ = true; }
-  void Release();
-  bool held() const { return held_; }
-
  private:
   struct Attempt {
     Confirmation confirmation;
@@ -90,7 +85,6 @@ class LogWriter {
   Slot confirmed_;
   std::optional<Instant> lease_from_;  // For the next record.
   StorePace pace_;
-  bool held_ = false;
   bool deposed_ = false;
   std::deque<Record> waiting_;
   std::deque<Attempt> unconfirmed_;

@@ -20,7 +20,7 @@ constexpr Duration kSlow = 2ms;
 // A reading takes three system calls, so quick turns share one.
 constexpr Duration kReadingInterval = 1ms;
 
-Counter slow_turns("slow_turns", "Turns of a serving or protocol thread that took over 2 ms");
+Counter slow_turns("slow_turns", "Turns of a thread that clients wait for that took over 2 ms");
 // These two are in the order of Holdup::Cause.
 std::array<Counter, 4> lost{
     Counter("slow_turn_work_microseconds", "Time in slow turns in which the thread was running"),

@@ -18,8 +18,8 @@ Counter failed_links("peer_links_failed",
 }  // namespace
 
 TcpTransport::TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security,
-                           EventLoop* cache_loop)
-    : security_(std::move(security)), cache_loop_(cache_loop), listener_(std::move(listener)) {
+                           std::map<PeerService, EventLoop*> loops)
+    : security_(std::move(security)), loops_(std::move(loops)), listener_(std::move(listener)) {
   security_.tls = TlsContext::ForPeers(security_.tls);
   listener_->Start([this](Descriptor socket) { Admit(std::move(socket)); });
 }
@@ -48,15 +48,15 @@ void TcpTransport::Judge(const TcpLink& link, const Status& proven) {
   std::unique_ptr<TcpLink> judged = std::move(*place);
   unproven_.erase(place);
   if (!proven.ok()) return Complain(*judged, proven.error());
-  const bool moves = cache_loop_ != nullptr && judged->service() == PeerService::kCache;
-  moves ? MoveToCacheLoop(std::move(judged)) : Offer(std::move(judged));
+  const auto loop = loops_.find(judged->service());
+  loop != loops_.end() ? MoveTo(*loop->second, std::move(judged)) : Offer(std::move(judged));
 }
 
 // The dialler sends nothing until it has our signature, which leaves from the other loop.
-void TcpTransport::MoveToCacheLoop(std::unique_ptr<TcpLink> link) {
+void TcpTransport::MoveTo(EventLoop& loop, std::unique_ptr<TcpLink> link) {
   link->Leave();
-  Executor::Current().Post([this, link = std::move(link)]() mutable {
-    cache_loop_->Post([this, link = std::move(link)]() mutable {
+  Executor::Current().Post([this, &loop, link = std::move(link)]() mutable {
+    loop.Post([this, link = std::move(link)]() mutable {
       link->Join();
       Offer(std::move(link));
     });

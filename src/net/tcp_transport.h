@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -13,14 +14,14 @@
 namespace varve {
 
 // Links between nodes over TLS. Create and use it on one loop. It outlives its links.
-// If it is given a `cache_loop`, the cache's links are dialled, accepted and used there instead.
+// But any loop may dial, and a service in `loops` has its links accepted and used on that one.
 class TcpTransport final : public Transport {
  public:
   // When more than this have yet to prove themselves, the oldest is closed.
   static constexpr size_t kMaxUnproven = 256;
 
   TcpTransport(std::unique_ptr<Listener> listener, PeerSecurity security,
-               EventLoop* cache_loop = nullptr);
+               std::map<PeerService, EventLoop*> loops = {});
 
   std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override;
   void OnAccept(PeerService service, AcceptHandler handler) override {
@@ -30,12 +31,12 @@ class TcpTransport final : public Transport {
  private:
   void Admit(Descriptor socket);
   void Judge(const TcpLink& link, const Status& proven);
-  void MoveToCacheLoop(std::unique_ptr<TcpLink> link);
+  void MoveTo(EventLoop& loop, std::unique_ptr<TcpLink> link);
   void Offer(std::unique_ptr<TcpLink> link);
   void Complain(const TcpLink& link, const Error& reason);
 
   PeerSecurity security_;
-  EventLoop* const cache_loop_;
+  const std::map<PeerService, EventLoop*> loops_;
   std::array<AcceptHandler, kPeerServices> on_accept_;
   std::list<std::unique_ptr<TcpLink>> unproven_;
   std::atomic<Instant> last_complaint_ = kLongAgo;

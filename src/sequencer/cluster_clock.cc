@@ -174,10 +174,6 @@ bool ClusterClock::Settle(bool last, Timeline& timeline) {
   return true;
 }
 
-Timestamp ClusterClock::ProofDate(Timestamp dated_ts) const {
-  return dated_ts >= frozen_ts_ ? DateOf(store_) : Timestamp{};
-}
-
 void ClusterClock::Adjust(Duration change, Duration leap) {
   dater_.Close(span_from_, Next(), leap);
   origin_.ts = origin_.ts + change;

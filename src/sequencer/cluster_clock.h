@@ -32,9 +32,8 @@ class ClusterClock {
   // Adds the evidence that is complete, or all that there is in the epoch's `last` batch. True if
   // that is a new state.
   bool Settle(bool last, Timeline& timeline);
-  // The store's date, for a proof of freshness. Zero while the log, which is dated to `dated_ts`,
-  // lacks a known freeze, since the store's clock may have stopped too.
-  Timestamp ProofDate(Timestamp dated_ts) const;
+  // Whether a log that is dated to `dated_ts` shows every freeze that is known.
+  bool HasLoggedFreezes(Timestamp dated_ts) const { return dated_ts >= frozen_ts_; }
 
  private:
   Task<> DateLastRecord(Epoch epoch, Slot slot);

@@ -155,16 +155,6 @@ void Sequencer::HandOver(Successor successor) {
   Wake();
 }
 
-bool Sequencer::Hold() {
-  if (!successor_) writer_.Hold();
-  return !successor_;
-}
-
-void Sequencer::Release() {
-  writer_.Release();
-  Wake();
-}
-
 void Sequencer::OnLayersChanged() {
   throttle_.Reset();
   Wake();
@@ -239,11 +229,6 @@ void Sequencer::AddVerdict(Verdict verdict) {
 
 Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
-  // The successor may confirm records as soon as it has read the handover.
-  if (successor_ && writer_.held() && !PLANTED_BUG("handover_within_lull")) {
-    REACHED("sequencer.handover_waits_for_lull");
-    return Instant::max();
-  }
   if (successor_ || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
   const Duration heartbeat = Heartbeat(state_.settings.lease);
   // In a full store, a log that has nearly used its share grows no faster than it must. What

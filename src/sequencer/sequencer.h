@@ -56,14 +56,8 @@ class Sequencer {
   Slot WriteSoon();
   // Makes the next batch the last. An empty name lets any node take over.
   void HandOver(Successor successor);
-  // Begins a lull: until Release, nothing is confirmed and no handover is written. False if a
-  // handover is already due.
-  bool Hold();
-  void Release();
-  // Whether no verdict awaits its confirmation.
-  bool idle() const { return in_flight_.empty() && open_.verdicts.empty(); }
-  // The store's date, for a proof that this node leads.
-  Timestamp ProofDate() const { return clock_.ProofDate(views_.Load()->dated_ts); }
+  // Whether the timeline shows every freeze that OnFrozen was told of.
+  bool HasLoggedFreezes() const { return clock_.HasLoggedFreezes(views_.Load()->dated_ts); }
   // The machine is known to have been frozen for long.
   void OnFrozen() { clock_.OnFrozen(); }
   // Call after a pickup, which may have made room in ingest, and when the reserve changes.

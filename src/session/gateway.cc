@@ -54,8 +54,8 @@ void Gateway::Watch(Customer& customer, bool wants_view) {
   if (wants_view && !watching_view_) tasks_.Spawn(WatchView(turn_version_));
 }
 
-void Gateway::RequestProbe(Instant arrived) {
-  probe_after_ = std::max(probe_after_, arrived);
+void Gateway::RequestProof(Instant arrived) {
+  proof_after_ = std::max(proof_after_, arrived);
   EndTurnSoon();
 }
 
@@ -87,8 +87,8 @@ void Gateway::EndTurn() {
   turn_ending_ = false;
   if (!due_.empty()) EndTurnSoon();
   turn_view_.use_count() == 1 ? turn_view_->reset() : turn_view_.reset();
-  if (probe_after_ != kLongAgo) {
-    shared().probe_demand.Request(std::exchange(probe_after_, kLongAgo));
+  if (proof_after_ != kLongAgo) {
+    shared().proof_demand.Request(std::exchange(proof_after_, kLongAgo));
   }
   if (!outbox_.empty()) {
     shared().environment.protocol->Post(

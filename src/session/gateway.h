@@ -14,7 +14,7 @@ class SearchGroup;
 
 // One serving thread's door to the node. What the thread's connections ask of the node in one turn
 // of the event loop is done together at its end: their reads share a View, a pass through memory
-// and a probe, and their writes one message. Create, use and destroy it on that thread. It outlives
+// and a proof, and their writes one message. Create, use and destroy it on that thread. It outlives
 // its sessions.
 class Gateway {
  public:
@@ -65,8 +65,8 @@ class Gateway {
   // Visits it again within 50 ms, and at the next View if it wants that.
   void Watch(Customer& customer, bool wants_view);
 
-  // Asks, at the end of the turn, for a probe sent after `arrived`.
-  void RequestProbe(Instant arrived);
+  // Asks, at the end of the turn, for a proof from after `arrived`.
+  void RequestProof(Instant arrived);
   // Hands the turn's submissions to the protocol thread together, in order.
   void Submit(Submission submission);
 
@@ -86,7 +86,7 @@ class Gateway {
   std::shared_ptr<ViewPtr> turn_view_;  // Reads share this count, and not the View's.
   uint64_t turn_version_ = 0;
   std::vector<Submission> outbox_;
-  Instant probe_after_ = kLongAgo;
+  Instant proof_after_ = kLongAgo;
   bool turn_ending_ = false;
   bool visiting_ = false;
   bool watching_view_ = false;

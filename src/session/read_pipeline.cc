@@ -61,7 +61,7 @@ void ReadPipeline::Add(Read& read, Instant arrived) {
   read.number_ = ++added_;
   read.writes_before_ = writes_.taken();
   read.request_ = {read.when, arrived, gateway_.shared().started_at};
-  if (NeedsProbe(read)) newest_arrival_ = arrived;
+  if (NeedsProof(read)) newest_arrival_ = arrived;
   reads_.push_back(read);
   if (next_ == reads_.end()) next_ = reads_.iterator_to(read);
   gateway_.CountRead();
@@ -180,13 +180,13 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
     if (opened == kOpenedPerTurn) return gateway_.Visit(*this);
     if (!OpenNext(group, view, now)) break;
   }
-  if (awaiting_view_ && NeedsProbe(*next_) && probed_for_ < newest_arrival_) {
-    gateway_.RequestProbe(probed_for_ = newest_arrival_);
+  if (awaiting_view_ && NeedsProof(*next_) && asked_for_ < newest_arrival_) {
+    gateway_.RequestProof(asked_for_ = newest_arrival_);
   }
 }
 
 // Even a read at a timestamp may need one, to be told that it is in the future.
-bool ReadPipeline::NeedsProbe(const Read& read) const {
+bool ReadPipeline::NeedsProof(const Read& read) const {
   return read.request_.when.kind == When::Kind::kLatest || !gateway_.shared().freezes.counted();
 }
 

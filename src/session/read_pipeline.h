@@ -97,7 +97,7 @@ class ReadPipeline final : public Gateway::Customer {
   void OnSearched() override;
 
   // Whether it asks for a round trip, if it must wait for a View.
-  bool NeedsProbe(const Read& read) const;
+  bool NeedsProof(const Read& read) const;
   // Each is false if the next read must wait.
   bool OpenNext(SearchGroup& group, const ViewPtr& view, Instant now);
   bool FollowsWrites(Read& read);
@@ -133,8 +133,8 @@ class ReadPipeline final : public Gateway::Customer {
   size_t width_ = kMostOpen;  // How many seem to fit in memory.
   uint64_t added_ = 0;
   size_t ahead_bytes_ = 0;
-  Instant newest_arrival_ = kLongAgo;  // When the newest read that NeedsProbe arrived,
-  Instant probed_for_ = kLongAgo;      // and the newest for which one was asked.
+  Instant newest_arrival_ = kLongAgo;  // When the newest read that NeedsProof arrived,
+  Instant asked_for_ = kLongAgo;       // and the newest for which one was asked.
   std::optional<Turn> turn_;
   // Since when the first read has waited for nothing but its place. That is part of its time.
   std::optional<Instant> unplaced_since_;

@@ -16,8 +16,8 @@ constexpr Epoch kPeersEpoch{1, 1};
 // In an input, this turns to the next link.
 constexpr const char* kNextLink = "";
 
-// So that three followers need a relay, and a few probes start lulls.
-constexpr Tuning kEagerTuning{.probes_for_lulls = 2, .fan_out = 2};
+// So that three followers need a relay.
+constexpr Tuning kEagerTuning{.fan_out = 2};
 
 // One node, and peers that say whatever they are given.
 class Rig : public sim::Deployment {
@@ -119,9 +119,9 @@ bool RunToLeader(const std::string& input) {
   return rig.Settle();
 }
 
-// The followers' reads start lulls. The third is given the first as its relay, and gives it up.
-std::string RelayAndLullSeed() {
-  const std::string probe = Text(ToLeader(Probe{1, {{}, kStart}, kStart, true}));
+// The third follower is given the first as its relay, and gives it up.
+std::string RelaySeed() {
+  const std::string probe = Text(ToLeader(Probe{1, {{}, kStart}, kStart}));
   Inputs messages;
   for (const char* name : {"a", "b", "c"}) {
     messages.insert(messages.end(),
@@ -139,18 +139,17 @@ Inputs ToLeaderSeeds() {
                               {.kind = OpKind::kDel, .key = "c", .read_at = kStart}},
                       .token = "token"};
   const Evidence evidence{kStart, {{}, {}, {}}};
-  Inputs seeds = {RelayAndLullSeed(), Join({Text(ToLeader(WantRecord{}))})};
+  Inputs seeds = {RelaySeed(), Join({Text(ToLeader(WantRecord{}))})};
   for (const Command& command :
        std::vector<Command>{commit, AddPin{kStart, 1s}, RenewPin{1, 1s}, Configure{{{"lease", 1s}}},
                             RemovePin{1}, RaiseFormat{4}}) {
     const Forward forward{.proposals = {{{7, 1}, 1, kStart, command, evidence},
                                         {{7, 2}, 1, kStart, commit},
                                         {{7, 3}, 1, kStart, CutNow{}}}};
-    seeds.push_back(
-        Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
-              Text(ToLeader(Probe{1, {{}, kStart}, kStart, true})), Text(ToLeader(forward)),
-              Text(ToLeader(Unsubscribe{})), Text(ToLeader(RelayFailed{"host:3"})),
-              Text(ToLeader(Subscribe{Slot{2}}))}));
+    seeds.push_back(Join({Text(ToLeader(Hello{{"peer", "host:1", "host:2"}, Slot{1}})),
+                          Text(ToLeader(Probe{1, {{}, kStart}, kStart})), Text(ToLeader(forward)),
+                          Text(ToLeader(Unsubscribe{})), Text(ToLeader(RelayFailed{"host:3"})),
+                          Text(ToLeader(Subscribe{Slot{2}}))}));
   }
   // With no evidence it waits for a lookup, until a deadline that no Instant can hold.
   const Forward patient{.proposals = {{{7, 1}, 1, kStart + 24h * 365 * 1000, commit}}};
@@ -247,15 +246,13 @@ Inputs ToFollowerSeeds() {
   const Inputs log = SampleLog();
   const Record compressed = CompressedRecord();
   const std::string push = Text(ToFollower(Push{compressed.position, Encode(compressed)}));
-  const std::string lull = Text(ToFollower(Lull{Slot{2}, {kPeersEpoch, 1030ms}}));
   const std::string reply =
       Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us, {kPeersEpoch, 1s}}));
   const std::string use_relay = Text(ToFollower(UseRelay{"outside"}));
   const Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})), reply,
-                           Text(ToFollower(Lull{Slot{1}, {kPeersEpoch, 1004ms}})),
                            Text(ToFollower(UseRelay{"host:3"}))};
-  return {Join({Join(messages), Join(log), lull, push}),
-          Join({reply, use_relay, log[0], kNextLink, log[1], lull, push}),
+  return {Join({Join(messages), Join(log), push}),
+          Join({reply, use_relay, log[0], kNextLink, log[1], push}),
           Join({log[0], use_relay, kNextLink, log[1], kNextLink, reply, push})};
 }
 

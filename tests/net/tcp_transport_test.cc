@@ -99,7 +99,7 @@ TEST_F(TransportTest, ACacheLinkIsServedOnTheCacheLoopWithItsTlsSession) {
   cache_loop.Start("cache");
   std::unique_ptr<Listener> listener = Listen();
   address_ = listener->address();
-  TcpTransport acceptor(std::move(listener), security, &cache_loop);
+  TcpTransport acceptor(std::move(listener), security, {{PeerService::kCache, &cache_loop}});
   std::unique_ptr<Link> echo;
   acceptor.OnAccept(PeerService::kCache, [&](std::unique_ptr<Link> link) {
     echo = std::move(link);

@@ -13,7 +13,6 @@ NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
     : environment(environment),
       self(std::move(self)),
       tuning(tuning),
-      probe_demand(*environment.protocol),
       packer(BlobPacker::Create(environment.storage, *environment.background,
                                 [this] { return views.Load()->applied_ts(); })),
       members_({this->self}) {}

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/context/open_tickets.h"
-#include "cluster/context/probe_demand.h"
+#include "cluster/context/proof_demand.h"
 #include "cluster/context/scout.h"
 #include "cluster/context/turns.h"
 #include "cluster/forwarding/forwarder.h"
@@ -38,7 +38,7 @@ class NodeShared {
   Instant started_at;  // Set with the first View.
   ViewCell views;
   Freezes freezes{views, environment.host_clock, environment.trust_clock};
-  ProbeDemand probe_demand;
+  ProofDemand proof_demand;
   OpenTickets open_tickets;
   const std::unique_ptr<BlobPacker> packer;
 

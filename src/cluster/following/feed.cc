@@ -29,11 +29,6 @@ Status Feed::OnPush(const Push& push, const Bytes& message) {
   return kOk;
 }
 
-void Feed::OnLull(const Lull& lull, const Bytes& message) {
-  children_.Pass(message);
-  handlers_.on_lull(lull);
-}
-
 Status Feed::Take(const Push& push) {
   const Slot slot = push.position.slot;
   if (node_.replica.full()) {
@@ -71,10 +66,6 @@ void Feed::OnMove(const UseRelay& move) {
 
 void Feed::OnRelayMessage(const Bytes& message) {
   const Result<ToFollower> decoded = DecodeToFollower(message);
-  if (decoded.ok() && std::holds_alternative<Lull>(*decoded)) {
-    handlers_.on_lull(std::get<Lull>(*decoded));
-    return;
-  }
   const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
   if (push == nullptr) return OnRelayDamage();
   // It has passed its trial, however long the changeover takes.

@@ -24,14 +24,12 @@ class Feed {
     std::function<void(const ToLeader&)> send;
     // A record has come, whether or not the tailer could use it.
     std::function<void()> on_push;
-    std::function<void(const Lull&)> on_lull;
   };
 
   Feed(NodeContext& node, Handlers handlers);
 
-  // These take what the leader has sent, which `message` encodes. A damaged record is an error.
+  // These take what the leader has sent. `message` encodes the push. A damaged record is an error.
   Status OnPush(const Push& push, const Bytes& message);
-  void OnLull(const Lull& lull, const Bytes& message);
   void OnMove(const UseRelay& move);
   // A probe's reply, which took `round_trip`, says that the leader has pushed `slot`. A relay that
   // does not bring that record soon is left.

@@ -149,7 +149,6 @@ Task<Result<bool>> Follower::ReadStore() {
   }
   CO_RETURN_IF_ERROR(found);
 
-  if (upstream_) upstream_->OnApplied();
   const Timestamp date = DateOf(*node_.shared.environment.storage.store);
   if (tailer_.fresh_at() > replica.view().freshness.fresh_at) {
     REACHED("follower.fresh_from_store");

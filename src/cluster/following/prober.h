@@ -10,14 +10,15 @@
 
 namespace varve {
 
-// Decides when a follower probes its leader, and turns the replies and lulls into proofs.
-// A probe asks which records the leader has confirmed.
+// Decides when a follower probes its leader. A probe travels behind the follower's writes and its
+// reply behind the pushes, so together they measure the link, and they bring the cluster's clock.
 class Prober {
  public:
   explicit Prober(NodeContext& node) : node_(node), tuning_(node.shared.tuning.probes) {}
 
-  // When to send the next probe. `awaits_relay` says that a verdict must come through a relay.
-  Instant Due(bool awaits_relay) const;
+  // When to send the next probe. `awaits_record` says that a client waits for one that may be held
+  // up.
+  Instant Due(bool awaits_record) const;
   // The next probe. Send it at once, behind every command that has been forwarded.
   Probe Next();
   // No probe sent so far will be answered.
@@ -25,13 +26,12 @@ class Prober {
 
   // Gives the round trip, unless the reply answers no probe.
   std::optional<Duration> OnReply(const ProbeReply& reply);
-  // The leader has proved its replies up to this probe's.
-  void OnProved(uint64_t id, Timestamp store_date);
-  void OnLull(const Lull& lull);
   // Makes room in the forwarder's windows, now that the records up to `pushed` have been pushed.
   // Records read from the store do not count, since their pushes are still queued.
   void CreditLink(Slot pushed);
 
+  // How long ago the oldest probe left that waits for its reply, or for the pushes before that.
+  Duration Waited() const;
   // The least time between packets that the leader last asked for.
   Duration spacing() const { return spacing_; }
 
@@ -40,12 +40,6 @@ class Prober {
     uint64_t id = 0;
     Instant at;
     uint64_t forwarded = 0;  // The link window's count.
-  };
-  // A reply that the leader has yet to prove.
-  struct Answer {
-    uint64_t id = 0;
-    Instant sent_at;
-    Slot confirmed;
   };
   // A reply whose records have yet to be pushed.
   struct Mark {
@@ -59,9 +53,6 @@ class Prober {
   // machine was frozen: report that, and forget what was known of the leader's clock (F10).
   void CheckForFreeze(LeaderTime passed);
 
-  // How overdue the oldest probe is that waits for its reply, or for the pushes before that.
-  Duration Delay() const;
-
   NodeContext& node_;
   const ProbeTuning& tuning_;
   uint64_t last_id_ = 0;
@@ -71,15 +62,11 @@ class Prober {
   QueueGauge round_trips_;
   Duration spacing_{};
   std::deque<SentProbe> unanswered_;
-  std::deque<Answer> unproved_;
-  uint64_t proved_id_ = 0;  // Of the newest that was proved.
   std::deque<Mark> marks_;
-  uint64_t last_read_id_ = 0;  // Of the last probe that a read waited for.
   LeaderClock leader_clock_;
   // The steady time in the last reply, and when the leader had said it at the latest.
   Timestamp said_;
   Instant said_by_ = kLongAgo;
-  Instant lull_heard_at_ = kLongAgo;
 };
 
 }  // namespace varve

@@ -7,7 +7,7 @@
 
 namespace varve {
 
-// Passes the leader's pushes and lulls on to the followers that dial this node. It keeps no records
+// Passes the leader's pushes on to the followers that dial this node. It keeps no records
 // and hears nothing from them: a child that lacks anything goes back to the leader. Destroying it
 // sends them all back.
 class Relay {

@@ -37,7 +37,7 @@ Task<> Upstream::DialLoop(std::string address) {
     node_.shares_store = true;
     replied_at_ = Now();
   }
-  side_link_.emplace(node_, address, on_trouble_);
+  proof_link_.emplace(node_, address, [this] { OnBehind(); });
   const Backoff first_pauses(2ms, tuning_.upstream.longest_redial_pause);
   bool first_dial = true;
   for (Backoff backoff = first_pauses;; co_await backoff.Wait()) {
@@ -51,8 +51,7 @@ Task<> Upstream::DialLoop(std::string address) {
          .on_opening = [this, first = std::exchange(first_dial, false)] { OnOpening(first); }});
     feed_ = std::make_unique<Feed>(
         node_, Feed::Handlers{.send = [this](const ToLeader& message) { Send(message); },
-                              .on_push = [this] { OnPush(); },
-                              .on_lull = [this](const Lull& lull) { prober_.OnLull(lull); }});
+                              .on_push = [this] { OnPush(); }});
     Send(Hello{node_.shared.self, node_.replica.tailer().next().slot, epoch});
     co_await SendUntilBroken();
     if (replied_at_ > dialled_at) backoff = first_pauses;
@@ -60,7 +59,6 @@ Task<> Upstream::DialLoop(std::string address) {
 }
 
 Task<> Upstream::SendUntilBroken() {
-  ProbeDemand& demand = node_.shared.probe_demand;
   const Duration silence_limit = tuning_.upstream.silence_limit;
   while (link_) {
     const Instant now = Now();
@@ -71,7 +69,7 @@ Task<> Upstream::SendUntilBroken() {
       // (W7).
       Break();
     } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
-      co_await demand.signal().WaitUntil(std::min(due, heard_at_ + silence_limit));
+      co_await wake_.WaitUntil(std::min(due, heard_at_ + silence_limit));
     } else {
       // What is waiting shares one packet, and one wake-up of the leader.
       sent_at_ = now;
@@ -98,7 +96,8 @@ bool Upstream::BreakIfStale() {
 }
 
 Instant Upstream::NextProbeTime() const {
-  return prober_.Due(feed_->relayed() && Now() < forwarded_at_ + tuning_.probes.verdict_time);
+  return prober_.Due(behind() ||
+                     (feed_->relayed() && Now() < forwarded_at_ + tuning_.probes.verdict_time));
 }
 
 Instant Upstream::NextForwardTime() const {
@@ -116,7 +115,7 @@ void Upstream::SendForwards() {
 void Upstream::Hold(Forward forward) {
   const Instant due = NextForwardTime();
   held_bytes_ += held_forwards_.emplace_back(Encode(ToLeader(std::move(forward)))).size();
-  if (NextForwardTime() < due) node_.shared.probe_demand.signal().Notify();
+  if (NextForwardTime() < due) wake_.Notify();
 }
 
 void Upstream::Send(const ToLeader& message) { link_->Send(Encode(message)); }
@@ -128,7 +127,7 @@ void Upstream::Break() {
   held_bytes_ = 0;
   prober_.OnLinkBroken();
   node_.forwarder.Disconnect();
-  node_.shared.probe_demand.signal().Notify();
+  wake_.Notify();
   if (std::exchange(established_, false)) on_trouble_();
 }
 
@@ -152,18 +151,20 @@ void Upstream::OnMessage(const Bytes& message) {
 
 Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
-  if (const auto* lull = std::get_if<Lull>(&decoded)) feed_->OnLull(*lull, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
-  if (const auto* open = std::get_if<GateOpen>(&decoded)) {
-    prober_.OnProved(open->id, open->store_date);
-  }
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
   return kOk;
 }
 
-void Upstream::OnApplied() {
-  if (side_link_) side_link_->OnApplied();
+// The records are nearly always on their way. A probe shows whether they are withheld, or held up
+// by a relay. If probes are stuck too, the store is quicker.
+void Upstream::OnBehind() {
+  if (probes_are_late()) {
+    REACHED("upstream.proof_overtook_probes");
+    on_trouble_();
+  }
+  wake_.Notify();
 }
 
 bool Upstream::pushed_steadily() const {
@@ -175,7 +176,6 @@ void Upstream::OnPush() {
   const Instant now = Now();
   if (now >= pushed_at_ + kComplaintInterval) pushed_since_ = now;
   pushed_at_ = now;
-  OnApplied();
   prober_.CreditLink(feed_->newest());
   const Tailer& tailer = node_.replica.tailer();
   if (tailer.has_gap() || tailer.tail().handover) on_trouble_();
@@ -196,7 +196,6 @@ void Upstream::OnReply(const ProbeReply& reply) {
     node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); },
                             WriteGate::Route::kLink);
   }
-  if (node_.shared.probe_demand.newest() != kLongAgo) node_.shared.probe_demand.signal().Notify();
 }
 
 }  // namespace varve

@@ -9,13 +9,14 @@
 #include "cluster/context/context.h"
 #include "cluster/following/feed.h"
 #include "cluster/following/prober.h"
-#include "cluster/following/side_link.h"
+#include "cluster/following/proof_link.h"
 #include "cluster/messages/messages.h"
 
 namespace varve {
 
 // A follower's link to one epoch's leader, dialled again whenever it breaks. Probes and
-// forwarded commands go up it. Records come down it, or by way of a relay.
+// forwarded commands go up it. Records come down it, or by way of a relay. Proofs have a link of
+// their own.
 class Upstream {
  public:
   // `on_trouble` runs when the link breaks, or brings a record that the store must be read to use.
@@ -27,17 +28,17 @@ class Upstream {
   // Whether the node at that address has been found to lead on another store.
   bool elsewhere() const { return elsewhere_; }
   // Whether pushes are withheld or queued: the leader has named records that had not come.
-  bool withheld() const { return withheld_ || (side_link_ && side_link_->behind()); }
+  bool withheld() const { return withheld_ || (behind() && probes_are_late()); }
   // When the leader last replied or helped to open the first link, or else when this was made.
   Instant replied_at() const { return replied_at_; }
 
   // Whether pushes have kept coming for kComplaintInterval, with no gap as long as that.
   bool pushed_steadily() const;
 
-  // Call when records have been applied from the store.
-  void OnApplied();
-
  private:
+  bool behind() const { return proof_link_ && proof_link_->behind(); }
+  bool probes_are_late() const { return prober_.Waited() > tuning_.probes.late_after; }
+  void OnBehind();
   Task<> DialLoop(std::string address);
   Task<> SendUntilBroken();
   Instant NextProbeTime() const;
@@ -59,7 +60,7 @@ class Upstream {
   const Tuning& tuning_;
   std::function<void()> on_trouble_;
   Prober prober_;
-  std::optional<SideLink> side_link_;  // Once the leader is known to use this store.
+  std::optional<ProofLink> proof_link_;  // Once the leader is known to use this store.
   std::unique_ptr<Link> link_;
   std::unique_ptr<Feed> feed_;  // While there is a link.
   bool established_ = false;
@@ -76,6 +77,7 @@ class Upstream {
   Instant forwarded_at_ = kLongAgo;
   std::vector<Bytes> held_forwards_;
   size_t held_bytes_ = 0;
+  Signal wake_;
   TaskScope tasks_;
 };
 

@@ -81,28 +81,6 @@ void Downstream::Push(const Confirmation& confirmation) {
   for (Peer& peer : peers_) PacePushes(peer);
 }
 
-void Downstream::AnnounceLull(Instant end) {
-  const Bytes message =
-      Encode(ToFollower(Lull{node_.replica.applied_slot(), TimeAt(end), Elapsed(Now(), end)}));
-  for (Peer& peer : peers_) {
-    if (peer.subscribed) Send(peer, message);
-  }
-}
-
-void Downstream::SendProofs() {
-  const Instant proved_at = node_.replica.view().freshness.proved_at;
-  const Timestamp store_date = node_.replica.view().freshness.store_date;
-  for (Peer& peer : peers_) {
-    if (peer.awaits_reply) Reply(peer);
-    std::optional<uint64_t> id;
-    for (auto& queue = peer.unproved; !queue.empty() && queue.front().second < proved_at;
-         queue.pop_front()) {
-      id = queue.front().first;
-    }
-    if (id) Send(peer, Encode(ToFollower(GateOpen{*id, store_date})));
-  }
-}
-
 LeaderTime Downstream::TimeAt(Instant instant) const {
   return {node_.replica.view().leadership->epoch, Elapsed(began_at_, instant)};
 }
@@ -171,7 +149,6 @@ void Downstream::On(Peer& peer, const RelayFailed& failed) {
 void Downstream::On(Peer& peer, const Probe& probe) {
   if (!peer.report) membership_.Notify();
   peer.report = probe;
-  if (probe.for_read && peer.member) handlers_.on_read_waited(peer.member->name);
   PacePushes(peer);
   Reply(peer);
 }
@@ -226,19 +203,10 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_store");
     return;
   }
-  const bool proved = (node_.shared.freezes.counted() && now < view->freshness.promise.until) ||
-                      PLANTED_BUG("probe_proved_without_lease");
-  if (!proved) {
-    // A later proof covers the one that is forgotten.
-    if (peer.unproved.size() > tuning_.probes.most_uncredited) peer.unproved.pop_back();
-    peer.unproved.emplace_back(peer.report->id, now);
-    // With no read waiting, the next record will do.
-    if (peer.report->for_read) node_.shared.probe_demand.Request(now);
-  }
-  Send(peer, Encode(ToFollower(
-                 ProbeReply{peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
-                            tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now),
-                            BackedUp(), proved, view->freshness.StoreDateAt(now)})));
+  Send(peer,
+       Encode(ToFollower(ProbeReply{
+           peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
+           tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now), BackedUp()})));
 }
 
 void Downstream::LookAtLinks() {

@@ -9,7 +9,6 @@
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/leading/relay_tree.h"
-#include "cluster/leading/side_answers.h"
 #include "cluster/messages/messages.h"
 #include "log/log_writer.h"
 #include "sequencer/census.h"
@@ -23,8 +22,6 @@ class Downstream : public Census {
  public:
   struct Handlers {
     std::function<void(Forward)> on_forward;
-    // A follower has probed because a read was waiting.
-    std::function<void(const std::string& name)> on_read_waited;
     // Has a record written, at the slot that it gives or a later one.
     std::function<Slot()> write_soon;
   };
@@ -34,9 +31,6 @@ class Downstream : public Census {
 
   // Call once the View has the record, and the lease that it earned.
   void Push(const Confirmation& confirmation);
-  void AnnounceLull(Instant end);
-  // Tells the followers which of their replies the View's `proved_at` bears out.
-  void SendProofs();
 
   size_t links() const { return peers_.size(); }
   // The followers that have lately been heard from.
@@ -63,8 +57,6 @@ class Downstream : public Census {
     std::optional<Probe> report;  // Its last probe.
     Instant heard_at;
     bool awaits_reply = false;
-    // The probes whose replies await a proof, and when each was answered.
-    std::deque<std::pair<uint64_t, Instant>> unproved;
     bool subscribed = false;
     bool dropped_as_slow = false;
     Instant looked_at = kLongAgo;
@@ -122,7 +114,6 @@ class Downstream : public Census {
   std::optional<Instant> full_since_;  // They have been full at every look since.
   Instant narrow_at_ = kLongAgo;       // When they had last been full for too long.
   RelayTree tree_;
-  SideAnswers side_answers_{node_};
   Bytes roster_;
   Signal membership_;
   TaskScope tasks_;

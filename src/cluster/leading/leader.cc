@@ -12,7 +12,6 @@ Leader::Leader(NodeContext& node)
       epoch_(node.replica.view().leadership->epoch),
       downstream_(
           node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
-                 .on_read_waited = [this](const std::string& name) { lulls_.OnReadWaited(name); },
                  .write_soon = [this] { return sequencer_.WriteSoon(); }}),
       reserve_(node.shared.views, downstream_, node.shared.tuning,
                *node.shared.environment.background, [this] { OnLayersChanged(); }),
@@ -28,7 +27,6 @@ Leader::Leader(NodeContext& node)
                       },
                   .look_at_gate = [this] { return prover_.Look(); },
                   .takes_leases = [this] { return node_.shared.freezes.counted(); }}),
-      lulls_(node, sequencer_, [this](Instant end) { downstream_.AnnounceLull(end); }),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
                   node.roots, epoch_},
                  downstream_, reserve_, *node.shared.environment.flush, epoch_,

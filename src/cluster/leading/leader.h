@@ -5,7 +5,6 @@
 
 #include "cluster/context/context.h"
 #include "cluster/leading/downstream.h"
-#include "cluster/leading/lulls.h"
 #include "cluster/leading/prover.h"
 #include "sequencer/checkpointer.h"
 #include "sequencer/collector.h"
@@ -44,8 +43,7 @@ class Leader : public Role {
   Downstream downstream_;
   Reserve reserve_;
   Sequencer sequencer_;
-  Lulls lulls_;
-  Prover prover_{node_, sequencer_, [this] { downstream_.SendProofs(); }};
+  Prover prover_{node_, sequencer_};
   Collector collector_;
   Checkpointer checkpointer_;
   TaskScope tasks_;

@@ -1,38 +1,32 @@
 #pragma once
 
-#include <functional>
+#include <memory>
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/leading/gate.h"
 #include "sequencer/sequencer.h"
 
 namespace varve {
 
-// Makes all of a leader's looks at its gate. Each that finds it open proves, with no clock, that
-// this node still led when the look was sent (F3). Reads share the looks that follow records, and
-// cause more only if none has been sent since they arrived.
+// Proves that this node still leads. It makes the looks that follow records, and has a ProofDesk,
+// on another thread, make those that reads need.
 class Prover {
  public:
-  // `on_proof` runs once the View shows a new proof.
-  Prover(NodeContext& node, Sequencer& sequencer, std::function<void()> on_proof);
+  Prover(NodeContext& node, Sequencer& sequencer);
+  ~Prover() { ended_.Set({}); }
 
   // As LookAtGate.
   Task<Status> Look();
 
  private:
-  Task<> ServeReads();
-  Task<> LookForReads();
+  Task<> RunDesk();
 
   NodeContext& node_;
   Sequencer& sequencer_;
-  const Epoch epoch_;
-  std::function<void()> on_proof_;
-  Instant sent_at_ = kLongAgo;  // Of the newest look.
-  Duration look_time_{};
-  // A rival takes over only after a lease of silence, so few looks need ask for its door too.
-  Instant door_seen_at_ = Now();
-  int looks_for_reads_ = 0;    // Under way.
+  const std::shared_ptr<Gate> gate_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
+  Promise<Done> ended_;
   TaskScope tasks_;
 };
 

@@ -22,12 +22,13 @@ bool IsSound(LeaderTime time) {
 }
 // The record is checked later, but a follower first adds to its slot, which must not overflow.
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
-bool IsSound(const Lull& lull) {
-  return IsSound(lull.end) && lull.length >= 0s && lull.length <= kLongestLease;
-}
+bool IsSpacing(Duration spacing) { return spacing >= 0s && spacing <= 1min; }
 bool IsSound(const ProbeReply& reply) {
-  return varve::IsSound(reply.clock) && reply.spacing >= 0s && reply.spacing <= 1min &&
-         IsSound(reply.sent_at);
+  return varve::IsSound(reply.clock) && IsSpacing(reply.spacing) && IsSound(reply.sent_at);
+}
+bool IsSound(const ProofAnswer& answer) {
+  return answer.tag.value_or(0) >= 0 && varve::IsSound(answer.store_date) &&
+         IsSpacing(answer.spacing);
 }
 // Any value of the other messages is one that a sound node could send.
 template <typename Body>
@@ -35,10 +36,15 @@ bool IsSound(const Body& /*body*/) {
   return true;
 }
 
+template <typename... Bodies>
+bool IsSound(const std::variant<Bodies...>& message) {
+  return std::visit([](const auto& body) { return IsSound(body); }, message);
+}
+
 template <typename Message>
 Result<Message> DecodeSound(const Bytes& bytes) {
   Result<Message> message = Decode<Message>(bytes);
-  if (message.ok() && !std::visit([](const auto& body) { return IsSound(body); }, *message)) {
+  if (message.ok() && !IsSound(*message)) {
     return Error{ErrorCode::kCorrupt, "impossible message"};
   }
   return message;
@@ -50,6 +56,10 @@ Result<ToLeader> DecodeToLeader(const Bytes& message) { return DecodeSound<ToLea
 
 Result<ToFollower> DecodeToFollower(const Bytes& message) {
   return DecodeSound<ToFollower>(message);
+}
+
+Result<ProofAnswer> DecodeProofAnswer(const Bytes& message) {
+  return DecodeSound<ProofAnswer>(message);
 }
 
 }  // namespace varve

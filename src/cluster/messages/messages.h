@@ -1,7 +1,8 @@
-// What a follower and the leader say over the link that the follower dials. A relay sends only
-// pushes and lulls.
+// What a follower and the leader say over the links that the follower dials. A relay sends only
+// pushes.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -38,7 +39,6 @@ struct Probe {
   uint64_t id = 0;
   Holds holds;
   Timestamp wall_time;
-  bool for_read = false;
   Slot applied;
   // How much longer than the quickest the sender's round trips now take.
   Duration queued{};
@@ -101,33 +101,6 @@ struct ProbeReply {
   LeaderTime sent_at;
   // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
   bool backed_up = false;
-  // The leader's clock counts a freeze, so its lease is proof. Otherwise a GateOpen follows.
-  bool proved = false;
-  Timestamp store_date;
-  OptionalFields optional_fields;
-};
-
-// The leader found its gate open after its reply to this probe, and to the earlier ones on this
-// link, which makes them proofs (F3).
-struct GateOpen {
-  uint64_t id = 0;
-  Timestamp store_date;
-  OptionalFields optional_fields;
-};
-
-// The leader's proof, on a side link.
-struct SideAnswer {
-  Slot confirmed;
-  Timestamp store_date;
-  OptionalFields optional_fields;
-};
-
-// No node will learn before `end` that any later slot is confirmed (F8).
-struct Lull {
-  Slot confirmed;
-  LeaderTime end;
-  // It was announced this long before its end.
-  Duration length{};
   OptionalFields optional_fields;
 };
 
@@ -142,10 +115,32 @@ struct UseRelay {
   OptionalFields optional_fields;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, Lull, NewRecord, GateOpen>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, NewRecord>;
+
+// What a follower sends on its link for proofs.
+struct ProofQuestion {
+  Epoch epoch;  // The leader of any other closes the link (O5).
+  // When it was sent, in the follower's own terms.
+  int64_t tag = 0;
+  // Otherwise it causes no look, and is answered at once with whatever has been proved.
+  bool for_read = false;
+  OptionalFields optional_fields;
+};
+
+// Every write that had been acknowledged when the question with this tag came is at or below
+// `confirmed` (F3). With no tag, it only shows that the link works.
+struct ProofAnswer {
+  std::optional<int64_t> tag;
+  Slot confirmed;
+  Timestamp store_date;
+  // The least time to leave between questions.
+  Duration spacing{};
+  OptionalFields optional_fields;
+};
 
 // These fail with kCorrupt unless a sound node could have sent the message.
 Result<ToLeader> DecodeToLeader(const Bytes& message);
 Result<ToFollower> DecodeToFollower(const Bytes& message);
+Result<ProofAnswer> DecodeProofAnswer(const Bytes& message);
 
 }  // namespace varve

@@ -16,6 +16,8 @@ struct NodeEnvironment {
   Transport* transport = nullptr;
   // Runs the log, replication and elections, and owns the transport.
   Executor* protocol = nullptr;
+  // Proves, while the node leads, that reads are fresh. Links for that are accepted there.
+  Executor* proofs = nullptr;
   // Runs the heavy work that writes wait for: packing blobs, and sealing large records.
   Executor* background = nullptr;
   // Runs pickups and frees what they prune, and the leader's flushes and sweeps.

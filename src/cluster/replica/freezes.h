@@ -22,7 +22,7 @@ class Freezes {
   Freezes(ViewCell& views, HostClock host_clock, bool trust_clock = false)
       : views_(views), host_clock_(std::move(host_clock)), trust_clock_(trust_clock) {}
 
-  // Whether no freeze can go unnoticed, so that a read may rely on a lease, a lull or the lag
+  // Whether no freeze can go unnoticed, so that a read may rely on a lease or the lag
   // (F11).
   bool counted() const { return trust_clock_ || (host_clock_ && !host_clock_failed_); }
 

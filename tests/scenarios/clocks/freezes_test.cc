@@ -69,52 +69,6 @@ TEST(Freeze, RecentReadsAreRefusedOnceTheLogShowsIt) {
   EXPECT_EQ(frozen.Get("k", When::Recent()), "new");
 }
 
-// By its own clock, each later lull would seem to end as much further in the future.
-TEST(Freeze, DoesNotLengthenLulls) {
-  for (const Duration length : {50ms, 1500ms}) {
-    TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 1}}});
-    TestNode& frozen = cluster.follower(0);
-    TestNode& other = cluster.follower(1);
-    const auto keep_lulls_going = [&](Duration duration) {
-      for (; duration > 0s; duration -= 10ms, cluster.RunFor(10ms)) other.Get("k");
-    };
-    keep_lulls_going(200ms);
-    frozen.FreezeWithClock();
-    keep_lulls_going(length);
-    frozen.Thaw();
-    keep_lulls_going(200ms);
-    ASSERT_GT(cluster.times_reached("prober.vouched_ahead"), 0);
-
-    frozen.Isolate();
-    frozen.CutOffFromStore();
-    cluster.Put("k", "v");
-    EXPECT_EQ(frozen.Get("k"), "LAGGING");
-  }
-}
-
-TEST(Freeze, EndsALullForGood) {
-  TestCluster cluster(
-      {.node = {.tuning = {.lull = 100ms, .probes_for_lulls = 2}, .host_clock = true}});
-  TestNode& frozen = cluster.follower();
-  for (int reads = 0; frozen.view()->freshness.promise.until < frozen.process().Now() + 50ms;
-       ++reads) {
-    ASSERT_LT(reads, 100);
-    frozen.Get("k");
-    cluster.follower(1).Get("k");
-    cluster.RunFor(5ms);
-  }
-  frozen.FreezeWithClock();
-  cluster.RunFor(3s);
-  frozen.Thaw();
-  // One reader starts no new lull.
-  frozen.Get("k");
-
-  frozen.Isolate();
-  frozen.CutOffFromStore();
-  cluster.Put("k", "v");
-  EXPECT_EQ(frozen.Get("k"), "LAGGING");
-}
-
 TEST(Freeze, TheHostsClockShowsItBeforeTheFirstRead) {
   for (const bool leads : {false, true}) {
     TestCluster cluster({.node = {.host_clock = true}});

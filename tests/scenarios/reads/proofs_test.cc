@@ -82,13 +82,63 @@ TEST_F(UntrustedClocks, ReadsShareOneGetAndWaitForNoRecord) {
       [&, last = leader_.view()->applied_ts()] { return leader_.view()->applied_ts() > last; },
       "a heartbeat");
   const WorldTime began = cluster_.world().now();
+  const uint64_t looks = cluster_.times_reached("prover.looked_for_reads");
   std::vector<Pending<std::string>> reads;
   for (int i = 0; i < 100; ++i) {
     for (TestNode& node : cluster_.nodes()) reads.push_back(node.GetAsync("k"));
   }
   for (auto& read : reads) EXPECT_EQ(read.get(), "old");
   EXPECT_LT(cluster_.world().now() - began, 50ms);
-  EXPECT_LT(cluster_.times_reached("prover.next_slot_empty"), 20);
+  EXPECT_LT(cluster_.times_reached("prover.looked_for_reads") - looks, 20);
+}
+
+TEST_F(UntrustedClocks, ALookProvesNothingForAReadThatCameAfterItWasSent) {
+  TestNode& heir = cluster_.follower(1);
+  follower_.CutOffFromStore();
+  const SimStore::Trap unaware(cluster_.store(), Creates("log/", leader_), Fate::kHold);
+  cluster_.RunFor(10ms);
+  SimStore::Trap slow(cluster_.store(), {StoreOp::kGet, "epochs/", leader_.name()},
+                      Fate::kHoldReply);
+  auto early = follower_.GetAsync("k");
+  WaitUntilCaught(cluster_, slow);
+  cluster_.RunFor(10ms);
+  const SimStore::Trap stuck(cluster_.store(), {.process = leader_.name()}, Fate::kHold);
+  heir.Put("k", "new");
+  auto late = follower_.GetAsync("k");
+  cluster_.RunFor(10ms);
+  slow.Release();
+  EXPECT_EQ(early.get(), "old");
+  EXPECT_EQ(late.get(), "LAGGING");
+}
+
+TEST_F(UntrustedClocks, AProofWaitsBehindNoWrite) {
+  cluster_.network().NarrowOutOf(follower_.name(), 50'000);
+  TestClient writer = follower_.Connect();
+  for (int i = 0; i < 100; ++i) {
+    std::ignore = writer.SubmitAsync(Write(OpKind::kPut, Shipment(i), std::string(1000, 'v')));
+  }
+  cluster_.RunFor(100ms);
+  const WorldTime began = cluster_.world().now();
+  EXPECT_EQ(follower_.Get("k"), "old");
+  EXPECT_LT(cluster_.world().now() - began, 20ms);
+}
+
+TEST_F(UntrustedClocks, ReadsOfADistantStoreWaitLittleLongerThanOneLook) {
+  constexpr Duration kLook = 40ms;
+  auto& conditions = cluster_.store().conditions();
+  conditions.least_latency = conditions.most_latency = kLook;
+  std::deque<std::pair<WorldTime, Pending<std::string>>> reads;
+  std::vector<Duration> waits;
+  while (waits.size() < 400) {
+    reads.emplace_back(cluster_.world().now(), follower_.GetAsync("k"));
+    cluster_.RunFor(500us);
+    for (; !reads.empty() && reads.front().second.ready(); reads.pop_front()) {
+      waits.push_back(std::chrono::ceil<Duration>(cluster_.world().now() - reads.front().first));
+    }
+  }
+  std::ranges::sort(waits);
+  EXPECT_GT(waits[waits.size() / 2], kLook);
+  EXPECT_LT(waits[waits.size() / 2], kLook * 11 / 10);
 }
 
 TEST_F(UntrustedClocks, TheStoreIsTheWitnessOfAFollowerThatIsCutOff) {

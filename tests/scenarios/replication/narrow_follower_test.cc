@@ -57,8 +57,8 @@ TEST(NarrowFollower, WithNoStoreIsNeverStaleWhenWithheldRecordsLeaveTheBacklog) 
   EXPECT_EQ(cluster.leader().view()->leadership->epoch, epoch);
 }
 
-TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
-  TestCluster cluster({.node = {.tuning = {.probes_for_lulls = 1}}});
+TEST(NarrowFollower, IsNotMisledByProofsThatOvertakeRecords) {
+  TestCluster cluster;
   Crowd crowd(cluster);
   AddNarrowNode(cluster, 1'000'000);
   std::vector<Pending<std::string>> reads;
@@ -70,7 +70,6 @@ TEST(NarrowFollower, IsNotMisledByLullsAndRepliesThatOvertakeRecords) {
   }
   for (auto& read : reads) ASSERT_EQ(read.get(), "row");
   EXPECT_GT(cluster.times_reached("downstream.pushes_withheld"), 0);
-  EXPECT_GT(cluster.times_reached("lulls.began"), 0);
   EXPECT_EQ(cluster.times_reached("follower.complained"), 0);
 }
 

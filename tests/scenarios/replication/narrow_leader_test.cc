@@ -89,7 +89,7 @@ TEST(NarrowLeader, LeavesLatestReadsExactOnEveryFollower) {
       for (auto& read : reads) ASSERT_EQ(read.get(), value);
       cluster.RunFor(300ms);
     }
-    EXPECT_GT(cluster.times_reached("side_link.vouched"), 0);
+    EXPECT_GT(cluster.times_reached("upstream.proof_overtook_probes"), 0);
   }
 }
 

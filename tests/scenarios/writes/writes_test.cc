@@ -149,8 +149,9 @@ TEST_F(Failover, FollowerThatHearsOnlyTheDeposedLeaderServesNothingStale) {
   const SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHold);
   b_.Put("k", "new");
   ASSERT_TRUE(a_.view()->leading);
+  const uint64_t looks = cluster_.times_reached("prover.looked_for_reads");
   EXPECT_EQ(origin_.Get("k"), "LAGGING");
-  EXPECT_GT(cluster_.times_reached("downstream.probe_waits_for_store"), 0);
+  EXPECT_GT(cluster_.times_reached("prover.looked_for_reads"), looks);
 }
 
 // The parameter is how many of the two writes' records land before the seal.

@@ -1,0 +1,26 @@
+#include "cluster/leading/gate.h"
+
+#include "log/epochs.h"
+#include "store/date.h"
+
+namespace varve {
+
+Task<Status> Gate::Look() {
+  const Storage& storage = shared_.environment.storage;
+  const Instant began = Now();
+  if (began <= door_seen_at_.load() + shared_.views.Load()->state->settings.lease / 2) {
+    co_return co_await LookAtGate(*storage.store, storage.cluster, epoch_);
+  }
+  CO_RETURN_IF_ERROR(co_await LookAtGateAndDoor(*storage.store, storage.cluster, epoch_));
+  door_seen_at_ = began;
+  co_return kOk;
+}
+
+Timestamp Gate::ProofDate() const {
+  Freezes& freezes = shared_.freezes;
+  freezes.CheckHostClock();
+  if (freezes.counted() && freezes.long_noticed_at() > freezes_logged_.load()) return {};
+  return DateOf(*shared_.environment.storage.store);
+}
+
+}  // namespace varve

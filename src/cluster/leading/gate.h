@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/task.h"
+#include "cluster/context/context.h"
+
+namespace varve {
+
+// Makes all of a leader's looks at its gate. Each that finds it open proves, with no clock, that
+// this node still led when the look began (F3). Any thread may call.
+class Gate {
+ public:
+  Gate(NodeShared& shared, Epoch epoch) : shared_(shared), epoch_(epoch) {}
+
+  // As LookAtGate.
+  Task<Status> Look();
+
+  Epoch epoch() const { return epoch_; }
+
+  // The store's date, for a proof. Zero if the log may lack a freeze of this machine, since the
+  // store's clock may have stopped too.
+  Timestamp ProofDate() const;
+  // The log shows every long freeze that had been noticed by `noticed_at`.
+  void OnFreezesLogged(Instant noticed_at) { freezes_logged_ = noticed_at; }
+
+ private:
+  NodeShared& shared_;
+  const Epoch epoch_;
+  // A rival takes over only after a lease of silence, so few looks need ask for its door too.
+  std::atomic<Instant> door_seen_at_ = Now();
+  std::atomic<Instant> freezes_logged_ = Now();
+};
+
+}  // namespace varve

@@ -1,0 +1,142 @@
+#include "cluster/leading/proof_desk.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/counter.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+Counter lead_checks("lead_checks",
+                    "Requests by which this node has made sure, for reads, that it still leads");
+
+// A follower asks several times a second, but a machine that dies closes nothing.
+constexpr Duration kLongestIdle = 10s;
+// Far more than a follower that reads its answers can be owed.
+constexpr size_t kMostUnreadBytes = 1 * kMiB;
+// While the newest look has not found the gate open, the next is at least this much later.
+constexpr Duration kLeastSpacing = 100us;
+constexpr Duration kMostSpacing = 50ms;
+// A look that has not proved anything by then has failed, or is stuck.
+constexpr Duration kLookPatience = 100ms;
+
+}  // namespace
+
+ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, Promise<Error> deposed)
+    : shared_(shared),
+      tuning_(shared.tuning.proofs),
+      gate_(gate),
+      deposed_(std::move(deposed)),
+      proved_at_(shared.views.Load()->freshness.proved_at) {
+  shared_.environment.transport->OnAccept(
+      PeerService::kProof, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
+  tasks_.Spawn(WatchOwnReads());
+  tasks_.Spawn(LookLoop());
+}
+
+ProofDesk::~ProofDesk() { shared_.environment.transport->OnAccept(PeerService::kProof, nullptr); }
+
+void ProofDesk::Accept(std::unique_ptr<Link> link) {
+  askers_.remove_if([](const Asker& old) { return Now() > old.heard_at + kLongestIdle; });
+  const auto asker = askers_.insert(askers_.end(), {std::move(link), Now()});
+  const auto drop = [this, asker] { askers_.erase(asker); };
+  const auto take = [this, asker, drop](const Bytes& message) {
+    const Result<ProofQuestion> question = Decode<ProofQuestion>(message);
+    const bool sound = question.ok() && question->epoch == gate_.epoch() &&
+                       asker->link->queued_bytes() <= kMostUnreadBytes;
+    sound ? OnQuestion(*asker, *question) : drop();
+  };
+  asker->link->Start({.on_message = take, .on_close = drop});
+}
+
+void ProofDesk::OnQuestion(Asker& asker, const ProofQuestion& question) {
+  shared_.freezes.CheckHostClock();
+  // The leader publishes each record before anyone else can learn that it is confirmed.
+  const ViewPtr view = shared_.views.Load();
+  const Freshness& freshness = view->freshness;
+  const Instant now = asker.heard_at = Now();
+  // A later proof covers the one that is forgotten.
+  if (asker.open.size() > tuning_.most_open) asker.open.pop_back();
+  asker.open.push_back({question.tag, now, view->last_batch.slot});
+
+  if ((shared_.freezes.counted() && now < freshness.promise.until) ||
+      PLANTED_BUG("question_proved_without_lease")) {
+    Answer(asker, Instant::max(), freshness.StoreDateAt(now));
+  } else if (question.for_read) {
+    Want(now);
+  } else if (!Answer(asker, freshness.proved_at, freshness.store_date)) {
+    // With no read waiting, the look that follows the next record will do.
+    Send(asker, {});
+  }
+}
+
+bool ProofDesk::Answer(Asker& asker, Instant proved_at, Timestamp store_date) {
+  std::optional<Question> newest;
+  for (; !asker.open.empty() && asker.open.front().arrived < proved_at; asker.open.pop_front()) {
+    newest = asker.open.front();
+  }
+  if (newest) Send(asker, {newest->tag, newest->confirmed, store_date});
+  return newest.has_value();
+}
+
+void ProofDesk::Send(Asker& asker, ProofAnswer answer) const {
+  answer.spacing = tuning_.spacing_per_follower * std::ssize(askers_);
+  asker.link->Send(Encode(answer));
+}
+
+Task<> ProofDesk::WatchOwnReads() {
+  for (Instant covered = proved_at_;; covered += 1ns) {
+    co_await shared_.proof_demand.Beyond(covered);
+    covered = shared_.proof_demand.newest();
+    Want(covered);
+  }
+}
+
+void ProofDesk::Want(Instant arrived) {
+  wanted_ = std::max(wanted_, arrived);
+  wake_.Notify();
+}
+
+Instant ProofDesk::NextLookTime() const {
+  if (wanted_ == kLongAgo || wanted_ < proved_at_ || looks_ > tuning_.overlapping_looks * 3 / 2) {
+    return Instant::max();
+  }
+  if (wanted_ < sent_at_) return sent_at_ + std::max(kLookPatience, 2 * look_time_);
+  if (sent_at_ <= proved_at_) return wanted_ + 1ns;
+  // Looks are spread evenly, so that a read waits little longer than one takes.
+  const Duration spacing = look_time_ / tuning_.overlapping_looks;
+  return std::max(wanted_ + 1ns, sent_at_ + std::clamp(spacing, kLeastSpacing, kMostSpacing));
+}
+
+Task<> ProofDesk::LookLoop() {
+  for (;;) {
+    if (const Instant due = NextLookTime(); Now() < due) {
+      co_await wake_.WaitUntil(due);
+    } else {
+      tasks_.Spawn(Look());
+    }
+  }
+}
+
+Task<> ProofDesk::Look() {
+  REACHED("prover.looked_for_reads");
+  lead_checks.Add();
+  const Instant sent_at = sent_at_ = Now();
+  ++looks_;
+  const Status open = co_await gate_.Look();
+  --looks_;
+  wake_.Notify();
+  if (open.Is(ErrorCode::kExists)) deposed_.Set(open.error());
+  if (!open.ok() && !PLANTED_BUG("closed_gate_taken_for_proof")) co_return;
+
+  look_time_ = Elapsed(sent_at, Now());
+  proved_at_ = std::max(proved_at_, sent_at);
+  const Instant moment = PLANTED_BUG("look_proves_later_reads") ? Now() : sent_at;
+  const Timestamp date = gate_.ProofDate();
+  shared_.views.Prove(moment, date);
+  for (Asker& asker : askers_) Answer(asker, moment, date);
+}
+
+}  // namespace varve
