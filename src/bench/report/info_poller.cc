@@ -17,7 +17,11 @@ bool IsReported(std::string_view field) {
 }
 
 void Measure(NodeRecord& node, const client::Info& info, Duration since_last, int64_t second) {
-  node.peak_memory_bytes = std::max(node.peak_memory_bytes, info.Integer("used_memory_rss"));
+  const int64_t memory = info.Integer("used_memory_rss");
+  const size_t minute = std::max<int64_t>(second, 0) / 60;
+  node.memory_bytes.resize(minute + 1);
+  node.memory_bytes[minute] = std::max(node.memory_bytes[minute], memory);
+  node.peak_memory_bytes = std::max(node.peak_memory_bytes, memory);
   node.lag.Add(std::chrono::milliseconds(info.Integer("varve_lag_ms")));
   node.watched += since_last;
   for (const auto& [field, text] : node.info.fields) {

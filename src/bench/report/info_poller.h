@@ -27,6 +27,7 @@ struct NodeRecord {
   Duration watched{};                // The time that the rises took.
   std::map<std::pair<std::string, int64_t>, double> slow_turn_ms;  // By cause and second.
   int64_t peak_memory_bytes = 0;
+  std::vector<int64_t> memory_bytes;  // In each minute, the most.
   Histogram lag;
 };
 
