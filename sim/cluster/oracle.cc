@@ -95,7 +95,7 @@ std::vector<PageRow> Oracle::Scan(Timestamp at, const KeyRange& range) const {
     if (!Contains(range, key)) {
       if (key > first) break;
     } else if (const Entry entry = EntryAt(versions, at); entry.present()) {
-      found.push_back({key, entry.value, entry.version});
+      found.push_back({key, entry.value.view(), entry.version});
     }
   }
   return found;

@@ -99,7 +99,7 @@ class ReadChecker {
   }
 
   void CheckAnswer(const RangeCall& call) {
-    const auto& [range, reverse, limit, keys_only] = call.query;
+    const auto& [range, reverse, limit, keys_only, format] = call.query;
     const Page& page = call.answer;
     std::vector<PageRow> rows = oracle_.Scan(page.ts, range);
     if (reverse) std::ranges::reverse(rows);
@@ -115,7 +115,7 @@ class ReadChecker {
     }
     const auto same = [&](const PageRow& row, const PageRow& truth) {
       return row.key == truth.key && row.version == truth.version &&
-             row.value == (keys_only ? Bytes() : truth.value);
+             row.value == (keys_only ? "" : truth.value);
     };
     Expect(std::ranges::equal(page.rows, rows, same), "a page skips and repeats nothing");
     Expect(page.rows.size() <= limit, "a page keeps to its limit");

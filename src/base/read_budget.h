@@ -51,6 +51,12 @@ class ReadBudget {
           ahead_ != nullptr ? (*ahead_ += bytes) <= kFreeAheadBytes : used_ <= kFreeBytes;
       return free || used_ <= held_ ? kOk : Grow();
     }
+    // Sets aside room for charges to come, so that any wait for it comes before the work.
+    Status Expect(size_t bytes) {
+      RETURN_IF_ERROR(Charge(bytes));
+      Refund(bytes);
+      return kOk;
+    }
     // For memory that the read has freed. The room stays set aside.
     void Refund(size_t bytes) {
       bytes = std::min(bytes, used_);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -72,16 +71,29 @@ struct KeyRange {
   std::string prefix;
 };
 
+// What a protocol puts around a row's key and value. Each function writes at `out`, and gives the
+// end of what it wrote.
+struct RowFormat {
+  static constexpr size_t kMostBytes = 64;  // For one row, in all.
+
+  char* (*before_key)(char* out, size_t key_size);
+  char* (*before_value)(char* out, size_t value_size);
+  char* (*after_value)(char* out, Timestamp version);
+};
+
 struct RangeQuery {
   KeyRange range;
   bool reverse = false;
   size_t limit = kDefaultPageRows;
   bool keys_only = false;
+  // If set, the page's pieces can be sent as they are.
+  const RowFormat* format = nullptr;
 };
 
+// Its bytes live as long as its page.
 struct PageRow {
-  std::string_view key;  // Lives as long as its page.
-  Bytes value;           // Empty under keys_only.
+  std::string_view key;
+  std::string_view value;  // Empty under keys_only.
   Timestamp version;
 };
 
@@ -91,7 +103,7 @@ struct Page {
   // The scan goes on strictly past this key, which need not exist. Unset when the scan is over.
   std::optional<std::string> next;
   std::vector<PageRow> rows;
-  std::shared_ptr<const void> keys;  // Owns the rows' keys.
+  std::vector<Bytes> pieces;  // The rows' keys and values in order, in the query's format.
 };
 
 struct HistoryEntry {

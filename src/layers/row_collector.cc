@@ -1,40 +1,73 @@
 #include "layers/row_collector.h"
 
-#include "table/blob_format.h"
+#include <algorithm>
 
 namespace varve {
+namespace {
 
-Status RowCollector::Add(const RowView& row) {
-  PageRow& added = rows_.emplace_back(Copy(row.key), Bytes(), row.ts);
-  bytes_ += row.key.size();
-  if (keys_only_) return kOk;
-  if (row.kind == RowKind::kPointer) {
-    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
-    pointers_.push_back(pointer);
-    pointer_rows_.push_back(rows_.size() - 1);
-    bytes_ += pointer.value_size;
-  } else {
-    added.value = Bytes(arena_, Copy(row.payload));
-    bytes_ += row.payload.size();
-  }
-  return kOk;
+// Chunks grow with the page, so that little of them is unused.
+constexpr size_t kLeastChunkBytes = 2 * kKiB;
+constexpr size_t kMostChunkBytes = 255 * kKiB;  // With its count, it fills a class of jemalloc's.
+
+}  // namespace
+
+void RowCollector::Add(const RowView& row) {
+  const std::string_view value = keys_only_ ? std::string_view() : row.payload;
+  Begin(row, value.size(), value.size());
+  page_.rows.back().value = Copy(value);
+  End(row);
 }
 
-Task<Result<std::vector<PageRow>>> RowCollector::Finish(const Storage& storage) {
-  ValueStream values;
-  co_return co_await Finish(storage, values, {});
+void RowCollector::Add(const RowView& row, const BlobPointer& large) {
+  Begin(row, large.value_size, 0);
+  EndPiece();
+  pointers_.push_back(large);
+  places_.push_back({page_.rows.size() - 1, page_.pieces.size()});
+  page_.pieces.emplace_back();
+  End(row);
 }
 
-Task<Result<std::vector<PageRow>>> RowCollector::Finish(const Storage& storage, ValueStream& values,
-                                                        std::span<const BlobPointer> upcoming) {
+Task<Status> RowCollector::Finish(const Storage& storage, ValueStream& values,
+                                  std::span<const BlobPointer> upcoming) {
+  EndPiece();
   CO_ASSIGN_OR_RETURN(std::vector<Bytes> large, co_await values.Read(storage, pointers_, upcoming));
-  for (size_t i = 0; i < large.size(); ++i) rows_[pointer_rows_[i]].value = std::move(large[i]);
-  co_return std::move(rows_);
+  for (size_t i = 0; i < large.size(); ++i) {
+    page_.rows[places_[i].row].value = large[i].view();
+    page_.pieces[places_[i].piece] = std::move(large[i]);
+  }
+  co_return kOk;
+}
+
+void RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_value_size) {
+  const size_t most = RowFormat::kMostBytes + row.key.size() + copied_value_size;
+  if (most > static_cast<size_t>(end_ - next_)) {
+    EndPiece();
+    const size_t size =
+        std::max(most, std::clamp(chunks_bytes_ / 2, kLeastChunkBytes, kMostChunkBytes));
+    chunk_ = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
+    piece_ = next_ = chunk_.get();
+    end_ = next_ + size;
+    chunks_bytes_ += size;
+  }
+  if (format_ != nullptr) next_ = format_->before_key(next_, row.key.size());
+  page_.rows.push_back({.key = Copy(row.key), .version = row.ts});
+  if (format_ != nullptr) next_ = format_->before_value(next_, value_size);
+  bytes_ += row.key.size() + value_size;
+}
+
+void RowCollector::End(const RowView& row) {
+  if (format_ != nullptr) next_ = format_->after_value(next_, row.ts);
 }
 
 std::string_view RowCollector::Copy(std::string_view bytes) {
-  auto* copy = reinterpret_cast<char*>(arena_->Allocate(bytes.size()));
+  char* const copy = std::exchange(next_, next_ + bytes.size());
   return {copy, bytes.copy(copy, bytes.size())};
+}
+
+void RowCollector::EndPiece() {
+  if (next_ == piece_) return;
+  page_.pieces.emplace_back(chunk_, std::string_view(piece_, next_));
+  piece_ = next_;
 }
 
 }  // namespace varve

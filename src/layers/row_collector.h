@@ -5,47 +5,56 @@
 #include <vector>
 
 #include "base/task.h"
-#include "layers/arena.h"
 #include "layers/query.h"
 #include "table/row.h"
 #include "table/value_stream.h"
 
 namespace varve {
 
-// Gathers the rows of a reply. It copies them into one arena, so that a slow client
-// holds neither a View nor blocks that are mostly other rows.
+// Gathers the rows of a page. It copies them once, in the form in which they are sent, so a slow
+// client holds neither a View nor blocks that are mostly other rows.
 class RowCollector {
  public:
-  RowCollector(bool keys_only, size_t expected_rows) : keys_only_(keys_only) {
-    rows_.reserve(expected_rows);
-  }
+  // It fills the rows and pieces of `page`, which must stay in place.
+  RowCollector(Page& page, const RangeQuery& query)
+      : page_(page), format_(query.format), keys_only_(query.keys_only) {}
 
-  // A delete gets an empty value. Fails with kCorrupt.
-  Status Add(const RowView& row);
+  // Adds a row with its value, or with where to fetch that.
+  void Add(const RowView& row);
+  void Add(const RowView& row, const BlobPointer& large);
 
-  size_t count() const { return rows_.size(); }
   // Of keys and values, large ones included.
   uint64_t bytes() const { return bytes_; }
-
   bool has_large_values() const { return !pointers_.empty(); }
 
-  // What the rows' keys lie in.
-  std::shared_ptr<const void> memory() const { return arena_; }
-  // The rows, with their large values fetched side by side.
-  Task<Result<std::vector<PageRow>>> Finish(const Storage& storage);
-  // The same for a page of a scan, whose `values` also begin on those that are `upcoming`.
-  Task<Result<std::vector<PageRow>>> Finish(const Storage& storage, ValueStream& values,
-                                            std::span<const BlobPointer> upcoming);
+  // Fetches the large values side by side, and begins on those that are `upcoming`.
+  Task<Status> Finish(const Storage& storage, ValueStream& values,
+                      std::span<const BlobPointer> upcoming);
 
  private:
-  std::string_view Copy(std::string_view bytes);
+  struct Place {
+    size_t row;
+    size_t piece;
+  };
 
+  // Writes all that comes before the value, and leaves room for the rest.
+  void Begin(const RowView& row, size_t value_size, size_t copied_value_size);
+  void End(const RowView& row);
+  std::string_view Copy(std::string_view bytes);
+  void EndPiece();
+
+  Page& page_;
+  const RowFormat* format_;
   bool keys_only_;
-  std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
-  std::vector<PageRow> rows_;
   uint64_t bytes_ = 0;
   std::vector<BlobPointer> pointers_;
-  std::vector<size_t> pointer_rows_;
+  std::vector<Place> places_;  // Of their values.
+
+  std::shared_ptr<char[]> chunk_;  // NOLINT(*-c-arrays)
+  char* piece_ = nullptr;
+  char* next_ = nullptr;
+  char* end_ = nullptr;
+  size_t chunks_bytes_ = 0;
 };
 
 }  // namespace varve

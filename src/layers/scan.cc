@@ -129,12 +129,41 @@ Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
 
 }  // namespace
 
+// A page waits for all of its room before it begins, and so loses no work by waiting.
+Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const {
+  if (!ahead->resumed() || reservation_ == nullptr) return Charge(bytes);
+  const Status room = reservation_->Expect(std::max(bytes, ahead->ExpectedCharge(rows)));
+  if (room.ok()) return Charge(bytes);
+  REACHED("scan.page_waits_for_room");
+  ReadAhead::PutBack(view_->checkpoint->storage(), std::move(ahead));
+  return room;
+}
+
+Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const {
+  if (row.kind == RowKind::kPointer && !query.keys_only) {
+    ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.payload));
+    transfer_bytes_ += row.key.size() + large.value_size;
+    RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes));
+    rows.Add(row, large);
+    return kOk;
+  }
+  const size_t bytes = row.key.size() + (query.keys_only ? 0 : row.payload.size());
+  transfer_bytes_ += bytes;
+  // With a format, the reply is no second copy.
+  const size_t held_once = query.format != nullptr ? bytes : 0;
+  charged_bytes_ += held_once;
+  RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes + held_once));
+  rows.Add(row);
+  return kOk;
+}
+
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Storage& storage = view_->checkpoint->storage();
   const Course course(query);
   const size_t expected_rows = std::min(query.limit, kMostExpectedRows);
-  CO_RETURN_IF_ERROR(Charge(CursorBytes(*view_) + expected_rows * sizeof(PageRow)));
   std::unique_ptr<ReadAhead> ahead = ReadAhead::After(storage, course.start().key, query.reverse);
+  CO_RETURN_IF_ERROR(
+      ChargeForPage(CursorBytes(*view_) + expected_rows * sizeof(PageRow), query.limit, ahead));
   const std::unique_ptr<RowCursor> cursor = NewViewCursor(*view_, course.start(), query.limit,
                                                           {.keys_only = query.keys_only,
                                                            .at = ts_,
@@ -145,16 +174,17 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       PLANTED_BUG("cursor_needs_its_key") && co_await ResumesFromLostKey(view_, course.start());
 
   Page page{.ts = ts_};
-  RowCollector rows(query.keys_only, expected_rows);
-  const uint64_t earlier_bytes = transfer_bytes_;
+  page.rows.reserve(expected_rows);
+  RowCollector rows(page, query);
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
   TurnMeter turn;
   GapWalk gaps(*view_, ts_, query.reverse);
+  Status room = kOk;
   for (size_t steps = 0;; ++steps) {
     if (cursor->waiting()) {
-      CO_RETURN_IF_ERROR(co_await cursor->Load());
+      if (room = co_await cursor->Load(); !room.ok()) break;
       slow = Now() - began > kLongestPage;
     }
     if (cursor->done() || course.EndsBefore(cursor->row().key)) {
@@ -163,11 +193,12 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     }
     const RowView& row = cursor->row();
 
-    const bool full = rows.count() >= query.limit || rows.bytes() >= storage.tuning.page_bytes ||
+    const bool full = page.rows.size() >= query.limit ||
+                      rows.bytes() >= storage.tuning.page_bytes ||
                       steps >= storage.tuning.page_steps || slow;
     // A page ends only between keys, and after at least one, so `next` always advances.
     if (full && steps > 0 && row.key != last_key) {
-      if (rows.count() == 0) REACHED("scan.empty_page");
+      if (page.rows.empty()) REACHED("scan.empty_page");
       page.next = std::move(last_key);
       gaps.EndBefore(row.key);
       break;
@@ -187,16 +218,23 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
       gaps.Pass(row);
     } else if (!std::exchange(drop_a_row, false)) {
       gaps.EndBefore(row.key);
-      CO_RETURN_IF_ERROR(rows.Add(row));
-      transfer_bytes_ = earlier_bytes + rows.bytes();
-      CO_RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes));
+      if (room = Collect(row, query, rows); !room.ok()) break;
     }
     cursor->NextKey();
   }
-  page.keys = rows.memory();
+  if (!room.ok()) {
+    // To start again would throw away the rows, and all that was read ahead.
+    const bool worth_keeping =
+        !page.rows.empty() && (ahead->resumed() || rows.bytes() >= storage.tuning.page_bytes / 4);
+    if (!room.Is(ErrorCode::kOverloaded) || !worth_keeping) co_return room.error();
+    page.next = page.rows.back().key;
+  }
+  if (reservation_ != nullptr) {
+    ahead->NotePage(page.rows.size(), std::min(reservation_->used(), reservation_->held()));
+  }
   const std::vector<BlobPointer> upcoming = UpcomingValues(
       *cursor, course, ts_, rows.has_large_values() ? ahead->values().lead_bytes() : 0);
-  CO_ASSIGN_OR_RETURN(page.rows, co_await rows.Finish(storage, ahead->values(), upcoming));
+  CO_RETURN_IF_ERROR(co_await rows.Finish(storage, ahead->values(), upcoming));
   if (page.next) ReadAhead::HandOn(storage, *page.next, std::move(ahead));
   co_return page;
 }
@@ -209,7 +247,8 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
                     {.at = ts_, .stop_key = std::string(key), .reservation = reservation_});
 
   std::vector<HistoryEntry> history;
-  RowCollector rows(/*keys_only=*/false, /*expected_rows=*/1);
+  std::vector<BlobPointer> pointers;
+  std::vector<size_t> pointer_entries;
   const uint64_t earlier_bytes = transfer_bytes_;
   for (TurnMeter turn; history.size() < limit; cursor->Next()) {
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
@@ -219,25 +258,30 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     const bool is_delete = row.kind == RowKind::kDelete;
     if (is_last && is_delete) break;
 
-    history.push_back({row.ts, is_delete ? std::nullopt : std::optional(Bytes())});
-    CO_RETURN_IF_ERROR(rows.Add({.kind = row.kind, .payload = row.payload}));
-    transfer_bytes_ = earlier_bytes + rows.bytes();
-    if (rows.bytes() > kMaxHistoryBytes) {
+    HistoryEntry& entry = history.emplace_back(row.ts);
+    if (row.kind == RowKind::kPointer) {
+      CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
+      pointer_entries.push_back(history.size() - 1);
+      transfer_bytes_ += pointers.back().value_size;
+    } else if (!is_delete) {
+      entry.value = Bytes::Copy(row.payload);
+      transfer_bytes_ += row.payload.size();
+    }
+    if (transfer_bytes_ - earlier_bytes > kMaxHistoryBytes) {
       co_return MakeError(
           ErrorCode::kInvalid,
           "the history of {} is over {} MiB; ask for at most {} versions with LIMIT", Quoted(key),
           kMaxHistoryBytes / kMiB, history.size() - 1);
     }
-    // It is both a row and an entry, in vectors that grow by doubling.
+    // Its entry is in a vector that grows by doubling.
     CO_RETURN_IF_ERROR(Charge(2 * ReadBudget::kRowBytes));
     if (is_last) break;
     if (turn.Spend(row.payload.size())) co_await Yield();
   }
 
-  CO_ASSIGN_OR_RETURN(auto values, co_await rows.Finish(view_->checkpoint->storage()));
-  for (size_t i = 0; i < history.size(); ++i) {
-    if (history[i].value) history[i].value = std::move(values[i].value);
-  }
+  ValueStream values;
+  CO_ASSIGN_OR_RETURN(auto large, co_await values.Read(view_->checkpoint->storage(), pointers, {}));
+  for (size_t i = 0; i < large.size(); ++i) history[pointer_entries[i]].value = std::move(large[i]);
   co_return history;
 }
 

@@ -13,6 +13,9 @@
 
 namespace varve {
 
+class ReadAhead;
+class RowCollector;
+
 // The committed state as of one timestamp, read through one View. A missing or damaged object is an
 // error (kNotFound, kUnavailable or kCorrupt), never an absent key. The snapshot and the arguments
 // must outlive each task.
@@ -58,6 +61,10 @@ class Snapshot {
 
  private:
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
+
+  Status ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const;
+  // Charges for a row of a page, and then adds it.
+  Status Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const;
 
   ViewPtr view_;
   Timestamp ts_;

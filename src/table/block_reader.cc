@@ -27,6 +27,8 @@ bool BlockReader::MoveTo(const Piece& piece) {
     options_.scan->NoteInUse(piece.object);
   }
   piece_ = piece;
+  passed_bytes_ += piece.size;
+  if (stream_ != nullptr) stream_->page_bytes = passed_bytes_;
   if (Covers(window_.piece, piece) && TakeFromWindow().ok()) return true;
   if (options_.lane == Lane::kBulk) return false;
   std::optional<Bytes> decoded = storage_.cache->Find(piece);
@@ -53,7 +55,7 @@ Task<Status> BlockReader::Fetch(uint64_t limit) {
       options_.lane != Lane::kBulk && !in_long_scan() && read.window_bytes < 3 * piece_.size;
   fetched_bytes_ += piece_.size;
   if (!keep && !ChooseStream().HasPassed(piece_)) {
-    CO_RETURN_IF_ERROR(ChargeForWindow(read.window_bytes));
+    CO_RETURN_IF_ERROR(ChargeForWindow(std::max(read.window_bytes, read.needed_bytes)));
     CO_ASSIGN_OR_RETURN(window_, co_await stream_->Read(storage_, piece_, read));
     fetched_bytes_ += window_.piece.size - piece_.size;
     if (TakeFromWindow().ok()) co_return kOk;
@@ -67,7 +69,7 @@ Task<Status> BlockReader::Fetch(uint64_t limit) {
   co_return kOk;
 }
 
-WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
+WindowStream::Options BlockReader::PlanRead(uint64_t limit) {
   WindowStream::Options read{.lane = options_.lane, .limit = limit};
   const uint64_t estimate = std::min<uint64_t>(options_.read_ahead_bytes, kMaxReadAheadBytes);
   // The first read is the caller's estimate of all that it needs, so later ones start smaller.
@@ -75,6 +77,11 @@ WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
   if (in_long_scan()) {
     wish = ScanWindowBytes();
     read.least_lead_bytes = std::max(estimate, wish);
+    if (ChooseStream().lead_bytes() > 0 && !stream_->HasAskedFor(piece_)) {
+      // Nothing was read ahead from a store that makes it wait, so one get brings the whole page.
+      read.needed_bytes = RestOfPage();
+      wish = std::min(wish, read.needed_bytes);
+    }
   }
   const uint64_t room = options_.reverse ? End(piece_) - std::min(limit, piece_.offset)
                                          : std::max(limit, End(piece_)) - piece_.offset;
@@ -82,15 +89,25 @@ WindowStream::Options BlockReader::PlanRead(uint64_t limit) const {
   return read;
 }
 
+// A page is much like the last. What it leaves of a window may find no room, and be fetched again.
+uint64_t BlockReader::RestOfPage() const {
+  const uint64_t expected = last_page_bytes_ + (last_page_bytes_ / 8);
+  const uint64_t rest =
+      passed_bytes_ < expected ? expected - passed_bytes_ : passed_bytes_ - expected;
+  const uint64_t least = kLeastScanWindowBlocks * storage_.tuning.block_bytes;
+  return std::min(std::max(rest, least), kMaxReadAheadBytes);
+}
+
 // Unless the scan has already begun on this table, a stream goes on from the last with its lead.
 WindowStream& BlockReader::ChooseStream() {
   if (options_.scan == nullptr) {
     stream_ = &own_stream_;
   } else if (WindowStream* begun = options_.scan->Find(piece_.object, options_.blocks)) {
-    stream_ = begun;
+    if (std::exchange(stream_, begun) == nullptr) last_page_bytes_ = begun->page_bytes;
   } else if (stream_ == nullptr) {
     stream_ = &options_.scan->AddStream(options_.blocks);
   }
+  stream_->page_bytes = passed_bytes_;
   return *stream_;
 }
 
@@ -105,10 +122,11 @@ uint64_t BlockReader::ScanWindowBytes() const {
                               kMostScanWindowBlocks * block_bytes);
 }
 
-// A window is held twice over while the cache joins its parts, or the next one arrives.
+// The last window is held until the next arrives.
 Status BlockReader::ChargeForWindow(uint64_t bytes) {
-  if (options_.reservation == nullptr || bytes <= largest_window_bytes_) return kOk;
-  return options_.reservation->Charge(2 * (bytes - std::exchange(largest_window_bytes_, bytes)));
+  bytes += window_.piece.size;
+  if (options_.reservation == nullptr || bytes <= charged_bytes_) return kOk;
+  return options_.reservation->Charge(bytes - std::exchange(charged_bytes_, bytes));
 }
 
 Status BlockReader::TakeFromWindow() {

@@ -50,7 +50,8 @@ class BlockReader {
 
  private:
   bool in_long_scan() const { return options_.scan != nullptr && options_.scan->resumed(); }
-  WindowStream::Options PlanRead(uint64_t limit) const;
+  WindowStream::Options PlanRead(uint64_t limit);
+  uint64_t RestOfPage() const;
   uint64_t ScanWindowBytes() const;
   WindowStream& ChooseStream();
   Status ChargeForWindow(uint64_t bytes);
@@ -60,7 +61,9 @@ class BlockReader {
   const Storage& storage_;
   Options options_;
   uint64_t fetched_bytes_ = 0;
-  uint64_t largest_window_bytes_ = 0;
+  uint64_t passed_bytes_ = 0;     // Of the blocks that it has moved to,
+  uint64_t last_page_bytes_ = 0;  // and the same for the scan's last page.
+  uint64_t charged_bytes_ = 0;
   WindowStream own_stream_{options_.reverse};
   WindowStream* stream_ = nullptr;  // That one, or one of the scan's.
 

@@ -3,9 +3,20 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "base/limits.h"
 #include "table/block.h"
 
 namespace varve {
+namespace {
+
+// How long a scan that has gone on before keeps its room against others.
+constexpr Duration kPatience = 2s;
+// A page that was charged less is quick to start again, and one that was charged more had a huge
+// value, which says nothing about the next.
+constexpr size_t kLeastExpectedCharge = 1 * kMiB;
+constexpr size_t kMostExpectedCharge = 16 * kMiB;
+
+}  // namespace
 
 std::unique_ptr<ReadAhead> ReadAhead::After(const Storage& storage,
                                             std::optional<std::string_view> key, bool reverse) {
@@ -20,13 +31,38 @@ std::unique_ptr<ReadAhead> ReadAhead::After(const Storage& storage,
 void ReadAhead::HandOn(const Storage& storage, std::string_view key,
                        std::unique_ptr<ReadAhead> scan) {
   if (storage.read_ahead == nullptr) return;
-  scan->streams_.remove_if([&](Stream& stream) {
-    return !std::exchange(stream.in_use, false) || !stream.windows.Settle(*storage.read_ahead);
-  });
+  scan->streams_.remove_if([](Stream& stream) { return !std::exchange(stream.in_use, false); });
+  for (Stream& stream : scan->streams_) {
+    if (stream.windows.Settle(*storage.read_ahead)) continue;
+    REACHED("scan.no_room_to_read_ahead");
+    stream.windows.DropBytes();
+  }
   scan->next_tables_.remove_if([](NextTable& next) { return !std::exchange(next.in_use, false); });
-  if (!scan->resumed_ && scan->streams_.empty() && scan->values_.lead_bytes() == 0) return;
-  const bool reverse = scan->reverse_;
-  storage.read_ahead->Park(key, reverse, std::move(scan));
+  const bool has_news = !scan->streams_.empty() || scan->values_.lead_bytes() > 0 ||
+                        scan->page_charge_ >= kLeastExpectedCharge;
+  if (!scan->resumed_ && !has_news) return;
+  scan->last_key_ = key;
+  // Most first pages have no second.
+  const Instant safe_until = scan->resumed_ ? Now() + kPatience : kLongAgo;
+  storage.read_ahead->Park(std::move(scan), safe_until);
+}
+
+void ReadAhead::PutBack(const Storage& storage, std::unique_ptr<ReadAhead> scan) {
+  storage.read_ahead->Park(std::move(scan), Now() + kTransferTimeout);
+}
+
+void ReadAhead::DropBytes() {
+  values_.DropBytes();
+  for (Stream& stream : streams_) stream.windows.DropBytes();
+}
+
+size_t ReadAhead::ExpectedCharge(size_t rows) const {
+  return rows >= page_rows_ ? page_charge_ : page_charge_ * rows / page_rows_;
+}
+
+void ReadAhead::NotePage(size_t rows, size_t charge) {
+  page_rows_ = rows;
+  page_charge_ = std::min(charge, kMostExpectedCharge);
 }
 
 void ReadAhead::NoteInUse(ObjectId table) {

@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "table/table_info.h"
@@ -25,10 +26,17 @@ class ReadAhead {
   // Leaves `scan` for the page that goes on past `key`. Its streams must no longer be in use.
   static void HandOn(const Storage& storage, std::string_view key, std::unique_ptr<ReadAhead> scan);
 
+  // Gives back what After gave to a page that must wait for memory, and has not used it.
+  static void PutBack(const Storage& storage, std::unique_ptr<ReadAhead> scan);
+
   explicit ReadAhead(bool reverse) : reverse_(reverse) {}
 
   // Whether an earlier page had it, which shows that the scan is a long one.
   bool resumed() const { return resumed_; }
+  // Whether it is the one for a page that goes on past `key`.
+  bool Continues(std::string_view key, bool reverse) const {
+    return reverse == reverse_ && key == last_key_;
+  }
 
   // Keeps the streams of this table for the next page.
   void NoteInUse(ObjectId table);
@@ -40,6 +48,13 @@ class ReadAhead {
   Task<> Approach(const Storage& storage, const WindowStream& data, const TableInfo& next,
                   uint64_t window_bytes);
   ValueStream& values() { return values_; }
+
+  // Gives up its room in the pool, but remembers how to read.
+  void DropBytes();
+
+  // The room that a page of up to `rows` rows is likely to need, if it is like the last.
+  size_t ExpectedCharge(size_t rows) const;
+  void NotePage(size_t rows, size_t charge);
 
  private:
   struct Stream {
@@ -62,6 +77,11 @@ class ReadAhead {
 
   bool reverse_;
   bool resumed_ = false;
+  // Of the last page.
+  std::string last_key_;
+  size_t page_rows_ = 0;
+  size_t page_charge_ = 0;
+
   std::list<Stream> streams_;
   std::list<NextTable> next_tables_;
   ValueStream values_;

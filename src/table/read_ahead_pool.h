@@ -4,7 +4,6 @@
 #include <list>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -28,8 +27,8 @@ class ReadAheadPool {
   // Null if there is no room, even without the scans that seem to have been abandoned.
   Room Take(size_t bytes);
 
-  // Keeps `scan` for the page that goes on past `key`.
-  void Park(std::string_view key, bool reverse, std::unique_ptr<ReadAhead> scan);
+  // Keeps `scan` for its next page. After `safe_until`, it gives way to others.
+  void Park(std::unique_ptr<ReadAhead> scan, Instant safe_until);
   // Null if no scan was parked there, or it has been dropped.
   std::unique_ptr<ReadAhead> Resume(std::string_view key, bool reverse);
 
@@ -37,14 +36,9 @@ class ReadAheadPool {
 
  private:
   struct Parked {
-    std::string key;
-    bool reverse;
     Instant safe_until;
     std::unique_ptr<ReadAhead> scan;
   };
-
-  // Needs the mutex. False if every parked scan may still go on.
-  bool DropAbandoned();
 
   const size_t capacity_bytes_;
   const std::shared_ptr<std::atomic<size_t>> used_bytes_ = std::make_shared<std::atomic<size_t>>();

@@ -19,6 +19,8 @@ class ValueStream {
  public:
   // How many bytes of the values that follow a page it would like to be told of.
   uint64_t lead_bytes() const { return lead_bytes_; }
+  // Drops the values that it asked for early.
+  void DropBytes() { early_.clear(); }
 
   // The values of `wanted`, checked and in order. Meanwhile it begins on `upcoming`, which the next
   // calls are likely to want.

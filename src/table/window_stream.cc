@@ -34,6 +34,10 @@ bool WindowStream::HasPassed(const Piece& block) const {
          Begin(block) < Begin(slots_.front().read.piece());
 }
 
+bool WindowStream::HasAskedFor(const Piece& block) const {
+  return block.object == table_ && !slots_.empty() && End(block) <= requested_to_;
+}
+
 void WindowStream::Prime(const Storage& storage, const Piece& region, uint64_t lead_bytes,
                          uint64_t window_bytes) {
   const uint64_t end = region.offset + region.size;
@@ -85,8 +89,11 @@ void WindowStream::Request(const Storage& storage, const Piece& block, const Opt
   const uint64_t window_bytes = std::max(options.window_bytes, lead_bytes_ / kWindowsAhead);
   while (requested_to_ < std::min(stop, End(block) + lead_bytes_)) {
     const bool needed = requested_to_ < End(block);
-    const uint64_t end = std::min(
-        stop, std::max(End(block), requested_to_ + (needed ? options.window_bytes : window_bytes)));
+    // Unless the pool holds the earlier windows too, this one would be dropped with them.
+    if (!needed && !Settle(*storage.read_ahead)) break;
+    const uint64_t size =
+        needed ? std::max(options.window_bytes, options.needed_bytes) : window_bytes;
+    const uint64_t end = std::min(stop, std::max(End(block), requested_to_ + size));
     Piece piece = block;
     piece.size = end - requested_to_;
     piece.offset = reverse_ ? block.object_size - end : requested_to_;

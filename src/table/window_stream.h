@@ -21,8 +21,10 @@ class WindowStream {
  public:
   struct Options {
     Lane lane = Lane::kClient;
-    // The size of a window that is needed at once, unless the block is larger.
+    // The least size of a window,
     uint64_t window_bytes = 0;
+    // and of one that is needed at once, if that is more.
+    uint64_t needed_bytes = 0;
     // The furthest byte in the stream's direction that may be wanted.
     uint64_t limit = 0;
     // The least that it reads ahead once it has had to wait. With zero it never reads ahead.
@@ -34,6 +36,8 @@ class WindowStream {
   // The table that it last read.
   ObjectId table() const { return table_; }
   bool HasPassed(const Piece& block) const;
+  bool HasAskedFor(const Piece& block) const;
+  // Zero until it has had to wait.
   uint64_t lead_bytes() const { return lead_bytes_; }
   // Whether it has asked for all that may be wanted from this table.
   bool exhausted() const { return exhausted_; }
@@ -47,6 +51,11 @@ class WindowStream {
 
   // Takes room in `pool` for all that it holds. False if there is none.
   bool Settle(ReadAheadPool& pool);
+  // Drops its windows, but remembers how to read.
+  void DropBytes() { slots_.clear(); }
+
+  // The size of the blocks that its reader passed in the latest page.
+  uint64_t page_bytes = 0;
 
  private:
   struct Slot {

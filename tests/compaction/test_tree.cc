@@ -197,7 +197,7 @@ void TestTree::ExpectScanMatches(Timestamp ts, bool reverse) {
     const Result<Page> page = box_.Run(snapshot.Range(query));
     ASSERT_TRUE(page.ok()) << page.error().message;
     for (const PageRow& row : page->rows) {
-      found.emplace_back(row.key, row.version.value, row.value.view());
+      found.emplace_back(row.key, row.version.value, row.value);
     }
     if (!page->next) break;
     (reverse ? query.range.upper : query.range.lower) = {*page->next, false};

@@ -124,6 +124,28 @@ class ReadAheadTest : public testing::TestWithParam<bool> {
     }
   }
 
+  // Takes pages as a connection does, from the first of `expected`. Gives the number of rows.
+  Task<size_t> ScanWithin(ReadBudget& budget, ViewPtr view, std::span<const TestRow> expected) {
+    ReadBudget::Reservation room(budget);
+    RangeQuery query{.reverse = GetParam(), .limit = kMaxPageRows};
+    (GetParam() ? query.range.upper : query.range.lower) = Bound{expected.front().key};
+    const auto read = [&]() -> Task<Result<Page>> {
+      Snapshot snapshot = *Snapshot::At(view, kTs);
+      snapshot.ChargeTo(room);
+      co_return co_await snapshot.Range(query);
+    };
+    size_t rows = 0;
+    for (;; co_await Sleep(1ms)) {
+      const Page page = *co_await room.Run(read);
+      room.Release();
+      EXPECT_TRUE(std::ranges::equal(RowsOf(page), expected.subspan(rows, page.rows.size())));
+      rows += page.rows.size();
+      if (!page.next) break;
+      Resume(query, page);
+    }
+    co_return rows;
+  }
+
   TestLayers test_{{.page_bytes = 256 * kKiB}};
   sim::Random random_{1};
   MeteredStore store_{test_.box().store()};
@@ -260,6 +282,59 @@ TEST_P(ReadAheadTest, ScansShareABoundAndAbandonedOnesGiveWay) {
   Scan scan;
   TakePages(view, scan, 8);
   EXPECT_GE(PagesWithoutStore(view, scan), 6);
+}
+
+// The pool has room for two scans' leads, and the budget for about ten pages.
+TEST_P(ReadAheadTest, MoreScansThanHaveRoomFetchNoMoreForEachRow) {
+  test_.storage().tuning.page_bytes = 1 * kMiB;
+  const TestRows rows = Rows(12'000, 1'000);
+  const TestRows in_order = Sorted(rows, GetParam());
+  const ViewPtr view = test_.MakeView({rows});
+  ReadAheadPool pool(8 * (4 * kMiB));
+  test_.storage().read_ahead = &pool;
+  const MemoryBudget buffers(256 * kMiB);
+  ReadBudget budget(buffers);
+  store_.bytes = 0;
+  TaskScope scope;
+  std::vector<Future<size_t>> scans;
+  for (size_t first = 0; first < 32; ++first) {
+    scans.push_back(Start(scope, ScanWithin(budget, view, std::span(in_order).subspan(first))));
+  }
+  test_.box().RunFor(4s);
+  for (size_t first = 0; first < scans.size(); ++first) {
+    ASSERT_TRUE(scans[first].ready());
+    EXPECT_EQ(scans[first].Take(), rows.size() - first);
+  }
+  EXPECT_LT(store_.bytes, scans.size() * test_.objects().TotalBytes() * 3 / 2);
+}
+
+TEST_P(ReadAheadTest, PageThatOutgrowsItsRoomEndsEarlyAndTheScanLosesNothing) {
+  TestRows rows = Rows(3'000, 300);
+  TestRows deletes;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    rows[i].ts = kTs - 1us;
+    if (i % 5 < 2) deletes.push_back({rows[i].key, kTs, RowKind::kDelete});
+  }
+  const ViewPtr view = test_.MakeView({rows, deletes});
+  Scan whole;
+  TakePages(view, whole);
+
+  const MemoryBudget buffers(16 * kMiB);
+  ReadBudget budget(buffers);
+  ReadBudget::Reservation other(budget);
+  ASSERT_TRUE(other.Charge(400 * kKiB).ok());
+  Scan scan;
+  TakePages(view, scan, 1);
+  scan.query.limit = 1'000;
+  ReadBudget::Reservation room(budget);
+  Snapshot snapshot = *Snapshot::At(view, kTs);
+  snapshot.ChargeTo(room);
+  const Page page = *test_.box().Run(snapshot.Range(scan.query));
+  EXPECT_THAT(page.rows.size(), testing::AllOf(testing::Gt(0), testing::Lt(500)));
+  std::ranges::copy(RowsOf(page), std::back_inserter(scan.rows));
+  Resume(scan.query, page);
+  TakePages(view, scan);
+  EXPECT_TRUE(scan.rows == whole.rows);
 }
 
 TEST_P(ReadAheadTest, LeadStaysShortOnANarrowLink) {

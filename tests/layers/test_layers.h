@@ -71,7 +71,7 @@ class TestLayers : public TestStorage {
 inline TestRows RowsOf(const Page& page) {
   TestRows rows;
   for (const PageRow& row : page.rows) {
-    rows.push_back(TestRow::Of({row.key, row.version, RowKind::kInline, row.value.view()}));
+    rows.push_back(TestRow::Of({row.key, row.version, RowKind::kInline, row.value}));
   }
   return rows;
 }

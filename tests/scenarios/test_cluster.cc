@@ -19,7 +19,7 @@ T Must(Result<T> result) {
 
 void AppendRows(Rows& rows, const std::vector<PageRow>& page, bool keys_only = false) {
   for (const PageRow& row : page) {
-    rows.push_back(fmt::format("{}={}", row.key, keys_only ? "" : row.value.view()));
+    rows.push_back(fmt::format("{}={}", row.key, keys_only ? "" : row.value));
   }
 }
 

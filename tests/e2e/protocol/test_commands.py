@@ -4,6 +4,7 @@ import datetime
 
 import pytest
 from harness import varve, wait_until
+from rig.resp import frame
 
 MIB = 1 << 20
 
@@ -119,6 +120,17 @@ def test_pages_continue_on_any_node(shared_cluster, connect, key, order, resume)
         rows += page
         bound = position and [resume, position]
     assert rows == [[k, None, ts] for k in sorted(keys, reverse=bool(order))]
+
+
+def test_a_page_of_keys_has_the_nil_of_its_protocol(shared_cluster, connect, key):
+    db = connect(shared_cluster.nodes[0])
+    ts = db("PUT", key, "v")
+    for protocol, nil in ((2, b"$-1"), (3, b"_")):
+        db("HELLO", protocol)
+        db.send(frame("RANGE", ts, "PREFIX", key, "KEYSONLY"))
+        row = b"*3\r\n$%d\r\n%b\r\n%b\r\n:%d\r\n" % (len(key), key, nil, ts)
+        page = b"*3\r\n:%d\r\n%b\r\n*1\r\n%b" % (ts, nil, row)
+        assert db.socket.recv(len(page)) == page
 
 
 def test_digests_agree_on_all_nodes_and_follow_the_rows(shared_cluster, connect, key):

@@ -33,28 +33,47 @@ void TellVersions(const Read& read, Reply& reply) {
   }
 }
 
+char* BeforeKey(char* out, size_t size) {
+  return fmt::format_to(out, FMT_COMPILE("*3\r\n${}\r\n"), size);
+}
+
+char* AfterValue(char* out, Timestamp version) {
+  return fmt::format_to(out, FMT_COMPILE("\r\n:{}\r\n"), version.value);
+}
+
+// A row is [key, value, version], and each protocol has its own nil.
+constexpr RowFormat kRows{
+    BeforeKey,
+    [](char* out, size_t size) { return fmt::format_to(out, FMT_COMPILE("\r\n${}\r\n"), size); },
+    AfterValue};
+constexpr RowFormat kKeysInResp2{
+    BeforeKey, [](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n$-1")); },
+    AfterValue};
+constexpr RowFormat kKeysInResp3{
+    BeforeKey, [](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n_")); },
+    AfterValue};
+
 Status PlanRange(const Call& call, Read& read) {
   ASSIGN_OR_RETURN(read.when, ParseWhen(call.request[1]));
-  ASSIGN_OR_RETURN(read.query, ParseRange(call.request, /*paged=*/true));
+  ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true));
+  const bool resp3 = call.reply.protocol() == Protocol::kResp3;
+  const RowFormat& keys = resp3 ? kKeysInResp3 : kKeysInResp2;
+  query.format = query.keys_only ? &keys : &kRows;
+  read.query = std::move(query);
   return kOk;
 }
 
 Task<> TellPage(const Read& read, Call call) {
-  const bool keys_only = std::get<RangeQuery>(read.query).keys_only;
   const Page& page = std::get<Page>(read.other);
   Reply& reply = call.reply;
   reply.Array(3);
   reply.Integer(page.ts);
   reply.BulkOrNil(page.next);
   reply.Array(page.rows.size());
-  for (TurnMeter turn; const PageRow& row : page.rows) {
-    reply.Array(3);
-    reply.Bulk(row.key);
-    keys_only ? reply.Nil() : reply.Bulk(row.value);
-    reply.Integer(row.version);
-    // Values do not count: they are quick to copy, and cheaper to send in one piece.
-    if (!turn.Spend(0)) continue;
-    // The client takes in this part while the next is encoded.
+  for (TurnMeter turn; const Bytes& piece : page.pieces) {
+    reply.bytes().Append(piece);
+    // Sending a byte takes about half as long as reading it did.
+    if (!turn.Spend(piece.size() / 2)) continue;
     call.client.on_progress();
     co_await Yield();
   }
