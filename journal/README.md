@@ -87,6 +87,7 @@ describes it as it is now.
 
 - [How RESP and Redis's transactions are served](wire-protocol.md)
 - [Late writes: a deadline in the request, and what no server can fix](late-writes.md)
+- [Letting pipelined transactions overlap](pipelined-transactions.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
 
 ## Speed and scale

@@ -35,6 +35,7 @@ struct Op {
   std::string key;
   Bytes value;
   std::optional<Timestamp> if_version;
+  // What an increment adds. For a deletion, what it counts for in the receipt, if not one.
   int64_t delta = 0;
   // Set by the receiving node when it has replaced `value` with an encoded BlobPointer.
   bool separated = false;

@@ -124,6 +124,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
   RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
 
   verdict.mutations.reserve(commit.ops.size());
+  uint64_t deleted = 0;
   const KeyState* seen = proposal.evidence.keys.data();
   for (Op& op : commit.ops) {
     KeyState key;
@@ -135,11 +136,14 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
       }
       RETURN_IF_ERROR(CheckCondition(commit, op, key));
     }
+    const size_t earlier = verdict.mutations.size();
     RETURN_IF_ERROR(AddEffect(op, key, verdict));
+    if (verdict.mutations.size() > earlier && verdict.mutations.back().kind == RowKind::kDelete) {
+      deleted += op.delta == 0 ? 1 : op.delta;
+    }
   }
   if (std::ranges::count(commit.ops, OpKind::kIncrement, &Op::kind) == 0) {
-    verdict.receipt.number =
-        std::ranges::count(verdict.mutations, RowKind::kDelete, &Mutation::kind);
+    verdict.receipt.number = static_cast<int64_t>(deleted);
   }
   if (!commit.token.empty()) {
     kept.token_use = Encode(

@@ -60,7 +60,9 @@ size_t Interpreter::bytes() const {
 
 bool Interpreter::TryRun(Request& request, IsStale is_stale) {
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
-  const bool runs = admitted.ok() && !client_.needs_login() && !Queues(**admitted);
+  const bool allowed = admitted.ok() && !client_.needs_login();
+  if (allowed && TryOverlap(**admitted, request)) return true;
+  const bool runs = allowed && !Queues(**admitted);
   const auto* handler = runs ? &(*admitted)->handler : nullptr;
   const auto* reader = std::get_if<Reader>(handler);
   const auto* planner = std::get_if<Planner>(handler);
@@ -90,6 +92,7 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
     CountRejection(FindCommand(request[0]));
   } else if (Queues(*spec)) {
     Enqueue(*spec, request);
+    client_.reply.Simple("QUEUED");
     CountCall({spec, client_.last_input});
   } else if (const auto* run = std::get_if<Immediate>(&spec->handler)) {
     const Status status = (*run)(MakeCall(request));
@@ -203,7 +206,6 @@ void Interpreter::Enqueue(const CommandSpec& spec, Request& request) {
     multi.bytes += sizeof(Step) + request.bytes();
     multi.steps.push_back({&spec, request});  // A copy has no spare room in its buffers.
   }
-  client_.reply.Simple("QUEUED");
 }
 
 Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
@@ -234,11 +236,13 @@ Task<Status> Interpreter::RunInTransaction(const CommandSpec& spec, const Reques
 void Interpreter::AddReplies() {
   while (!running_ && !awaiting_write_) {
     if (!writes_.empty() && writes_.front().reads_before == reads_answered_) {
+      AnswerSteps(std::exchange(writes_.front().unanswered_steps, 0));
       Future<Result<Receipt>>& verdict = writes_.front().verdict;
       verdict.ready() ? AnswerWrite(verdict.Take()) : tasks_.Spawn(AwaitWrite());
     } else if (const Read* read = reads().finished()) {
       AnswerRead(static_cast<const ReadCall&>(*read));
     } else {
+      if (writes_.empty() && reads().empty()) AnswerSteps(std::exchange(unanswered_steps_, 0));
       return;
     }
   }
@@ -246,16 +250,58 @@ void Interpreter::AddReplies() {
 
 void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
-  const size_t bytes = request.bytes() + kWriteOverheadBytes +
-                       (write.ok() ? write->commit.ops.size() * sizeof(Op) : 0);
-  writes_.push_back({write.ok() ? client_.session.Submit(std::move(write->commit))
-                                : Future<Result<Receipt>>::Ready(write.error()),
-                     write.ok() ? write->answer : Answer::kTimestamp,
-                     bytes,
-                     reads_answered_ + reads().size(),
-                     {&spec, client_.last_input, RequestKind::kWrite}});
-  bytes_in_flight_ += bytes;
+  const size_t bytes = request.bytes() + (write.ok() ? write->commit.ops.size() * sizeof(Op) : 0);
   request.Clear();
+  AddWrite(spec, {.verdict = write.ok() ? client_.session.Submit(std::move(write->commit))
+                                        : Future<Result<Receipt>>::Ready(write.error()),
+                  .answer = write.ok() ? write->answer : Answer::kTimestamp,
+                  .bytes = bytes});
+}
+
+bool Interpreter::TryOverlap(const CommandSpec& spec, Request& request) {
+  if (client_.multi && spec.name == "exec") {
+    if (!TryBlindExec(spec)) return false;
+  } else if (client_.multi ? Queues(spec) && unanswered_steps_ > 0
+                           : !done() && spec.name == "multi") {
+    if (client_.multi) {
+      Enqueue(spec, request);
+    } else {
+      client_.multi.emplace();
+    }
+    ++unanswered_steps_;
+    CountCall({&spec, client_.last_input});
+  } else {
+    return false;
+  }
+  commands.Add();
+  request.Clear();
+  return true;
+}
+
+bool Interpreter::TryBlindExec(const CommandSpec& spec) {
+  if (client_.may_be_gone || !reads().LetsWriteGo()) return false;
+  std::optional<BlindExec> exec = PlanBlindExec(client_);
+  if (!exec) return false;
+  const size_t bytes = client_.transaction_bytes() + exec->commit.ops.size() * sizeof(Op);
+  client_.multi.reset();
+  client_.watches = {};
+  AddWrite(spec, {.verdict = client_.session.Submit(std::move(exec->commit)),
+                  .answer = std::move(exec->count_bits),
+                  .bytes = bytes,
+                  .unanswered_steps = std::exchange(unanswered_steps_, 0)});
+  return true;
+}
+
+void Interpreter::AnswerSteps(size_t count) {
+  for (size_t i = 0; i < count; ++i) client_.reply.Simple(i == 0 ? "OK" : "QUEUED");
+}
+
+void Interpreter::AddWrite(const CommandSpec& spec, WriteInFlight write) {
+  write.bytes += kWriteOverheadBytes;
+  write.reads_before = reads_answered_ + reads().size();
+  write.begun = {&spec, client_.last_input, RequestKind::kWrite};
+  bytes_in_flight_ += write.bytes;
+  writes_.push_back(std::move(write));
   AddReplies();
 }
 
@@ -267,7 +313,12 @@ Task<> Interpreter::AwaitWrite() {
 }
 
 void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
-  Tell(writes_.front().answer, verdict, client_.reply);
+  const auto& answer = writes_.front().answer;
+  if (const auto* count_bits = std::get_if<BlindExec::CountBits>(&answer)) {
+    TellBlindExec(*count_bits, verdict, client_.reply);
+  } else {
+    Tell(std::get<Answer>(answer), verdict, client_.reply);
+  }
   CountCall(writes_.front().begun);
   bytes_in_flight_ -= writes_.front().bytes;
   writes_.pop_front();

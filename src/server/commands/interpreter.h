@@ -6,11 +6,12 @@
 
 #include "server/commands/command.h"
 #include "server/commands/read_pool.h"
+#include "server/commands/transactions/blind_exec.h"
 
 namespace varve::resp {
 
 // Runs one connection's requests, and adds their replies to client().reply in order. Reads, and
-// writes that need no read, overlap. Any other request runs alone. It does no I/O.
+// writes and transactions that need no read, overlap. Any other request runs alone. It does no I/O.
 class Interpreter {
  public:
   using IsStale = absl::FunctionRef<bool(const CommandSpec&)>;
@@ -26,7 +27,9 @@ class Interpreter {
   // Whether TryRun may be called.
   bool ready() const;
   // Whether every request has its reply.
-  bool done() const { return !running_ && writes_.empty() && reads().empty(); }
+  bool done() const {
+    return !running_ && writes_.empty() && reads().empty() && unanswered_steps_ == 0;
+  }
   // The same, or it goes on only once the client takes some replies.
   bool idle() const { return done() || (!running_ && reads().held_back()); }
   // Whether a request is using the session's reservation.
@@ -50,9 +53,10 @@ class Interpreter {
  private:
   struct WriteInFlight {
     Future<Result<Receipt>> verdict;
-    Answer answer;
-    size_t bytes;
-    uint64_t reads_before;
+    std::variant<Answer, BlindExec::CountBits> answer;
+    size_t bytes = 0;
+    size_t unanswered_steps = 0;  // As the member of that name was when it began.
+    uint64_t reads_before = 0;
     Begun begun;
   };
 
@@ -75,6 +79,11 @@ class Interpreter {
   Task<Status> RunInTransaction(const CommandSpec& spec, const Request& request);
 
   void BeginWrite(const CommandSpec& spec, Request& request);
+  // Takes MULTI, a command to queue or EXEC without waiting for earlier requests, if it can.
+  bool TryOverlap(const CommandSpec& spec, Request& request);
+  bool TryBlindExec(const CommandSpec& spec);
+  void AnswerSteps(size_t count);
+  void AddWrite(const CommandSpec& spec, WriteInFlight write);
   Task<> AwaitWrite();
   void AnswerWrite(const Result<Receipt>& verdict);
 
@@ -88,6 +97,8 @@ class Interpreter {
   bool running_ = false;  // A request runs alone, or a long reply is being encoded.
   bool awaiting_write_ = false;
   std::list<WriteInFlight> writes_;
+  // A MULTI and the commands queued since, whose replies come after all that is in flight.
+  size_t unanswered_steps_ = 0;
   uint64_t turned_away_ = 0;
   uint64_t reads_answered_ = 0;
   size_t bytes_in_flight_ = 0;

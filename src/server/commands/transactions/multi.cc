@@ -46,12 +46,6 @@ Task<Status> RunWatch(Call call) {
   co_return kOk;
 }
 
-// Some libraries reconnect by themselves, and send a transaction without its WATCH. They do send
-// the connection's name again, so a program can say there that it always watches.
-bool LostItsWatch(const Client& client, const Watches& watches) {
-  return watches.since.empty() && client.name.ends_with("require-watch");
-}
-
 Task<Status> Execute(Call call, Multi& multi, Watches watches) {
   if (multi.failed) {
     call.reply.Fail("EXECABORT Transaction discarded because of previous errors.");
@@ -61,7 +55,7 @@ Task<Status> Execute(Call call, Multi& multi, Watches watches) {
                                 std::move_iterator(multi.steps.end()));
   multi.steps.clear();
   std::optional<Reply> replies;
-  if (!watches.failed && !LostItsWatch(call.client, watches)) {
+  if (MayCommit(call.client, watches)) {
     CO_ASSIGN_OR_RETURN(replies, co_await Transact(call.client, steps, watches));
   }
   if (replies) {

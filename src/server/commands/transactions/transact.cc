@@ -11,8 +11,6 @@
 namespace varve::resp {
 namespace {
 
-constexpr size_t kStepsPerTurn = 256;
-constexpr size_t kWordsPerTurn = 4'096;
 // No attempt starts later than this, so that the last has time to learn its verdict.
 constexpr Duration kRetryTimeout = 3s;
 // The transfer of large values is allowed for at this rate.
@@ -85,11 +83,6 @@ size_t ValueBytes(const Commit& commit) {
   size_t bytes = 0;
   for (const Op& op : commit.ops) bytes += op.value.size();
   return bytes;
-}
-
-// A watch that the horizon has passed counts as broken.
-bool IsBroken(const Result<Receipt>& verdict) {
-  return verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld);
 }
 
 Error Contended() {
@@ -269,6 +262,17 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
 }
 
 }  // namespace
+
+// Some libraries reconnect by themselves, and send a transaction without its WATCH. They do send
+// the connection's name again, so a program can say there that it always watches.
+bool MayCommit(const Client& client, const Watches& watches) {
+  return !watches.failed && !(watches.since.empty() && client.name.ends_with("require-watch"));
+}
+
+// A watch that the horizon has passed counts as broken.
+bool IsBroken(const Result<Receipt>& verdict) {
+  return verdict.Is(ErrorCode::kConflict) || verdict.Is(ErrorCode::kTooOld);
+}
 
 Task<Result<std::optional<Reply>>> Transact(Client& client, std::span<const Step> steps,
                                             const Watches& watches) {

@@ -6,6 +6,15 @@
 
 namespace varve::resp {
 
+// A transaction gives other connections their turn after this much.
+inline constexpr size_t kStepsPerTurn = 256;
+inline constexpr size_t kWordsPerTurn = 4'096;
+
+// False if EXEC must give nil whatever has become of the keys.
+bool MayCommit(const Client& client, const Watches& watches);
+// Whether the commit was refused because a key that it watched or read has changed.
+bool IsBroken(const Result<Receipt>& verdict);
+
 // Runs the steps as if at one timestamp, and starts again if a key that they read has changed.
 // Gives their replies, or nothing if a watched key has changed. A step's own error is its reply;
 // any other error fails them all.
