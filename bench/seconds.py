@@ -100,6 +100,11 @@ def main() -> None:
     for name, pickup in (("with a pickup", True), ("without", False)):
         if p99s := [second.p99_ms for second in seconds if second.pickup == pickup]:
             print(f"{len(p99s)} {name}: median {median(p99s):.1f}")
+    for role in ("leader", "follower"):
+        nodes = [node for node in report["nodes"] if node["role"] == role]
+        total = sum((Counter(node["slow_turn_ms"]) for node in nodes), Counter[str]())
+        each = {cause: round(ms / len(nodes) / len(seconds), 1) for cause, ms in total.items()}
+        print(f"a {role}'s slow turns, in ms a second: {each}")
     if arguments.plot:
         plot(report, seconds, limit_ms, arguments.plot)
 

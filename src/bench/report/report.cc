@@ -165,15 +165,17 @@ void AddPickupSeconds(const Results& results, Json& summary) {
   summary["other_seconds"] = spread(std::move(without));
 }
 
-// Summed over the nodes.
 void AddSlowTurns(const Results& results, Json& summary) {
   std::map<std::string, std::vector<double>> by_cause;
   for (const char* cause : kSlowTurnCauses) by_cause[cause].resize(results.seconds.size());
-  for (const NodeRecord& node : results.nodes) {
-    for (const auto& [where, ms] : node.slow_turn_ms) {
+  for (size_t node = 0; node < results.nodes.size(); ++node) {
+    std::map<std::string, double> own;
+    for (const auto& [where, ms] : results.nodes[node].slow_turn_ms) {
       const auto& [cause, second] = where;
+      own[cause] += ms;
       if (second >= 0 && second < std::ssize(results.seconds)) by_cause[cause][second] += ms;
     }
+    summary["nodes"][node]["slow_turn_ms"] = own;
   }
   summary["slow_turn_ms_by_second"] = by_cause;
 }
