@@ -76,9 +76,6 @@ target_link_libraries(blob_server PRIVATE varve_store nlohmann_json::nlohmann_js
                       ${allocator})
 add_executable(layers_bench EXCLUDE_FROM_ALL bench/layers_bench.cc)
 target_link_libraries(layers_bench PRIVATE varve_layers varve_bench PkgConfig::jemalloc)
-add_executable(shape_bench EXCLUDE_FROM_ALL bench/shape/main.cc bench/shape/job_driver.cc
-               bench/shape/derived_blob_store.cc)
-target_link_libraries(shape_bench PRIVATE varve_compaction varve_bench PkgConfig::jemalloc)
 add_executable(far_reads EXCLUDE_FROM_ALL bench/far_reads/main.cc)
 target_link_libraries(far_reads PRIVATE varve_bench CLI11::CLI11 PkgConfig::jemalloc)
 

@@ -9,7 +9,7 @@ namespace varve::blob_server {
 
 void Bucket::Counts::Hold(const Body& body, int64_t sign) {
   objects += sign;
-  if (body.size() < 8 * kMiB) small_objects += sign;
+  if (body.size() < kMiB) small_objects += sign;
   bytes += sign * static_cast<int64_t>(body.size());
   held_bytes += sign * static_cast<int64_t>(body.held_bytes());
 }

@@ -36,7 +36,7 @@ class Bucket {
  private:
   struct Counts {
     int64_t objects = 0;
-    int64_t small_objects = 0;  // Of under 8 MiB.
+    int64_t small_objects = 0;  // Of under 1 MiB.
     int64_t bytes = 0;
     int64_t held_bytes = 0;
     uint64_t puts = 0;

@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import bandwidth, distant, large, separation, shape, steady
+from . import bandwidth, distant, large, separation, steady, terabytes
 from .figures import Figures
 from .plan import Plan
 
@@ -15,7 +15,7 @@ BENCHMARKS: dict[str, Callable[[Plan], Figures]] = {
     "memory": large.memory,
     "growth": large.growth,
     "tiny": large.tiny,
-    "shape": shape.shape,
+    "terabytes": terabytes.terabytes,
     "join": large.join,
     "steady": steady.steady,
     "bandwidth": bandwidth.bandwidth,

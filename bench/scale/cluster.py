@@ -30,7 +30,8 @@ class Node(LocalNode):
     def __init__(self, directory: Path, name: str, options: Options) -> None:
         self._ports = Ports()
         port = self._ports.take()
-        super().__init__(directory, name, port, {"store": directory / "store", **options})
+        places = {"store": directory / "store", "cache-dir": directory / name}
+        super().__init__(directory, name, port, {**places, **options})
         self._client: Any = redis.Redis(LOOPBACK, port, socket_timeout=PATIENCE_S)
 
     def start(self) -> float:
@@ -113,12 +114,13 @@ def new_cluster(plan: Plan, nodes: int, init: Options, serve: Options) -> Iterat
     directory = plan.directory / "cluster"
     store = directory / "store"
     with contextlib.ExitStack() as cleanup:
+        directory.mkdir()
+        cleanup.callback(shutil.rmtree, directory)
         command = [str(BINARY), "init", *flags({"store": store, **init})]
         # Its warnings are about keeping data, and this store is thrown away.
         made = subprocess.run(command, check=False, capture_output=True, text=True)
         if made.returncode:
             raise RuntimeError(made.stderr)
-        cleanup.callback(shutil.rmtree, directory)
         started = []
         for number in range(nodes):
             options: Options = {"cache-disk": 0, "threads": 4, "trust-clock": True, **serve}

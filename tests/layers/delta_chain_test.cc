@@ -83,9 +83,9 @@ TEST_F(DeltaChainTest, CheckpointCostsTheSameAtTenTimesTheSize) {
 TEST_F(DeltaChainTest, LoadsTheSameFromAnyEarlierCheckpointAndReadsOnlyWhatIsNew) {
   Fill(1000);
   std::vector<Manifest> earlier;
-  for (int step = 0; step < 40; ++step) {
+  for (int step = 0; step < 70; ++step) {
     earlier.push_back(last);
-    Step(/*nonce=*/step < 35 ? 7 : 8);
+    Step(/*nonce=*/step < 65 ? 7 : 8);
     ASSERT_EQ(Encode(*Load()), Encode(last));
     for (const Manifest& known : earlier) {
       const uint64_t gets = test.gets();
@@ -96,7 +96,7 @@ TEST_F(DeltaChainTest, LoadsTheSameFromAnyEarlierCheckpointAndReadsOnlyWhatIsNew
                 1 + (last.ref.id - std::max(known.ref.id, last.chain->first - 1)));
     }
   }
-  EXPECT_EQ(last.chain->first, CheckpointId{37}) << "another nonce starts another chain";
+  EXPECT_EQ(last.chain->first, CheckpointId{67}) << "another nonce starts another chain";
 }
 
 TEST_F(DeltaChainTest, LostOrDamagedDeltaIsAnErrorThatNamesIt) {

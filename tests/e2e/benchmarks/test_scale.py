@@ -10,7 +10,7 @@ import pytest
 from rig.nodes import ROOT
 
 
-@pytest.mark.parametrize("benchmark", ["steady", "bandwidth", "delay"])
+@pytest.mark.parametrize("benchmark", ["steady", "bandwidth", "delay", "terabytes"])
 def test_a_scale_benchmark_prints_its_figures_and_leaves_nothing(benchmark, tmp_path):
     small = ["--size=0.001", "--length=0.005", "--rate=0.01", f"--dir={tmp_path}"]
     command = [ROOT / "bench/scale/run", benchmark, *small]
