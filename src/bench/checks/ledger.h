@@ -48,7 +48,7 @@ class Ledger {
   uint64_t own_keys() const { return histories_.size(); }
 
   // Keys are loaded in batches of consecutive positions, or else adopted, before any other use.
-  uint64_t batch_keys() const { return dataset_.documents() ? 16 : 1000; }
+  uint64_t batch_keys() const { return dataset_.batch_keys(); }
   void NoteLoaded(uint64_t batch, Timestamp ts);
   // Starts a key's history from what a read found. One thread adopts all the keys of a batch.
   void Adopt(uint64_t key, const ReadClaim& read);

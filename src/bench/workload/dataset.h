@@ -30,6 +30,11 @@ class Dataset {
   bool documents() const { return kind_ != Kind::kShipments; }
   std::string_view name() const { return documents() ? "document" : "shipment"; }
   uint64_t size() const { return size_; }
+  // How many keys a commit of the load has. Terabytes load faster in larger blobs.
+  uint64_t batch_keys() const {
+    if (kind_ == Kind::kSparseDocuments) return 64;
+    return documents() ? 16 : 1000;
+  }
 
   std::string Key(uint64_t number) const;
   // Nothing if `key` is not one of this dataset's.
