@@ -1,6 +1,8 @@
 #include "compaction/blob_plan.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "base/hooks.h"
 #include "table/blob_format.h"
@@ -18,6 +20,13 @@ constexpr double kCheapDeadShare = 0.55;
 constexpr uint64_t kLeastFreedPercent = kMostDeadPercent - kDeadPercentAfterDraining;
 // Draining may rewrite every table, so the dead values must also come to this share of those.
 constexpr uint64_t kLeastDeadPercentOfTables = 10;
+// A bulk load leaves blobs of a few MiB. Copying those gains little, so far more of them may stay.
+constexpr uint64_t kTinyBlobBytes = 1 * kMiB;
+constexpr size_t kSmallBlobsForATiny = 20;
+// A pass over small blobs moves this many steps' worth of values, or this many times the tables
+// that it rewrites.
+constexpr uint64_t kStepsInARepack = 4;
+constexpr uint64_t kRepackedForTables = 8;
 
 using Blobs = std::vector<const BlobInfo*>;
 
@@ -51,22 +60,78 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
   }
 }
 
-// Every blob that goes shortens the manifest as much, so those with the least to copy go first. The
-// young count as larger, since a value that dies in a blob of its own is never copied.
-void ChooseCheapestSmall(Blobs candidates, const StorageTuning& tuning, Blobs& chosen) {
+// The tables that repacking small blobs would rewrite, by the oldest blob that it takes.
+class DueTables {
+ public:
+  explicit DueTables(const Tree& tree) {
+    for (const Run& run : tree.row_runs) {
+      for (const TableInfo& table : run.tables) {
+        if (table.blob_bytes > 0) bytes_[table.newest_small_blob] += table.size;
+      }
+    }
+    uint64_t sum = 0;
+    for (auto& [ticket, bytes] : bytes_ | std::views::reverse) bytes = sum += bytes;
+  }
+
+  uint64_t BytesFor(const BlobInfo* oldest) const {
+    const auto first = bytes_.lower_bound(oldest->id.ticket);
+    return first == bytes_.end() ? 0 : first->second;
+  }
+
+ private:
+  std::map<Timestamp, uint64_t> bytes_;  // Of those whose newest small blob is this or later.
+};
+
+// Keeps only the newest candidates, whose pointers are still in the small tables of young runs.
+// One older blob may cost a rewrite of every table of pointers, which grows with the data. Gives
+// the bytes of the tables that the rest may cost.
+uint64_t KeepWhatFewTablesPointTo(Blobs& candidates, size_t wanted, const Tree& tree,
+                                  const StorageTuning& tuning) {
+  auto oldest = candidates.end();
+  uint64_t values = 0;
+  for (; wanted > 0 && values < kStepsInARepack * tuning.step_bytes; --wanted) {
+    values += (*--oldest)->live_bytes;
+  }
+  const DueTables due(tree);
+  const uint64_t tables = std::max(due.BytesFor(*oldest), values / kRepackedForTables);
+  std::erase_if(candidates, [&](const BlobInfo* blob) { return due.BytesFor(blob) > tables; });
+  return tables;
+}
+
+// If over `most` blobs are under `size`, chooses enough to leave three quarters of that, or a
+// pass's worth. Those with the least to copy go first. The young count as larger, since a value
+// that dies in a blob of its own is never copied.
+bool ChooseCheapestUnder(uint64_t size, size_t most, Blobs candidates, const Tree& tree,
+                         const StorageTuning& tuning, Blobs& chosen) {
   std::erase_if(candidates, [&](const BlobInfo* blob) {
-    return blob->repacked || !IsSmallBlob(blob->size, tuning);
+    return blob->repacked || blob->size >= size || !IsSmallBlob(blob->size, tuning);
   });
-  if (candidates.size() <= tuning.small_blobs) return;
+  if (candidates.size() <= most) return false;
+  const size_t wanted = candidates.size() - (most * 3 / 4);
+  const uint64_t tables = KeepWhatFewTablesPointTo(candidates, wanted, tree, tuning);
   std::vector<std::pair<double, const BlobInfo*>> by_cost;
   by_cost.reserve(candidates.size());
   for (const BlobInfo* blob : candidates) {
     const auto age = static_cast<double>(candidates.size() - by_cost.size());
     by_cost.emplace_back(static_cast<double>(blob->live_bytes) / age, blob);
   }
-  std::ranges::sort(by_cost);
-  by_cost.resize(by_cost.size() - tuning.small_blobs * 3 / 4);
-  for (const auto& [cost, blob] : by_cost) chosen.push_back(blob);
+  std::ranges::sort(by_cost, [](const auto& a, const auto& b) {
+    return std::tie(a.first, a.second->id) < std::tie(b.first, b.second->id);
+  });
+  uint64_t values = 0;
+  for (const auto& [cost, blob] : by_cost | std::views::take(wanted)) {
+    if (values >= std::max(kStepsInARepack * tuning.step_bytes, kRepackedForTables * tables)) break;
+    values += blob->live_bytes;
+    chosen.push_back(blob);
+  }
+  return true;
+}
+
+void ChooseCheapestSmall(const Blobs& candidates, const Tree& tree, const StorageTuning& tuning,
+                         Blobs& chosen) {
+  const size_t most = tuning.small_blobs;
+  if (ChooseCheapestUnder(kTinyBlobBytes, most, candidates, tree, tuning, chosen)) return;
+  ChooseCheapestUnder(UINT64_MAX, kSmallBlobsForATiny * most, candidates, tree, tuning, chosen);
 }
 
 }  // namespace
@@ -90,7 +155,7 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
     std::ranges::sort(chosen, std::greater(), DeadShare);
   } else {
     ChooseEmptiest(candidates, manifest.tree, chosen);
-    ChooseCheapestSmall(std::move(candidates), tuning, chosen);
+    ChooseCheapestSmall(candidates, manifest.tree, tuning, chosen);
   }
   uint64_t left = room == Room::kAmple ? UINT64_MAX : DrainBytes(Extent::Of(manifest.tree), tuning);
   std::vector<ObjectId> fitting;

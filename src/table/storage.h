@@ -22,7 +22,7 @@ struct StorageTuning {
   // Values of this size and above go to blobs.
   size_t large_value_bytes = 4 * kKiB;
   size_t blob_bytes = 32 * kMiB;
-  // With more small blobs than this, the older ones are repacked into large ones.
+  // With more blobs of under 1 MiB than this, some are repacked into large ones.
   size_t small_blobs = 50'000;
   // With more runs than this, some are merged.
   size_t runs = 8;

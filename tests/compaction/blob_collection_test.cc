@@ -153,6 +153,39 @@ TEST(BlobCollection, SteadyOverwritesLevelOffAndEachByteIsWrittenAtMostTwice) {
   EXPECT_LT(copied, kRounds * keys.size() * kValueBytes);
 }
 
+TEST(BlobCollection, RepackingNewBlobsLeavesOldTablesOfPointersAlone) {
+  constexpr uint64_t kKeys = 6000;
+  TestTree tree({.table_bytes = 16 * kKiB, .large_value_bytes = 1, .small_blobs = 400});
+  // Blobs that stay small, and are the cheapest to repack. Every old table points to some.
+  std::vector<uint64_t> keys;
+  for (uint64_t key = 0; key < kKeys; ++key) {
+    keys.push_back(key);
+    if (keys.size() == 20) PutTogether(tree, std::exchange(keys, {}), 60);
+  }
+  tree.Cycle();
+  const std::vector<TableInfo> old = tree.Tables();
+  ASSERT_GT(old.size(), 5);
+
+  for (int round = 0; round < 6; ++round) {
+    for (int i = 0; i < 120; ++i) tree.Put(Key(tree.random().Below(kKeys)), tree.Noise(100));
+    tree.Cycle();
+  }
+  EXPECT_LE(std::ranges::count(tree.tree().blobs, false, &BlobInfo::repacked), 400);
+  for (const TableInfo& table : old) {
+    EXPECT_TRUE(tree.objects().Read(ObjectName(ObjectKind::kTable, table.id)));
+  }
+  tree.ExpectReadsMatch();
+}
+
+TEST(BlobCollection, LoadInBlobsOfAFewMiBIsNotCopiedAgain) {
+  TestTree tree({.small_blobs = 1});
+  for (uint64_t key = 0; key < 20; ++key) PutTogether(tree, {key}, kMiB);
+  EXPECT_EQ(tree.Cycle(), 0);
+  PutTogether(tree, {20}, kMiB);
+  tree.Cycle();
+  EXPECT_EQ(tree.tree().blobs.size(), 15 + 1);
+}
+
 TEST(BlobCollection, FewDeadDocumentsDoNotCauseTheRowsToBeRewritten) {
   TestTree tree;
   for (int i = 0; i < 2000; ++i) tree.Put(fmt::format("row/{}", i), tree.Noise(500));
