@@ -141,7 +141,8 @@ Task<Status> LogWriter::TryToWrite(Attempt& attempt) {
   const Promise<Done> stored;
   if (PLANTED_BUG("look_beside_write")) stored.Set({});
   TaskScope scope;
-  const Future<Status> look = Start(scope, LookAfter(stored.future()));
+  attempt.looked = {};
+  scope.Spawn(LookAfter(stored.future(), attempt.looked));
   const Instant began = Now();
   const Future<Status> created = store_.CreateInSteps(name, object, Lane::kLog, stored);
   // No handler may run inside Append.
@@ -153,7 +154,7 @@ Task<Status> LogWriter::TryToWrite(Attempt& attempt) {
   attempt.stored = true;
   stored.Set({});
   PassOnStored();
-  co_return co_await look;
+  co_return co_await attempt.looked.future();
 }
 
 void LogWriter::PassOnStored() {
@@ -163,11 +164,20 @@ void LogWriter::PassOnStored() {
   SendWaiting();
 }
 
-Task<Status> LogWriter::LookAfter(Future<Done> stored) const {
+// A look also answers for the records that were durable before it began, so a slow one holds them
+// up only until the next is over.
+Task<> LogWriter::LookAfter(Future<Done> stored, Promise<Status> looked) const {
   co_await stored;
   for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
+    std::vector<Promise<Status>> askers = {looked};
+    for (const Attempt& other : unconfirmed_) {
+      if (other.stored || PLANTED_BUG("look_answers_for_unsynced_record"))
+        askers.push_back(other.looked);
+    }
     const Status open = co_await options_.look_at_gate();
-    if (!open.Is(ErrorCode::kUnavailable)) co_return open;
+    if (open.Is(ErrorCode::kUnavailable)) continue;
+    for (const Promise<Status>& asker : askers) asker.Set(open);
+    co_return;
   }
 }
 

@@ -65,6 +65,7 @@ class LogWriter {
     Confirmation confirmation;
     bool stored = false;
     bool passed_gate = false;
+    Promise<Status> looked;  // Once it is stored, any look that begins may set this.
   };
 
   void Split(const Bytes& batch, Duration lease);
@@ -76,7 +77,7 @@ class LogWriter {
   Task<> Create(Attempt& attempt);
   Task<Status> Write(Attempt& attempt);
   Task<Status> TryToWrite(Attempt& attempt);
-  Task<Status> LookAfter(Future<Done> stored) const;
+  Task<> LookAfter(Future<Done> stored, Promise<Status> looked) const;
 
   Store& store_;
   ClusterId cluster_;

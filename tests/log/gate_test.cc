@@ -37,9 +37,9 @@ class LookAfterARecord : public testing::Test {
                     kCluster,
                     kSlot,
                     {.record_bytes = kMiB,
-                     .records_in_flight = 1,
+                     .records_in_flight = 2,
                      .look_at_gate = [this] { return LookAtGate(store_, kCluster, kSlot.epoch); },
-                     .on_confirmed = [this](const Confirmation&) { outcome_ = "confirmed"; },
+                     .on_confirmed = [this](const Confirmation&) { outcome_ += "confirmed"; },
                      .on_deposed = [this](const Error&) { outcome_ = "deposed"; }}};
 };
 
@@ -79,6 +79,24 @@ TEST_F(LookAfterARecord, ThatFailsConfirmsNothingAndIsMadeAgain) {
   look.Release();
   box_.RunFor(1s);
   EXPECT_EQ(outcome_, "confirmed");
+}
+
+TEST_F(LookAfterARecord, ThatIsSlowIsOvertakenByTheNextRecords) {
+  const SimStore::Trap look(objects_, {StoreOp::kGet, ClaimName(kCluster, 2), "", 1}, Fate::kHold);
+  Append();
+  EXPECT_EQ(outcome_, "");
+  Append();
+  EXPECT_EQ(outcome_, "confirmedconfirmed");
+}
+
+TEST_F(LookAfterARecord, SaysNothingOfAnEarlierOneThatIsNotSyncedYet) {
+  SimStore::Trap first(objects_, {.op = StoreOp::kCreate, .limit = 1}, Fate::kHoldSync);
+  Append();
+  Append();
+  CloseGate();
+  first.Release();
+  box_.RunFor(100ms);
+  EXPECT_EQ(outcome_, "deposed");
 }
 
 }  // namespace
