@@ -9,10 +9,12 @@
 #include "cache/cache.h"
 #include "cluster/node.h"
 #include "server/alarm.h"
+#include "server/client_list.h"
 #include "server/info.h"
 #include "server/options.h"
 #include "server/request_stats.h"
 #include "server/scan_table.h"
+#include "server/slow_log.h"
 
 namespace varve::resp {
 
@@ -37,6 +39,8 @@ struct Service {
   Alarm overflow;  // Rung when `memory` is exceeded.
   ReadBudget reads{memory};
   RequestStats stats;
+  SlowLog slow_log;
+  ClientList clients;
 };
 
 }  // namespace varve::resp

@@ -47,6 +47,7 @@ class Read : public boost::intrusive::list_base_hook<> {
   Status status = kOk;
   Entries found;  // Every kind of read has the timestamp.
   std::variant<Done, Page, std::vector<HistoryEntry>, ViewPtr> other;
+  Instant opened_at;   // When it last found its timestamp, if it has.
   size_t charged = 0;  // The memory that its last try was charged for.
 
  private:

@@ -210,6 +210,7 @@ bool ReadPipeline::OpenNext(SearchGroup& group, const ViewPtr& view, Instant now
   progressed_ = true;
   ++next_;
   if (snapshot.ok()) {
+    read.opened_at = now;
     read.Open(*std::move(snapshot), RoomFor(read));
     // A date settles sooner than this, so the node was paused, and did not lag.
     if (turn_ && std::exchange(turn_->settling, false) && open_ == 0 &&

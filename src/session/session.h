@@ -74,9 +74,10 @@ class Session {
 
   // Validates the command, and has the leader judge it. A caller that may answer its client
   // without the verdict says when. Needs reads().LetsWriteGo().
-  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max()) {
+  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max(),
+                                 Instant* prepared_at = nullptr) {
     reads_.Overtake();
-    return writes_.Submit(std::move(command), awaited_until);
+    return writes_.Submit(std::move(command), awaited_until, prepared_at);
   }
   // The client has given up, so no command may go to a leader that is not on its way already.
   // Destroying the session does the same.

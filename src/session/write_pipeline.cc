@@ -61,18 +61,20 @@ Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
 
 }  // namespace
 
-Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until) {
+Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until,
+                                              Instant* prepared_at) {
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
-  return Start(tasks_, Write(std::move(command), awaited_until));
+  return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
 }
 
 Task<> WritePipeline::Drain() {
   while (!idle()) co_await drained_.Wait();
 }
 
-Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until) {
+Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until,
+                                           Instant* prepared_at) {
   const Instant now = Now();
   const uint64_t number = ++taken_;
   const bool is_commit = std::holds_alternative<Commit>(command);
@@ -127,6 +129,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
 
   const auto answer = turn.Awaited(submission.answer.future());
   turn.prepared = true;
+  if (prepared_at != nullptr) *prepared_at = Now();
   if (!prepared.ok()) {
     Release();
     // A write that has already committed needs no room.

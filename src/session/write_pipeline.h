@@ -39,7 +39,9 @@ class WritePipeline {
   // Says that every command that will be submitted before the next such call has now reached this
   // process.
   void MarkArrival(Instant now) { arrived_ = now; }
-  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max());
+  // `prepared_at`, if given, is set when its uploads and lookups are over.
+  Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max(),
+                                 Instant* prepared_at = nullptr);
 
   void Abandon() { client_wait_->gave_up = true; }
   void AbandonIfLeaderIsLost() { client_wait_->closed_at = Now(); }
@@ -75,7 +77,7 @@ class WritePipeline {
     std::optional<Submission> submission;  // Unset if preparing it failed.
   };
 
-  Task<Result<Receipt>> Write(Command command, Instant awaited_until);
+  Task<Result<Receipt>> Write(Command command, Instant awaited_until, Instant* prepared_at);
   // Takes the ticket, and moves the commit's values of `threshold` bytes or more to blobs.
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);

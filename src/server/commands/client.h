@@ -61,7 +61,10 @@ struct Client {
   Callback on_progress;
   int64_t id;
   std::string name;
-  Instant last_input = Now();  // A request's wait counts from this.
+  std::string address;
+  std::string_view last_command = "NULL";
+  const Instant connected_at = Now();
+  Instant last_input = connected_at;  // A request's wait counts from this.
   bool logged_in = false;
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.

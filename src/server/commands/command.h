@@ -107,6 +107,7 @@ std::span<const CommandSpec> PlainReadCommands();
 std::span<const CommandSpec> PlainWriteCommands();
 std::span<const CommandSpec> MultiCommands();
 std::span<const CommandSpec> ConnectionCommands();
+std::span<const CommandSpec> InspectionCommands();
 
 // In order of name.
 const std::vector<const CommandSpec*>& AllCommands();

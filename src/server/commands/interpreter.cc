@@ -86,18 +86,18 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
   if (client_.needs_login() && (spec == nullptr || !spec->Has(kBeforeLogin))) {
     client_.reply.Fail("NOAUTH Authentication required.");
     FailSafe(request);
-    CountRejection(spec);
+    meter_.CountRejection(spec);
   } else if (spec == nullptr) {
     Refuse(request, admitted.error());
-    CountRejection(FindCommand(request[0]));
+    meter_.CountRejection(FindCommand(request[0]));
   } else if (Queues(*spec)) {
     Enqueue(*spec, request);
     client_.reply.Simple("QUEUED");
-    CountCall({spec, client_.last_input});
+    meter_.CountCall({spec, client_.last_input}, nullptr);
   } else if (const auto* run = std::get_if<Immediate>(&spec->handler)) {
     const Status status = (*run)(MakeCall(request));
     if (!status.ok()) client_.reply.Fail(status.error());
-    CountCall({spec, client_.last_input});
+    meter_.CountCall({spec, client_.last_input}, &request);
   } else {
     return tasks_.Spawn(Run(*spec, request));
   }
@@ -147,16 +147,6 @@ Call Interpreter::MakeCall(const Request& request) {
   return {client_, request, client_.reply, client_.plain_when()};
 }
 
-void Interpreter::CountCall(const Begun& begun) {
-  client_.service.stats.AddCall(begun.spec->name.data(), begun.kind, Elapsed(begun.arrived, Now()),
-                                client_.reply.TakeErrors());
-}
-
-void Interpreter::CountRejection(const CommandSpec* spec) {
-  client_.service.stats.AddRejection(spec != nullptr ? spec->name.data() : nullptr,
-                                     client_.reply.TakeErrors());
-}
-
 void Interpreter::Refuse(const Request& request, const Error& error) {
   client_.reply.Fail(error);
   FailSafe(request);
@@ -196,7 +186,7 @@ bool Interpreter::AnswerTurnedAway() {
   client_.reply.Fail(Error{ErrorCode::kOverloaded,
                            "too much was sent before the replies were read; nothing was applied, "
                            "so send it again in a shorter pipeline"});
-  CountRejection(nullptr);
+  meter_.CountRejection(nullptr);
   return true;
 }
 
@@ -219,7 +209,7 @@ Task<> Interpreter::Run(const CommandSpec& spec, Request& request) {
   // Only a read may be run again from its start. Transact has its own way to wait for room.
   const Status status = co_await (spec.changes() ? run() : reservation().Run(run));
   if (!status.ok()) Refuse(request, status.error());
-  CountCall(begun);
+  meter_.CountCall(begun, &request);
   request.Clear();
   running_ = false;
   client_.on_progress();
@@ -250,17 +240,17 @@ void Interpreter::AddReplies() {
 
 void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
-  const size_t bytes = request.bytes() + (write.ok() ? write->commit.ops.size() * sizeof(Op) : 0);
+  if (write.ok()) {
+    AddWrite(spec, request, std::move(write->commit), write->answer, request.bytes());
+  } else {
+    AddWrite(spec, request, write.error(), Answer::kTimestamp, request.bytes());
+  }
   request.Clear();
-  AddWrite(spec, {.verdict = write.ok() ? client_.session.Submit(std::move(write->commit))
-                                        : Future<Result<Receipt>>::Ready(write.error()),
-                  .answer = write.ok() ? write->answer : Answer::kTimestamp,
-                  .bytes = bytes});
 }
 
 bool Interpreter::TryOverlap(const CommandSpec& spec, Request& request) {
   if (client_.multi && spec.name == "exec") {
-    if (!TryBlindExec(spec)) return false;
+    if (!TryBlindExec(spec, request)) return false;
   } else if (client_.multi ? Queues(spec) && unanswered_steps_ > 0
                            : !done() && spec.name == "multi") {
     if (client_.multi) {
@@ -269,7 +259,7 @@ bool Interpreter::TryOverlap(const CommandSpec& spec, Request& request) {
       client_.multi.emplace();
     }
     ++unanswered_steps_;
-    CountCall({&spec, client_.last_input});
+    meter_.CountCall({&spec, client_.last_input}, nullptr);
   } else {
     return false;
   }
@@ -278,17 +268,14 @@ bool Interpreter::TryOverlap(const CommandSpec& spec, Request& request) {
   return true;
 }
 
-bool Interpreter::TryBlindExec(const CommandSpec& spec) {
+bool Interpreter::TryBlindExec(const CommandSpec& spec, const Request& request) {
   if (client_.may_be_gone || !reads().LetsWriteGo()) return false;
   std::optional<BlindExec> exec = PlanBlindExec(client_);
   if (!exec) return false;
-  const size_t bytes = client_.transaction_bytes() + exec->commit.ops.size() * sizeof(Op);
+  const size_t bytes = client_.transaction_bytes();
   client_.multi.reset();
   client_.watches = {};
-  AddWrite(spec, {.verdict = client_.session.Submit(std::move(exec->commit)),
-                  .answer = std::move(exec->count_bits),
-                  .bytes = bytes,
-                  .unanswered_steps = std::exchange(unanswered_steps_, 0)});
+  AddWrite(spec, request, std::move(exec->commit), std::move(exec->count_bits), bytes);
   return true;
 }
 
@@ -296,12 +283,23 @@ void Interpreter::AnswerSteps(size_t count) {
   for (size_t i = 0; i < count; ++i) client_.reply.Simple(i == 0 ? "OK" : "QUEUED");
 }
 
-void Interpreter::AddWrite(const CommandSpec& spec, WriteInFlight write) {
-  write.bytes += kWriteOverheadBytes;
+Interpreter::WriteInFlight::WriteInFlight(Session& session, Result<Commit> commit,
+                                          const Begun& began)
+    : begun(began),
+      verdict(commit.ok() ? session.Submit(*std::move(commit), Instant::max(), &begun.midpoint)
+                          : Future<Result<Receipt>>::Ready(commit.error())) {}
+
+void Interpreter::AddWrite(const CommandSpec& spec, const Request& request, Result<Commit> commit,
+                           AnyAnswer answer, size_t bytes) {
+  const size_t op_bytes = commit.ok() ? commit->ops.size() * sizeof(Op) : 0;
+  WriteInFlight& write = writes_.emplace_back(
+      client_.session, std::move(commit), Begun{&spec, client_.last_input, RequestKind::kWrite});
+  write.answer = std::move(answer);
+  write.excerpt = Excerpt(request);
+  write.bytes = bytes + op_bytes + write.excerpt.bytes() + kWriteOverheadBytes;
+  write.unanswered_steps = std::exchange(unanswered_steps_, 0);
   write.reads_before = reads_answered_ + reads().size();
-  write.begun = {&spec, client_.last_input, RequestKind::kWrite};
   bytes_in_flight_ += write.bytes;
-  writes_.push_back(std::move(write));
   AddReplies();
 }
 
@@ -319,7 +317,7 @@ void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
   } else {
     Tell(std::get<Answer>(answer), verdict, client_.reply);
   }
-  CountCall(writes_.front().begun);
+  meter_.CountCall(writes_.front().begun, &writes_.front().excerpt);
   bytes_in_flight_ -= writes_.front().bytes;
   writes_.pop_front();
   // A node that is cut off refuses reads at once.
@@ -338,6 +336,7 @@ void Interpreter::BeginRead(const CommandSpec& spec, Request& request) {
   read.when = call.when;
   read.status = reader.plan(call, read);
   read.begun = {&spec, client_.last_input, KindOf(read)};
+  read.opened_at = Instant::max();
   // Behind other reads, the buffers that it has from the pool may lie idle for long.
   read.counted_bytes =
       sizeof(read) + read.request.bytes() + (reads().empty() ? 0 : read.kept_bytes());
@@ -353,17 +352,23 @@ void Interpreter::AnswerRead(const ReadCall& read) {
   } else {
     return tasks_.Spawn(AnswerReadSlowly(read));
   }
-  CountCall(read.begun);
+  CountRead(read);
   PopRead();
 }
 
 Task<> Interpreter::AnswerReadSlowly(const ReadCall& read) {
   running_ = true;
   co_await std::get<Reader::SlowTeller>(read.reader->tell)(read, MakeCall(read.request));
-  CountCall(read.begun);
+  CountRead(read);
   PopRead();
   running_ = false;
   client_.on_progress();
+}
+
+void Interpreter::CountRead(const ReadCall& read) {
+  Begun begun = read.begun;
+  begun.midpoint = read.opened_at;
+  meter_.CountCall(begun, &read.request);
 }
 
 void Interpreter::PopRead() {

@@ -51,13 +51,18 @@ class Interpreter {
   bool AnswerTurnedAway();
 
  private:
+  using AnyAnswer = std::variant<Answer, BlindExec::CountBits>;
+
   struct WriteInFlight {
+    WriteInFlight(Session& session, Result<Commit> commit, const Begun& began);
+
+    Begun begun;
     Future<Result<Receipt>> verdict;
-    std::variant<Answer, BlindExec::CountBits> answer;
+    AnyAnswer answer;
+    Request excerpt;
     size_t bytes = 0;
     size_t unanswered_steps = 0;  // As the member of that name was when it began.
     uint64_t reads_before = 0;
-    Begun begun;
   };
 
   Result<const CommandSpec*> Admit(const Request& request, IsStale is_stale) const;
@@ -67,9 +72,6 @@ class Interpreter {
   ReadPipeline& reads() { return client_.session.reads(); }
   const ReadPipeline& reads() const { return client_.session.reads(); }
   Call MakeCall(const Request& request);
-  // Call one of these as soon as a request's reply has been added.
-  void CountCall(const Begun& begun);
-  void CountRejection(const CommandSpec* spec);
 
   void RunAlone(const Result<const CommandSpec*>& admitted, Request& request);
   void Refuse(const Request& request, const Error& error);
@@ -81,18 +83,21 @@ class Interpreter {
   void BeginWrite(const CommandSpec& spec, Request& request);
   // Takes MULTI, a command to queue or EXEC without waiting for earlier requests, if it can.
   bool TryOverlap(const CommandSpec& spec, Request& request);
-  bool TryBlindExec(const CommandSpec& spec);
+  bool TryBlindExec(const CommandSpec& spec, const Request& request);
   void AnswerSteps(size_t count);
-  void AddWrite(const CommandSpec& spec, WriteInFlight write);
+  void AddWrite(const CommandSpec& spec, const Request& request, Result<Commit> commit,
+                AnyAnswer answer, size_t bytes);
   Task<> AwaitWrite();
   void AnswerWrite(const Result<Receipt>& verdict);
 
   void BeginRead(const CommandSpec& spec, Request& request);
   void AnswerRead(const ReadCall& read);
   Task<> AnswerReadSlowly(const ReadCall& read);
+  void CountRead(const ReadCall& read);
   void PopRead();
 
   Client client_;
+  RequestMeter meter_{client_};
   ReadPool& pool_;
   bool running_ = false;  // A request runs alone, or a long reply is being encoded.
   bool awaiting_write_ = false;

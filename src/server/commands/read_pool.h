@@ -3,16 +3,9 @@
 #include <memory>
 #include <vector>
 
-#include "server/commands/command.h"
+#include "server/commands/request_meter.h"
 
 namespace varve::resp {
-
-// What the statistics need of a request that has begun.
-struct Begun {
-  const CommandSpec* spec = nullptr;
-  Instant arrived;
-  RequestKind kind = RequestKind::kOther;
-};
 
 // A read, with the request that holds its keys.
 struct ReadCall : Read {

@@ -51,6 +51,7 @@ Connection::Connection(Worker& worker, Descriptor socket)
       share_(worker.service().memory),
       stream_(*this, std::move(socket), worker.service().options.tls),
       interpreter_(worker.service(), worker.gateway(), worker.read_pool(), [this] { Pump(); }) {
+  interpreter_.client().address = stream_.RemoteAddress();
   // The kernel steps in only if the node is paused, and so cannot see the cut for itself.
   stream_.WatchOtherEnd(kLongSilence + 3 * kInspectionInterval);
   if (WasSlowToOpen(stream_.socket_number())) NoteCut();

@@ -28,7 +28,7 @@ class Connection final : private Stream::Handler {
   // Near the end of a drain: starts no more writes, and waits for no transaction.
   void EndDrain();
 
-  std::string address() const { return stream_.RemoteAddress(); }
+  const Client& client() const { return interpreter_.client(); }
   size_t held_bytes() const { return share_.bytes(); }
   // Call every kInspectionInterval. Says why the connection should be closed, or is empty.
   std::string_view Inspect();

@@ -24,6 +24,7 @@ Worker::Worker(Service& service)
     : service_(service),
       gateway_(service.node),
       pauses_(service.node.freezes(), std::bind_front(&Worker::OnPause, this)) {
+  service.clients.Add(tour_);
   tasks_.Spawn(Patrol());
   tasks_.Spawn(WatchMemory());
 }
@@ -88,6 +89,13 @@ void Worker::InspectAll() {
   }
 }
 
+void Worker::Visit(const ClientList::Visitor& closes) {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    Connection& connection = *(next++)->first;
+    if (closes(connection.client())) Destroy(connection);
+  }
+}
+
 // Some connection holds more than an even share, though it may be another worker's.
 void Worker::Shed() {
   const size_t even_share = service_.memory.limit() / std::max<size_t>(service_.connections, 1);
@@ -106,7 +114,7 @@ void Worker::Evict(Connection& connection, std::string_view reason) {
   evicted_connections.Add();
   if (Now() - last_warning_ > kWarningInterval) {
     last_warning_ = Now();
-    spdlog::warn("closed the connection from {}: {}", connection.address(), reason);
+    spdlog::warn("closed the connection from {}: {}", connection.client().address, reason);
   }
   Destroy(connection);
 }

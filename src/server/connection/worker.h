@@ -42,6 +42,7 @@ class Worker {
   Task<> Patrol();
   void InspectAll();
   Task<> WatchMemory();
+  void Visit(const ClientList::Visitor& closes);
   void Shed();
   void Evict(Connection& connection, std::string_view reason);
 
@@ -53,6 +54,8 @@ class Worker {
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::optional<Promise<Done>> drained_;
   Instant last_warning_ = kLongAgo;
+  const std::shared_ptr<ClientList::Tour> tour_ =
+      std::make_shared<ClientList::Tour>(std::bind_front(&Worker::Visit, this));
   TaskScope tasks_;
 };
 

@@ -1,4 +1,6 @@
-"""What an operator can see of requests' waits and errors."""
+"""What an operator can see of requests' waits and errors, and of clients."""
+
+import time
 
 import pytest
 import redis
@@ -76,3 +78,76 @@ def test_info_counts_calls_and_errors_as_redis_does(start_cluster):
     assert "errorstat_ERR" in client.info()
     assert "cmdstat_set" not in client.info()
     assert {"cmdstat_set", "latency_percentiles_usec_set"} <= client.info("all").keys()
+
+
+def test_the_slow_log_says_where_the_time_went(start_cluster, connect):
+    node = start_cluster(0).add_node(store_delay="50ms")
+    client, db = client_of(node), connect(node)
+    assert client.config_get("slowlog-log-slower-than") == {"slowlog-log-slower-than": "100000"}
+    db("CLIENT", "SETNAME", "depot")
+    client.config_set("slowlog-log-slower-than", 50_000)
+    client.slowlog_reset()
+    db.pipeline(["PUT", "document/7", "x" * 9000], ["AUTH", "default", "sesame"])
+    db("GET", "shipment/7")
+
+    entries = {entry[3][0]: entry for entry in db("SLOWLOG", "GET", -1, "WITHWAITS")}
+    assert entries[b"PUT"][3] == [b"PUT", b"document/7", b"x" * 100 + b"... (8900 more bytes)"]
+    assert entries[b"AUTH"][3] == [b"AUTH", b"(redacted)", b"(redacted)"]
+    for command, waits in (
+        (b"PUT", [b"data", b"commit"]),
+        (b"AUTH", [b"earlier_requests"]),
+        (b"GET", [b"freshness"]),
+    ):
+        _, date, took, _, address, name, pairs = entries[command]
+        assert abs(date - time.time()) < 600
+        assert (address, name) == (b"127.0.0.1:%d" % db.socket.getsockname()[1], b"depot")
+        assert sum(pairs[1::2]) == took
+        assert all(pairs[pairs.index(wait) + 1] >= DELAY_S * 1e6 for wait in waits)
+
+
+def test_the_slow_log_keeps_the_newest_in_redis_form(start_cluster):
+    client = client_of(start_cluster(1).nodes[0])
+    client.config_set("slowlog-log-slower-than", 0)
+    for _ in range(130):
+        client.ping()
+    client.mset({f"k{number}": number for number in range(20)})
+    client.config_set("slowlog-log-slower-than", -1)
+    assert (client.slowlog_len(), len(client.slowlog_get())) == (128, 10)
+    newest, older = client.slowlog_get(2)
+    assert newest["command"].endswith(b"k14 14 ... (10 more arguments)")
+    assert (older["command"], older["id"]) == (b"PING", newest["id"] - 1)
+    client.slowlog_reset()
+    assert client.slowlog_get() == []
+
+
+def test_clients_on_every_thread_are_listed_and_can_be_killed(start_cluster, connect):
+    node = start_cluster(1).nodes[0]
+    client, wires = client_of(node), [connect(node) for _ in range(4)]
+    ids = [wire("CLIENT", "ID") for wire in wires]
+    wires[0].pipeline(["CLIENT", "SETNAME", "depot"], ["MULTI"], ["SET", "k", 1])
+    listed = {int(line["id"]): line for line in client.client_list()}
+    assert set(ids) <= listed.keys()
+    first = listed[ids[0]]
+    assert (first["name"], first["flags"], first["multi"], first["cmd"]) == (
+        "depot",
+        "x",
+        "1",
+        "set",
+    )
+    assert len(client.client_list(client_id=[str(ids[1])])) == 1
+
+    assert client.client_kill_filter(_id=ids[0]) == 1
+    assert client.client_kill(listed[ids[1]]["addr"])
+    assert wires[2]("CLIENT", "KILL", "ID", ids[2]) == 0
+    assert wires[2]("CLIENT", "KILL", "ID", ids[2], "SKIPME", "no") == 1
+    assert [wire.rest() for wire in wires[:3]] == [b""] * 3
+    assert wires[3]("CLIENT", "KILL", "127.0.0.1:1").text == "ERR No such client"
+    assert wires[3]("CLIENT", "KILL").word == "ERR"
+    assert client.get("k") is None
+
+
+def test_time_is_the_clusters(db, key):
+    before = db("PUT", key, 1)
+    seconds, microseconds = map(int, db("TIME"))
+    assert microseconds < 10**6
+    assert before - 10**6 < seconds * 10**6 + microseconds < db("PUT", key, 2) + 10**6

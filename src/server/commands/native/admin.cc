@@ -12,6 +12,7 @@
 #include "server/commands/deadline.h"
 #include "server/commands/native/info.h"
 #include "server/commands/redis/glob.h"
+#include "server/commands/redis/inspection.h"
 
 namespace varve::resp {
 namespace {
@@ -182,6 +183,7 @@ Task<Status> RunConfig(Call call) {
 constexpr CommandSpec kConfigSet{"config", -2, RunConfigSet, kChanges};
 
 const CommandSpec* RefineConfig(const Request& request) {
+  if (const CommandSpec* spec = RefineSlowLogConfig(request)) return spec;
   return IsWord(request[1], "set") ? &kConfigSet : nullptr;
 }
 

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
+#include "server/commands/redis/inspection.h"
 
 namespace varve::resp {
 namespace {
@@ -178,8 +179,8 @@ Status RunClient(Call call) {
     call.reply.Ok();
   } else {
     return Invalid(
-        "unknown subcommand {} or wrong number of arguments: CLIENT has ID, GETNAME, SETNAME and "
-        "SETINFO",
+        "unknown subcommand {} or wrong number of arguments: CLIENT has ID, GETNAME, SETNAME, "
+        "SETINFO, LIST and KILL",
         Quoted(call.request[1]));
   }
   return kOk;
@@ -230,7 +231,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"select", 2, RunSelect, kQueues, {}, nullptr, CheckDatabase},
     {"readonly", 1, SetFlag<&Client::read_only, true>},
     {"readwrite", 1, SetFlag<&Client::read_only, false>},
-    {"client", -2, RunClient},
+    {"client", -2, RunClient, 0, {}, RefineClient},
     {"command", -1, RunCommand, kQueues, {}, nullptr, CheckSubcommand},
 });
 

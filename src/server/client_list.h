@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/task.h"
+
+namespace varve::resp {
+
+struct Client;
+
+// Reaches a node's connections, each on its own thread. Any executor may call.
+class ClientList {
+ public:
+  // True to close the client's connection.
+  using Visitor = std::function<bool(const Client&)>;
+  // Calls the visitor for each of one thread's clients.
+  using Tour = std::function<void(const Visitor&)>;
+
+  // The tour runs on the caller's executor, which must also be the one to destroy it.
+  void Add(std::weak_ptr<Tour> tour);
+
+  // Visits one thread after another. The visitor may outlive a caller that is cancelled.
+  Task<> ForEach(Visitor visitor) const;
+
+ private:
+  using Tours = std::vector<std::pair<Executor*, std::weak_ptr<Tour>>>;
+
+  Tours tours() const;
+
+  mutable std::mutex mutex_;
+  Tours tours_;
+};
+
+}  // namespace varve::resp
