@@ -15,10 +15,13 @@ struct HedgeTuning {
   int answers_per_hedge = 20;
   // How many unused hedges may be saved up.
   int most_saved = 10;
+  // How many more are kept for requests that are long overdue.
+  int reserved = 10;
 };
 
-// Decides when a request is slow enough to hedge, which is to send a second copy and take the first
-// answer. It learns the usual time as TCP does for a resend (RFC 6298). Not thread-safe.
+// Decides when a request is slow enough to hedge, which is to send another copy and take the first
+// answer. A copy is due once its patience is over, and again each time that its wait has doubled.
+// It learns the usual time as TCP does for a resend (RFC 6298). Not thread-safe.
 class HedgeTimer {
  public:
   explicit HedgeTimer(HedgeTuning tuning = {}) : tuning_(tuning) {}
@@ -27,20 +30,28 @@ class HedgeTimer {
   Duration patience() const { return std::max(mean_ + 4 * deviation_, tuning_.least_patience); }
 
   void Record(Duration took) {
+    // One stall must not keep the next from being hedged.
+    took = std::min(took, 2 * patience());
     deviation_ += (std::chrono::abs(took - mean_) - deviation_) / 4;
     mean_ += (took - mean_) / 8;
     credit_ = std::min(credit_ + 1, most_credit());
   }
 
-  // Pays for one hedge. False if there have been too many, as when every request is slow.
-  bool Spend() {
-    if (credit_ < tuning_.answers_per_hedge) return false;
+  // Pays for one hedge, of a request that has waited this many times its patience. False if there
+  // have been too many, as when every request is slow.
+  bool Spend(int64_t patiences = 1) {
+    const int kept = patiences < kLongOverdue ? tuning_.reserved : 0;
+    if (credit_ < (kept + 1) * tuning_.answers_per_hedge) return false;
     credit_ -= tuning_.answers_per_hedge;
     return true;
   }
 
  private:
-  int most_credit() const { return tuning_.most_saved * tuning_.answers_per_hedge; }
+  static constexpr int64_t kLongOverdue = 4;
+
+  int most_credit() const {
+    return (tuning_.most_saved + tuning_.reserved) * tuning_.answers_per_hedge;
+  }
 
   HedgeTuning tuning_;
   Duration mean_ = tuning_.first_guess;

@@ -53,7 +53,7 @@ struct StoreTuning {
   Duration outlasts_readers = 4s;
 
   // ---- Second tries.
-  // When a slow request is sent a second time.
+  // When a slow request is sent again.
   HedgeTuning hedge;
   // A larger body is never hedged. Its time is bandwidth, which a second copy would only share.
   size_t hedged_bytes = 2 * kMiB;

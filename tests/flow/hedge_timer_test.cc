@@ -15,6 +15,21 @@ TEST(HedgeTimer, WaitsALittleLongerThanMostAnswersTake) {
   EXPECT_EQ(timer.patience(), HedgeTuning().least_patience);
 }
 
+TEST(HedgeTimer, OneStallDoesNotKeepTheNextFromBeingHedged) {
+  HedgeTimer timer;
+  for (int answer = 0; answer < 200; ++answer) timer.Record(15ms);
+  timer.Record(3s);
+  EXPECT_LT(timer.patience(), 50ms);
+}
+
+TEST(HedgeTimer, KeepsSomeHedgesForRequestsThatAreLongOverdue) {
+  HedgeTimer timer({.most_saved = 1, .reserved = 1});
+  EXPECT_TRUE(timer.Spend(1));
+  EXPECT_FALSE(timer.Spend(2));
+  EXPECT_TRUE(timer.Spend(4));
+  EXPECT_FALSE(timer.Spend(8));
+}
+
 TEST(HedgeTimer, HedgesAreEarnedByAnswersAndFewAreSaved) {
   HedgeTimer timer({.answers_per_hedge = 5, .most_saved = 3});
   const auto hedges_after = [&timer](int answers) {

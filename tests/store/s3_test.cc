@@ -320,6 +320,13 @@ TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
   EXPECT_EQ(CounterTotal("store_retries"), retries);
 }
 
+TEST(S3, CopiesThatStallOrFailAreOvertakenToo) {
+  const MockS3 server(Script{{Response::kStall}, {503}, {Response::kStall}, {200, "bytes"}});
+  const uint64_t retries = CounterTotal("store_retries");
+  EXPECT_EQ(Connect().Text("a"), "bytes");
+  EXPECT_EQ(CounterTotal("store_retries"), retries);
+}
+
 TEST(S3, SecondCopiesAreFewWhenEveryRequestIsSlow) {
   HedgeTimer hedging;
   int copies = 0;

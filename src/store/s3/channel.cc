@@ -11,7 +11,7 @@ namespace varve {
 namespace {
 
 Counter retries("store_retries", "S3 requests that were sent again after a failure.");
-Counter hedges("store_hedges", "Second copies of slow S3 requests.");
+Counter hedges("store_hedges", "Further copies of slow S3 requests.");
 Counter dropped("store_gets_dropped", "Gets that were never sent, since their readers had gone.");
 
 constexpr Duration kLockedAfter = 3s;
@@ -125,11 +125,19 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
 }
 
+// A copy can stall or fail too. Each replaces the one before, so at most two share the link.
 Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer) {
-  co_await Sleep(timer.patience());
-  if (!timer.Spend()) co_return;
-  hedges.Add();
-  co_await SendCopy(request, race);
+  const Instant start = Now();
+  const Duration patience = timer.patience();
+  TaskScope copy;
+  // A pause of this process must not bring several copies at once.
+  for (int64_t waits = 1;; waits = 2 * std::max(waits, Elapsed(start, Now()) / patience)) {
+    co_await SleepUntil(start + waits * patience);
+    if (!timer.Spend(waits)) continue;
+    hedges.Add();
+    copy.Cancel();
+    copy.Spawn(SendCopy(request, race));
+  }
 }
 
 // Sends a copy each time the endpoint moves on from a silent address. The first copy is left to
