@@ -82,6 +82,7 @@ Task<Status> Node::Start() {
     shared_->environment.storage.cache->MeetAt(address);
   }
   if (freezes().has_host_clock()) tasks_.Spawn(WatchHostClock());
+  tasks_.Spawn(WatchStarvation());
   tasks_.Spawn(Run());
   tasks_.Spawn(WatchCheckpoints(*context_));
   co_return kOk;
@@ -95,6 +96,7 @@ Task<> Node::Run() {
       co_await follower.Run();
     }
     const int64_t epoch = context_->replica.view().leadership->epoch.number;
+    context_->last_led = epoch;
     elections_won.Add();
     spdlog::info("{} leads epoch {}", self().name, epoch);
     Leader leader(*context_);
@@ -118,6 +120,14 @@ Task<> Node::KeepInformed(std::function<Task<>(LogPosition)> note) const {
 
 Task<> Node::WatchHostClock() const {
   for (;; co_await Sleep(kHostClockInterval)) freezes().CheckHostClock();
+}
+
+Task<> Node::WatchStarvation() const {
+  for (;;) {
+    const Instant began = Now();
+    co_await Sleep(Starvation::kSleep);
+    context_->starvation.OnWoken(Elapsed(began, Now()));
+  }
 }
 
 Task<> Node::Retire() {

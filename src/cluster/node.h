@@ -57,6 +57,7 @@ class Node {
   Task<> Run();
   Task<> KeepInformed(std::function<Task<>(LogPosition)> note) const;
   Task<> WatchHostClock() const;
+  Task<> WatchStarvation() const;
   // On the protocol executor.
   void Submit(std::vector<Submission> submissions);
 

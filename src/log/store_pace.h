@@ -7,6 +7,9 @@
 
 namespace varve {
 
+// No ballot replaces a leader for a shorter silence, since replies come only ten times a second.
+inline constexpr Duration kLeastSilence = 250ms;
+
 // An idle leader writes a record this often. A read at a timestamp just after the last record must
 // wait for the next, so a long lease does not make that longer.
 inline Duration Heartbeat(Duration lease_setting) {

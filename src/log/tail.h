@@ -8,9 +8,6 @@
 
 namespace varve {
 
-// However short the lease, each candidate but the first has this long for a step of its campaign.
-inline constexpr Duration kLeastTimeForRival = 1s;
-
 // What a reader has seen at the end of the log. Elections are timed by it.
 struct Tail {
   void OnRecord(const Record& record, Instant now) {
@@ -30,23 +27,23 @@ struct Tail {
     if (record.start() != nullptr) return;
     last_writer = number;
     handover = record.handover;
-    campaigns_outwaited = 0;
   }
 
   // The number may fall, if a power cut has taken a claim that was never synced.
   void OnLastClaim(int64_t number, Instant now) {
-    if (number > last_claim) {
-      if (campaigns() > 0 && now >= moved_at + kLeastTimeForRival / 2) ++campaigns_outwaited;
-      moved_at = now;
-    }
+    if (number > last_claim) moved_at = now;
     last_claim = number;
   }
 
   // How many numbers have been claimed since a leader last wrote.
   int64_t campaigns() const { return last_claim - last_writer; }
+  // Whether the last writer has neither handed over nor been deposed.
+  bool has_leader() const { return campaigns() == 0 && last_writer > 0 && !handover; }
 
   // When a record, claim or start was last seen for the first time.
   Instant moved_at = kLongAgo;
+  // When a record was last found to be confirmed, which takes a writer that has outlived it.
+  Instant confirmed_at = kLongAgo;
   // The longest wait for a record that no later one confirms.
   struct {
     Instant began;
@@ -57,8 +54,6 @@ struct Tail {
   int64_t last_writer = 0;
   int64_t last_start = 0;
   int64_t last_claim = 0;
-  // How many of those campaigns this reader saw stand still until the next began.
-  int64_t campaigns_outwaited = 0;
   std::optional<Successor> handover;
   Lease lease;
 };

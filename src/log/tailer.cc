@@ -382,6 +382,7 @@ void Tailer::Deliver() {
       return;
     }
     epoch_ = record.position.epoch;
+    tail_.confirmed_at = Now();
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

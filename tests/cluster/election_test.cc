@@ -1,5 +1,7 @@
 #include "cluster/following/election.h"
 
+#include <map>
+
 #include <gtest/gtest.h>
 
 namespace varve {
@@ -55,6 +57,7 @@ TEST_F(ElectionTest, GivesTheLeaderTimeAfterAStoreThatHeldUpTheKnock) {
 TEST_F(ElectionTest, StartsOverWithEachRecord) {
   Knock(1s);
   Read({.lease = 1s}, 1010ms);
+  election_.Watch(tail_, /*linked=*/true, kBegin + 1011ms, kBegin + 1011ms);
   EXPECT_EQ(LookAt(2s), kWait);
   EXPECT_EQ(LookAt(3s), kKnock);
 }
@@ -87,28 +90,159 @@ TEST_F(ElectionTest, NodeThatComesLastWaitsOutEveryOthersStagger) {
 
 TEST_F(ElectionTest, LeavesARivalTimeForItsStartAfterTheLease) {
   tail_.OnLastClaim(2, kBegin + 100ms);
-  EXPECT_EQ(ClaimTime(100ms), 1050ms + 9ms + kLeastTimeForRival / 4);
+  EXPECT_EQ(ClaimTime(100ms), 1050ms + 9ms + 250ms);
 }
 
-TEST_F(ElectionTest, WaitsOnlyALeaseForTheFirstRival) {
+TEST_F(ElectionTest, WaitsOnlyALeaseForRivalsThatOthersCutShort) {
   given_.lease_setting = 200ms;
-  tail_.OnLastClaim(2, kBegin + 2s);
-  EXPECT_EQ(ClaimTime(2s), 2200ms);
-  tail_.OnLastClaim(3, kBegin + 2200ms);
-  EXPECT_EQ(ClaimTime(2200ms), 2200ms + kLeastTimeForRival);
+  for (int64_t number = 2; number < 6; ++number) {
+    tail_.OnLastClaim(number, kBegin + number * 1s);
+    EXPECT_EQ(ClaimTime(number * 1s), number * 1s + 200ms);
+  }
 }
 
-TEST_F(ElectionTest, WaitsEverLongerForRivalsThatCutEachOtherShort) {
+TEST_F(ElectionTest, WaitsTwiceAsLongForEachRivalThatItHasCutShort) {
   std::vector<Duration> waits;
   Duration at = 2s;
-  for (int64_t number = 2; number < 10; ++number, at += waits.back()) {
+  for (int64_t number = 2; number < 16; number += 2, at += waits.back()) {
     tail_.OnLastClaim(number, kBegin + at);
     waits.push_back(ClaimTime(at) - at);
+    election_.OnClaimed(tail_);
   }
-  EXPECT_EQ(waits, (std::vector<Duration>{1s, 1s, 2s, 4s, 8s, 16s, 32s, 32s}));
-  tail_.OnLastClaim(10, kBegin + at);
-  given_.won_last = true;
-  EXPECT_EQ(ClaimTime(at) - at, 1s);
+  EXPECT_EQ(waits, (std::vector<Duration>{1s, 2s, 4s, 8s, 16s, 32s, 32s}));
+}
+
+TEST_F(ElectionTest, WaitsNoLongerForClaimsThatNeverLanded) {
+  tail_.OnLastClaim(2, kBegin + 2s);
+  for (int tries = 0; tries < 3; ++tries) election_.OnClaimed(tail_);
+  EXPECT_EQ(ClaimTime(2s), 3s);
+}
+
+TEST_F(ElectionTest, LeaderThatGaveUpDoesNotWaitForItself) {
+  given_.held_last = true;
+  EXPECT_EQ(LookAt(10s), kClaim);
+}
+
+// The leader holds no lease. It last replied at time 0, and there are five members.
+class BallotTest : public ElectionTest {
+ protected:
+  BallotTest() {
+    tail_ = {};
+    Read({}, 0s);
+    given_.ask_stagger = 0s;
+    Watch(0s);
+    Watch(0s);
+  }
+
+  void Watch(Duration at, bool linked = true) {
+    election_.Watch(tail_, linked, kBegin + replied_at_, kBegin + at);
+  }
+  Duration AskTime(Duration at = 0s) const {
+    while (LookAt(at) == kWait) at += 1ms;
+    EXPECT_EQ(LookAt(at), kAsk);
+    return at;
+  }
+  // The answers take 1 ms.
+  void Ask(Duration at, const std::map<std::string, std::optional<Stance>>& answers) {
+    Ballot& ballot = election_.OnAsked({{.number = tail_.last_claim,
+                                         .holder = tail_.has_leader() ? "leader" : "",
+                                         .asked = 4,
+                                         .left = left_},
+                                        kBegin + at});
+    for (const auto& [name, stance] : answers) ballot.OnAnswer(name, stance, kBegin + at + 1ms);
+  }
+
+  static constexpr std::nullopt_t kRefuses = std::nullopt;
+  const Stance agrees_;
+  const Stance hears_{.hears = 1};
+  Duration replied_at_{};
+  std::set<std::string> left_;
+};
+
+TEST_F(BallotTest, ReplacesADeadLeaderAtOnce) {
+  Watch(5ms, /*linked=*/false);
+  EXPECT_EQ(AskTime(), 5ms);
+  Ask(5ms, {{"leader", kRefuses}, {"a", agrees_}, {"b", agrees_}});
+  Read({}, 6ms);
+  EXPECT_EQ(ClaimTime(6ms), 6ms);
+}
+
+TEST_F(BallotTest, GivesASilentLeaderTimeToAnswer) {
+  EXPECT_EQ(AskTime(), 250ms);
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
+  EXPECT_EQ(ClaimTime(250ms), 300ms);
+}
+
+TEST_F(BallotTest, FailsWithoutAMajority) {
+  Ask(250ms, {{"a", agrees_}, {"b", hears_}, {"c", hears_}});
+  EXPECT_EQ(AskTime(250ms), 500ms);
+  EXPECT_EQ(ClaimTime(500ms), 1s);
+}
+
+TEST_F(BallotTest, CountsNodesThatHaveLeftUnlessTheyRefuseTheLink) {
+  left_ = {"b", "c"};
+  Ask(250ms, {{"a", agrees_}});
+  EXPECT_EQ(AskTime(250ms), 500ms);
+  Ask(500ms, {{"a", agrees_}, {"b", kRefuses}, {"c", kRefuses}});
+  EXPECT_EQ(ClaimTime(500ms), 550ms);
+}
+
+TEST_F(BallotTest, FailsIfTheLeaderAnswers) {
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}, {"leader", Stance{.holds = 1}}});
+  EXPECT_EQ(ClaimTime(250ms), 1s);
+}
+
+TEST_F(BallotTest, IsVoidAfterASignOfLife) {
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
+  tail_.confirmed_at = kBegin + 260ms;
+  EXPECT_EQ(ClaimTime(260ms), 1s);
+}
+
+TEST_F(BallotTest, TakesNoRecordThatWasInFlightForASignOfLife) {
+  Read({}, 200ms);
+  EXPECT_EQ(AskTime(200ms), 250ms);
+}
+
+TEST_F(BallotTest, CountsRefusalsOnlyOnceTheLogHasMissedTwoHeartbeats) {
+  Watch(5ms, /*linked=*/false);
+  for (const Duration at : {5ms, 250ms, 500ms}) {
+    ASSERT_EQ(AskTime(at), at);
+    Ask(at, {{"leader", kRefuses}, {"a", kRefuses}, {"b", kRefuses}, {"c", kRefuses}});
+    EXPECT_EQ(LookAt(at + 100ms), at == 500ms ? kClaim : kWait);
+  }
+}
+
+TEST_F(BallotTest, WaitsOutALease) {
+  Read({.lease = 1s}, 0s);
+  Watch(5ms, /*linked=*/false);
+  EXPECT_GE(election_.Due(tail_, given_), kBegin + 1s);
+}
+
+TEST_F(BallotTest, IsMorePatientForAWhileAfterALongSilence) {
+  Watch(200ms);
+  replied_at_ = 210ms;
+  Watch(210ms);
+  EXPECT_EQ(AskTime(210ms), 610ms);
+  replied_at_ = 5s;
+  Read({}, 4900ms);
+  Watch(5s);
+  EXPECT_EQ(AskTime(5s), 5250ms);
+}
+
+TEST_F(BallotTest, LeavesTheClaimToARivalThatHasAsked) {
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
+  election_.OnAskedBy("z", given_, kBegin + 251ms);
+  EXPECT_EQ(ClaimTime(251ms), 300ms);
+  election_.OnAskedBy("a", given_, kBegin + 251ms);
+  EXPECT_EQ(ClaimTime(251ms), 360ms);
+}
+
+TEST_F(BallotTest, ReplacesACandidateOnlyIfNobodyOwnsUp) {
+  tail_.OnLastClaim(2, kBegin);
+  Ask(250ms, {{"leader", kRefuses}, {"a", hears_}, {"b", Stance{.holds = 2}}});
+  EXPECT_EQ(AskTime(250ms), 500ms);
+  Ask(500ms, {{"leader", kRefuses}, {"a", hears_}, {"b", kRefuses}, {"c", agrees_}});
+  EXPECT_EQ(ClaimTime(501ms), 501ms);
 }
 
 }  // namespace

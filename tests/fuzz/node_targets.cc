@@ -1,6 +1,9 @@
 // A whole node in simulated time, fed by a peer or by the log in its store.
+#include <ranges>
+
 #include "base/envelope.h"
 #include "catalog/roots.h"
+#include "cluster/messages/greeting.h"
 #include "cluster/messages/messages.h"
 #include "log/record.h"
 #include "sim/cluster/connection.h"
@@ -167,6 +170,33 @@ Inputs ToLeaderCrashers() {
   return {forwarded({{.key = "a"}, {.key = "a"}}), forwarded({{.key = ""}})};
 }
 
+// The input is what peers say on links of their own, and then what they answer to its survey.
+bool RunGreetings(const std::string& input) {
+  Rig rig(/*may_lead=*/true);
+  rig.node().Start();
+  INVARIANT(rig.Leads(), "a lone node leads");
+  const Inputs messages = Split(input);
+  rig.peer().OnAccept(PeerService::kGreeting, [&](std::unique_ptr<Link> link) {
+    Link& taken = *link;
+    rig.Take(std::move(link));
+    taken.Send(Bytes(messages.back()));
+  });
+  for (const std::string& message : messages | std::views::take(8)) {
+    std::unique_ptr<Link> link = rig.peer().Dial("node", PeerService::kGreeting);
+    Link& taken = *link;
+    rig.Take(std::move(link));
+    taken.Send(Bytes(message));
+    rig.world().RunFor(4ms);
+  }
+  std::ignore = rig.Settle();
+  return Decode<Greeting>(Bytes(messages.front())).ok();
+}
+
+Inputs GreetingSeeds() {
+  const Greeting greeting{{"peer", "outside", "outside"}, /*stands=*/true};
+  return {Join({Text(greeting), "survey", Text(Stance{1, 1})})};
+}
+
 // A record and its batch, side by side, so that either can change its length.
 struct OpenRecord {
   Record record;
@@ -308,6 +338,7 @@ Inputs LogCrashers() {
 
 const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds, ToLeaderCrashers};
 const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds, ToFollowerCrashers};
+const Target kGreetings{"greetings", RunGreetings, GreetingSeeds};
 const Target kLog{"log", RunLog, LogSeeds, LogCrashers};
 
 }  // namespace varve::fuzz

@@ -27,10 +27,11 @@ struct Target {
 };
 
 extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kDelta, kTable,
-    kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kOldLog;
-inline constexpr std::array kTargets = {
-    &kResp,  &kHandshake, &kToLeader,      &kToFollower,   &kLog, &kManifest,  &kDelta,
-    &kTable, &kBlob,      &kCacheRequests, &kCacheReplies, &kCsv, &kJsonLines, &kOldLog};
+    kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kGreetings, kOldLog;
+inline constexpr std::array kTargets = {&kResp,      &kHandshake,     &kToLeader,     &kToFollower,
+                                        &kLog,       &kManifest,      &kDelta,        &kTable,
+                                        &kBlob,      &kCacheRequests, &kCacheReplies, &kCsv,
+                                        &kJsonLines, &kGreetings,     &kOldLog};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.

@@ -87,6 +87,15 @@ std::vector<Member> NodeContext::OtherFollowers() const {
   return peers;
 }
 
+Stance NodeContext::Answer(const Greeting& greeting) {
+  // A node that has yet to hear from a leader has no other way to learn whom to dial.
+  shared.NoteCaller(greeting.caller);
+  Stance stance = role != nullptr ? role->OnGreeting(greeting) : Stance{};
+  if (replica.view().leading) stance.holds = replica.view().leadership->epoch.number;
+  stance.held_up = starvation.held_up();
+  return stance;
+}
+
 Holds NodeContext::holds() {
   // The second planted bug needs this fault as well as one in FetchPiece.
   const bool holds_none =

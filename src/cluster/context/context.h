@@ -9,6 +9,7 @@
 #include "cluster/context/open_tickets.h"
 #include "cluster/context/proof_demand.h"
 #include "cluster/context/scout.h"
+#include "cluster/context/starvation.h"
 #include "cluster/context/turns.h"
 #include "cluster/forwarding/forwarder.h"
 #include "cluster/messages/member.h"
@@ -57,6 +58,7 @@ class Role {
   virtual void OnLogMoved() {}
   virtual void OnLayersChanged() = 0;
   virtual void OnRetire() {}
+  virtual Stance OnGreeting(const Greeting& /*greeting*/) { return {}; }
 };
 
 // The part of a node that only the protocol thread may use. It outlives each role.
@@ -66,6 +68,7 @@ struct NodeContext {
   Holds holds();
   // The recent members, but for this node and its leader.
   std::vector<Member> OtherFollowers() const;
+  Stance Answer(const Greeting& greeting);
 
   NodeShared& shared;
   Roots roots;
@@ -74,9 +77,11 @@ struct NodeContext {
   Scout scout{*shared.environment.transport,
               shared.self,
               {.peers = [this] { return OtherFollowers(); },
-               .on_caller = [this](Member caller) { shared.NoteCaller(std::move(caller)); }}};
+               .on_greeting = [this](const Greeting& greeting) { return Answer(greeting); }}};
   Turns turns;
+  Starvation starvation;
   Role* role = nullptr;
+  int64_t last_led = 0;  // The number of an epoch.
   // How quick the store was when this node last stood for election.
   StorePace election_pace;
   // How long the store took over its last complaint. If too long, this node should not lead.

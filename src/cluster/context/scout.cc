@@ -12,7 +12,7 @@ constexpr Duration kDialPatience = 2s;
 constexpr Duration kFindingLifetime = 2 * kDialPatience;
 constexpr Duration kAskPatience = 500ms;
 
-// Any other request is a hello, which holds the caller's Member.
+// Any other request is a Greeting.
 constexpr std::string_view kSurveyRequest = "survey";
 
 Task<std::optional<Bytes>> Ask(Transport& transport, std::string address, Bytes request,
@@ -35,16 +35,26 @@ Scout::~Scout() { transport_.OnAccept(PeerService::kGreeting, nullptr); }
 Task<> Scout::Answer(std::unique_ptr<Link> link) {
   const std::optional<Bytes> request = co_await FirstMessage(*link, kDialPatience);
   if (!request) co_return;
-  Bytes answer = *request;
+  Bytes answer;
   if (request->view() == kSurveyRequest) {
     answer = EncodeReach(co_await Survey());
-  } else if (Result<Member> caller = Decode<Member>(*request);
-             caller.ok() && ValidateNodeName(caller->name).ok()) {
-    handlers_.on_caller(*std::move(caller));
+  } else if (const Result<Greeting> greeting = Decode<Greeting>(*request);
+             greeting.ok() && ValidateNodeName(greeting->caller.name).ok()) {
+    answer = Encode(handlers_.on_greeting(*greeting));
+  } else {
+    co_return;
   }
   link->Send(std::move(answer));
   // Closing at once could lose the answer.
   co_await Sleep(kDialPatience);
+}
+
+Task<std::optional<Stance>> Scout::Greet(Member peer, bool stands) {
+  const auto answer =
+      co_await Ask(transport_, peer.peer_address, Encode(Greeting{self_, stands}), kDialPatience);
+  if (!answer) co_return std::nullopt;
+  const Result<Stance> stance = Decode<Stance>(*answer);
+  co_return stance.ok() ? std::optional(*stance) : std::nullopt;
 }
 
 Task<Reach> Scout::AskForSurvey(Member peer) {
@@ -76,7 +86,7 @@ Task<Reach> Scout::Survey() {
 
 Task<Done> Scout::Dial(Member peer) {
   findings_[peer.name].dialling = true;
-  const auto answer = co_await Ask(transport_, peer.peer_address, Encode(self_), kDialPatience);
+  const std::optional<Stance> answer = co_await Greet(peer);
   findings_[peer.name] = {.reached = answer.has_value(), .at = Now()};
   co_return {};
 }

@@ -1,15 +1,16 @@
-// How a node finds out which other nodes it can reach (F5).
+// How a node finds out which other nodes it can reach (F5), and where they stand (F12).
 #pragma once
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/async.h"
 #include "base/transport.h"
 #include "cluster/messages/complaints.h"
-#include "cluster/messages/member.h"
+#include "cluster/messages/greeting.h"
 
 namespace varve {
 
@@ -19,14 +20,15 @@ class Scout {
   struct Handlers {
     // The nodes that a survey dials.
     std::function<std::vector<Member>()> peers;
-    // Another node's survey has dialled this one. A node that has yet to hear from a leader has no
-    // other way to learn whom to dial.
-    std::function<void(Member)> on_caller;
+    // Another node has dialled this one.
+    std::function<Stance(const Greeting&)> on_greeting;
   };
 
   Scout(Transport& transport, const Member& self, Handlers handlers);
   ~Scout();
 
+  // Dials one peer. Unset if the link closes, or stays silent for 2 s.
+  Task<std::optional<Stance>> Greet(Member peer, bool stands = false);
   // Dials each peer anew, as it would a new leader, and soon gives what is known. A dial that
   // takes longer counts in the next call.
   Task<Reach> Survey();

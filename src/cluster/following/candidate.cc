@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
 #include "base/hooks.h"
 #include "log/epochs.h"
 #include "store/create.h"
@@ -9,17 +12,41 @@
 namespace varve {
 namespace {
 
+Counter ballots("ballots", "Times this node has asked its peers whether to take over");
+
 constexpr Duration kLongestStagger = 50ms;
+// The first node to ask holds the others back. Each that asks before then costs a dial to all.
+constexpr Duration kAskStaggerPerNode = 2ms;
 
 }  // namespace
 
-Candidate::Candidate(NodeContext& node)
+Candidate::Candidate(NodeContext& node, std::function<void()> wake)
     : node_(node),
       storage_(node.shared.environment.storage),
       tailer_(node.replica.tailer()),
       election_(node.shared.self.name),
       salvage_(node),
-      stagger_(Jitter(std::min(node.replica.view().state->settings.lease / 16, kLongestStagger))) {}
+      wake_(std::move(wake)),
+      place_(1.0 * Jitter(kLongestStagger) / kLongestStagger) {}
+
+void Candidate::Watch(bool linked, Instant replied_at) {
+  election_.Watch(tailer_.tail(), linked, replied_at, Now());
+  if (linked) met_ = node_.replica.view().leadership->epoch.number;
+  members_ = std::ssize(node_.shared.members());
+}
+
+Stance Candidate::OnGreeting(const Greeting& greeting, Duration request) {
+  const Election::Circumstances given = Circumstances(request);
+  Stance stance{.holds = campaign_ && !node_.retiring ? campaign_->number()
+                                                      : won_.value_or(Epoch{}).number};
+  if (election_.Hears(tailer_.tail(), given, Now())) {
+    stance.hears = node_.replica.view().leadership->epoch.number;
+  } else if (greeting.stands) {
+    election_.OnAskedBy(greeting.caller.name, given, Now());
+    wake_();
+  }
+  return stance;
+}
 
 bool Candidate::elected() const {
   // The start may have confirmed a record that had not been applied when the campaign began.
@@ -35,16 +62,25 @@ bool Candidate::Stands() const {
 Election::Circumstances Candidate::Circumstances(Duration request) const {
   const View& view = node_.replica.view();
   const Member& self = node_.shared.self;
-  const std::optional<Successor>& handover = tailer_.tail().handover;
+  const Tail& tail = tailer_.tail();
   const bool led = view.leadership->name == self.name;
-  const bool named_another = led && handover && !handover->name.empty();
-  return {.lease_setting = view.state->settings.lease,
-          .request = request,
-          .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
-          .stagger = stagger_,
-          .comes_last = !self.may_lead || named_another,
-          .won_last = led && view.leadership->epoch.number == tailer_.tail().last_claim,
-          .answered_at = view.freshness.vouched_at};
+  const bool comes_last = !self.may_lead || (led && tail.handover && !tail.handover->name.empty());
+  // Only the last leader can have told it who the members are.
+  const bool knows_members = members_ > 1 && std::max(met_, node_.last_led) >= tail.last_writer;
+  const bool asks = knows_members && !comes_last && !node_.starvation.held_up();
+  const auto stagger = [this](Duration most) {
+    return std::chrono::round<Duration>(place_ * most);
+  };
+  const Duration lease = view.state->settings.lease;
+  return {
+      .lease_setting = lease,
+      .request = request,
+      .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
+      .stagger = stagger(std::min(lease / 16, kLongestStagger)),
+      .ask_stagger = asks ? std::optional(stagger(members_ * kAskStaggerPerNode)) : std::nullopt,
+      .comes_last = comes_last,
+      .held_last = tail.last_claim > 0 && node_.last_led == tail.last_claim &&
+                   (tail.campaigns() > 0 || !tail.handover)};
 }
 
 Instant Candidate::Due(Duration request) const {
@@ -57,6 +93,7 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
   if (!campaign_ && !vacancy_) {
     const Instant now = Now();
     const auto step = election_.Next(tailer_.tail(), Circumstances(request), looked_at, now);
+    if (step == Election::Step::kAsk) AskPeers();
     if (step == Election::Step::kKnock) {
       CO_RETURN_IF_ERROR(co_await Knock(*storage_.store, storage_.cluster));
       election_.OnKnocked(now, Now());
@@ -65,6 +102,7 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     if (!HasTimeLeft(node_.replica.view().applied)) {
       co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
     }
+    election_.OnClaimed(tailer_.tail());
     campaign_began_ = now;
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
@@ -79,6 +117,38 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     co_await salvage_.MakeRoom();
   }
   co_return done;
+}
+
+void Candidate::AskPeers() {
+  REACHED("election.asked_peers");
+  ballots.Add();
+  const Tail& tail = tailer_.tail();
+  Ballot::Question question{.number = tail.last_claim};
+  std::vector<Member> peers = node_.OtherFollowers();
+  for (const Member& peer : peers) question.left.insert(peer.name);
+  for (const Member& member : node_.shared.members()) question.left.erase(member.name);
+  if (const Leadership& last = *node_.replica.view().leadership;
+      !last.name.empty() && last.name != node_.shared.self.name) {
+    peers.push_back({.name = last.name, .peer_address = last.peer_address});
+    if (tail.has_leader()) question.holder = last.name;
+  }
+  if (tail.campaigns() == 0 && tail.handover) {
+    question.holder = tail.handover->name;
+    question.named = true;
+  }
+  question.asked = peers.size();
+  questions_.Cancel();
+  Ballot& ballot = election_.OnAsked({std::move(question), Now()});
+  for (Member& peer : peers) questions_.Spawn(Ask(std::move(peer), ballot));
+}
+
+Task<> Candidate::Ask(Member peer, Ballot& ballot) {
+  const std::optional<Stance> stance = co_await node_.scout.Greet(peer, /*stands=*/true);
+  spdlog::debug(
+      "{} answers the ballot on epoch {}: {}", peer.name, ballot.number(),
+      stance ? fmt::format("it holds {}, and hears {}", stance->holds, stance->hears) : "no link");
+  ballot.OnAnswer(peer.name, stance, Now());
+  wake_();
 }
 
 Task<Status> Candidate::GoOn(Campaign& campaign) {

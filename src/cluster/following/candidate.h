@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/context/context.h"
@@ -13,7 +14,14 @@ namespace varve {
 // confirm a dead leader's last records, and leaves the epoch that it wins vacant.
 class Candidate {
  public:
-  explicit Candidate(NodeContext& node);
+  // `wake` runs when Due may have moved.
+  Candidate(NodeContext& node, std::function<void()> wake);
+
+  // Call often, with the state of the link to the leader.
+  void Watch(bool linked, Instant replied_at);
+  Stance OnGreeting(const Greeting& greeting, Duration request);
+  // Another node is about to claim.
+  bool awaits_rival() const { return election_.awaits_rival(Now()); }
 
   // When to look at the log, at the latest. `request` is how long the store takes over one.
   Instant Due(Duration request) const;
@@ -26,6 +34,8 @@ class Candidate {
  private:
   bool Stands() const;
   Election::Circumstances Circumstances(Duration request) const;
+  void AskPeers();
+  Task<> Ask(Member peer, Ballot& ballot);
   Task<Status> GoOn(Campaign& campaign);
   Task<Status> LeaveVacant(LogPosition position);
 
@@ -34,12 +44,16 @@ class Candidate {
   Tailer& tailer_;
   Election election_;
   Salvage salvage_;
-  const Duration stagger_;
+  std::function<void()> wake_;
+  const double place_;  // Among the candidates, from 0 to 1.
+  int64_t met_ = 0;     // The newest epoch whose leader has replied.
+  int64_t members_ = 0;
   std::optional<Campaign> campaign_;
   Instant campaign_began_;
   // Where the record that confirms a vacant epoch's start has yet to be written.
   std::optional<LogPosition> vacancy_;
   std::optional<Epoch> won_;
+  TaskScope questions_;
 };
 
 }  // namespace varve

@@ -8,63 +8,148 @@
 namespace varve {
 namespace {
 
-// Candidates that keep cutting each other short wait twice as long each time, up to this often.
-constexpr int64_t kMostDoublings = 5;
+// A node waits twice as long for each rival that it has cut short, up to this often.
+constexpr size_t kMostDoublings = 5;
+// A silence that ended well is forgotten in this many times its length.
+constexpr int kSilenceMemory = 50;
+// A leader may have been silent over some huge command, which its successor is then sent. So a
+// silence that begins this soon afterwards is allowed a whole lease.
+constexpr Duration kTimeForResends = 1s;
+// For a rival to count its answers.
+constexpr Duration kTimeForBallot = 100ms;
+constexpr Duration kLongestWaitAfterOverwrite = 1s;
 
 // Nobody leads or stands, so a claim deposes nobody.
-bool IsVacant(const Tail& tail) {
-  return tail.campaigns() == 0 && (tail.handover || tail.last_writer == 0);
+bool IsVacant(const Tail& tail, const Election::Circumstances& given) {
+  return given.held_last || (tail.campaigns() == 0 && (tail.handover || tail.last_writer == 0));
 }
 
 // The last records were overdue, and nothing has been heard of their writer since. A leader that
 // was only held up writes again at once, so they earn it no new wait.
-bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given) {
-  return !IsVacant(tail) && tail.gap.length > given.lease_setting / 2 &&
-         given.answered_at < tail.moved_at;
-}
-
-Duration Patience(const Tail& tail, const Election::Circumstances& given) {
-  const Duration to_take_over = std::max({given.lease_setting, kRequestsToTakeOver * given.request,
-                                          tail.handover.value_or(Successor{}).time_needed});
-  if (tail.campaigns() > 0) {
-    if (tail.campaigns() == 1) return to_take_over;
-    const int64_t doublings = std::clamp<int64_t>(tail.campaigns_outwaited - 1, 0, kMostDoublings);
-    return std::max(to_take_over, kLeastTimeForRival * (given.won_last ? 1 : 1 << doublings));
-  }
-  if (IsVacant(tail)) return tail.handover && !tail.handover->name.empty() ? to_take_over : 0s;
-  return LongestStandstill(given.lease_setting, given.requests_in_a_create * given.request);
+bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given, Instant replied_at) {
+  return tail.has_leader() && !given.held_last && tail.gap.length > given.lease_setting / 2 &&
+         replied_at < tail.moved_at;
 }
 
 }  // namespace
+
+void Election::Watch(const Tail& tail, bool linked, Instant replied_at, Instant now) {
+  const Duration passed = Elapsed(std::exchange(watched_at_, now), now);
+  const bool same_leader =
+      std::exchange(watched_number_, tail.last_claim) == tail.last_claim && tail.has_leader();
+  if (std::exchange(linked_, linked) && !linked) link_lost_at_ = now;
+  if (linked || !same_leader) link_lost_at_ = kLongAgo;
+  replied_at_ = replied_at;
+
+  const Duration before = std::exchange(silence_, same_leader ? Elapsed(LastSign(tail), now) : 0s);
+  if (!same_leader && before > kLeastSilence / 2) outwaited_at_ = now;
+  longest_silence_ = std::max(
+      {longest_silence_ - passed / kSilenceMemory, same_leader && silence_ < before ? before : 0s});
+}
+
+bool Election::Hears(const Tail& tail, const Circumstances& given, Instant now) const {
+  return linked_ && now < LastSign(tail) + ShortPatience(tail, given) / 2;
+}
+
+void Election::OnAskedBy(const std::string& rival, const Circumstances& given, Instant now) {
+  const Duration time = kTimeForBallot + kRequestsToTakeOver * given.request;
+  if (ballot_ && now < ballot_->began() + time && name_ < rival) return;
+  awaits_rival_until_ = now + time;
+}
 
 void Election::OnKnocked(Instant began, Instant now) {
   knocked_at_ = now;
   knock_time_ = Elapsed(began, now);
 }
 
+void Election::OnClaimed(const Tail& tail) {
+  if (tail.campaigns() > 0 && !WasOverwritten(tail)) cut_short_.insert(tail.last_claim);
+  if (cut_short_.size() > kMostDoublings) cut_short_.erase(cut_short_.begin());
+}
+
 void Election::OnOverwritten(int64_t number, Instant began, Instant now) {
   overwritten_number_ = number;
-  claim_again_at_ = now + std::min(2 * Elapsed(began, now), kLeastTimeForRival);
+  claim_again_at_ = now + std::min(2 * Elapsed(began, now), kLongestWaitAfterOverwrite);
+}
+
+Election::Step Election::Next(const Tail& tail, const Circumstances& given, Instant looked_at,
+                              Instant now) const {
+  if (now >= CarriedAt(tail, given)) return Step::kClaim;
+  if (now >= DueAlone(tail, given)) {
+    if (NeedsKnock(tail, given)) return Step::kKnock;
+    if (looked_at >= KnockSettled(tail, given)) return Step::kClaim;
+  }
+  return now >= AskTime(tail, given) ? Step::kAsk : Step::kWait;
+}
+
+Instant Election::Due(const Tail& tail, const Circumstances& given) const {
+  return std::min({AskTime(tail, given), CarriedAt(tail, given), DueAlone(tail, given)});
+}
+
+Duration Election::Patience(const Tail& tail, const Circumstances& given, Duration lease) const {
+  if (given.held_last) return 0s;
+  if (tail.has_leader())
+    return LongestStandstill(lease, given.requests_in_a_create * given.request);
+  const Successor successor = tail.handover.value_or(Successor{});
+  if (tail.campaigns() == 0 && successor.name.empty()) return 0s;
+  const auto doublings = std::ranges::count_if(cut_short_, [&](int64_t number) {
+    return number > tail.last_writer && number < tail.last_claim;
+  });
+  return std::max({lease, kRequestsToTakeOver * given.request, successor.time_needed}) *
+         (1 << doublings);
+}
+
+Instant Election::LastSign(const Tail& tail) const {
+  if (tail.has_leader()) return std::max(tail.confirmed_at, replied_at_);
+  // A candidate waits for the last leader's lease, and shows no sign of life meanwhile.
+  return std::max(tail.moved_at, tail.lease.over_at());
+}
+
+Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) const {
+  Duration lease = std::max(given.lease_setting / 4, kLeastSilence);
+  if (tail.has_leader()) {
+    const bool resent = LastSign(tail) < outwaited_at_ + kTimeForResends;
+    lease = std::max({lease, 2 * longest_silence_, resent ? given.lease_setting : 0s});
+  }
+  return Patience(tail, given, lease);
+}
+
+Instant Election::AskTime(const Tail& tail, const Circumstances& given) const {
+  const Duration patience = ShortPatience(tail, given);
+  if (!given.ask_stagger || patience == 0s) return Instant::max();
+  const Instant sign = LastSign(tail);
+  const Instant asked_at = ballot_ ? ballot_->began() : kLongAgo;
+  // Each time that the silence has doubled.
+  Instant due = sign + patience;
+  if (asked_at >= due) due = asked_at + Elapsed(sign, asked_at);
+  if (link_lost_at_ > asked_at) due = std::min(due, link_lost_at_);
+  return std::max({due, tail.lease.over_at(), awaits_rival_until_}) + *given.ask_stagger;
+}
+
+Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const {
+  if (!ballot_ || ballot_->number() != tail.last_claim) return Instant::max();
+  const Duration patience = ShortPatience(tail, given);
+  const Duration silence = Elapsed(LastSign(tail), ballot_->began());
+  const bool died = tail.has_leader() && ballot_->holder_gone() && !linked_;
+  if (silence < patience && !died) return Instant::max();
+  // There is no good leader to spare, or it has clearly missed a heartbeat.
+  const bool with_refusals =
+      !tail.has_leader() ||
+      (silence >= 2 * patience && Elapsed(tail.moved_at, ballot_->began()) >= patience * 3 / 2);
+  return std::max({ballot_->CarriedAt(with_refusals), tail.lease.over_at(), awaits_rival_until_});
 }
 
 bool Election::WasOverwritten(const Tail& tail) const {
   return tail.last_claim == overwritten_number_ && tail.last_start < overwritten_number_;
 }
 
-Election::Step Election::Next(const Tail& tail, const Circumstances& given, Instant looked_at,
-                              Instant now) const {
-  if (now < Due(tail, given)) return Step::kWait;
-  if (NeedsKnock(tail)) return Step::kKnock;
-  return looked_at >= KnockSettled(tail, given) ? Step::kClaim : Step::kWait;
-}
-
-Instant Election::Due(const Tail& tail, const Circumstances& given) const {
-  if (NeedsKnock(tail)) return KnockTime(tail, given);
+Instant Election::DueAlone(const Tail& tail, const Circumstances& given) const {
+  if (NeedsKnock(tail, given)) return KnockTime(tail, given);
   return std::max(ClaimTime(tail, given), KnockSettled(tail, given));
 }
 
-bool Election::NeedsKnock(const Tail& tail) const {
-  return !IsVacant(tail) && !WasOverwritten(tail) && knocked_at_ <= tail.moved_at;
+bool Election::NeedsKnock(const Tail& tail, const Circumstances& given) const {
+  return !IsVacant(tail, given) && !WasOverwritten(tail) && knocked_at_ <= tail.moved_at;
 }
 
 // Early, so that on a slow store the knock and the look after it delay the claim little.
@@ -75,7 +160,7 @@ Instant Election::KnockTime(const Tail& tail, const Circumstances& given) const 
 }
 
 Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) const {
-  if (IsVacant(tail)) return kLongAgo;
+  if (IsVacant(tail, given)) return kLongAgo;
   const Duration delay = knock_time_ - given.requests_in_a_create * given.request;
   return knocked_at_ + std::clamp<Duration>(delay, 0s, given.lease_setting / 4);
 }
@@ -84,15 +169,16 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
   if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
   if (WasOverwritten(tail)) return claim_again_at_ + given.stagger;
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
-  Instant due = tail.moved_at + Patience(tail, given);
+  const Duration patience = Patience(tail, given, given.lease_setting);
+  Instant due = tail.moved_at + patience;
   Instant lease_over_at = tail.lease.over_at();
   if (tail.campaigns() > 0) {
     // The rival waits for the lease too, and then writes its start.
-    lease_over_at += kRequestsToTakeOver * given.request + kLeastTimeForRival / 4;
-  } else if (EndsInStraggler(tail, given)) {
+    lease_over_at += kRequestsToTakeOver * given.request + kLeastSilence;
+  } else if (EndsInStraggler(tail, given, replied_at_)) {
     const Duration create = given.requests_in_a_create * given.request;
     due =
-        std::max(tail.gap.began + Patience(tail, given),
+        std::max(tail.gap.began + patience,
                  tail.moved_at + LongestStandstill(Heartbeat(given.lease_setting) * 5 / 4, create));
   }
   return std::max(due, lease_over_at) + deference + given.stagger;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 
+#include "cluster/following/ballot.h"
 #include "log/tail.h"
 
 namespace varve {
@@ -9,8 +12,12 @@ namespace varve {
 // Decides when a node stands for election. Any claim deposes the leader, so it must not come too
 // soon. But only availability depends on that: Campaign is safe whenever it runs.
 //
-// A log may stand still because the store does. So a node that was not handed the lead first
-// knocks, and claims only if the log is still at a standstill after the store has answered.
+// The log waits for one holder: its leader, a named successor, or a candidate. A node claims the
+// next number once it has a second opinion that the holder has failed (F12):
+//
+// - Its peers', after a quarter of a lease with no sign of life, or as soon as its link is lost.
+// - The store's, after a whole lease. The store may have stalled for all, so the node first knocks,
+//   and claims only if the log still stands still after the store has answered.
 class Election {
  public:
   struct Circumstances {
@@ -20,19 +27,30 @@ class Election {
     int requests_in_a_create = 1;
     // Spreads the candidates out, so that few race for one number.
     Duration stagger{};
+    // The same for asking peers. Unset if this node should not ask.
+    std::optional<Duration> ask_stagger;
     // It handed over, or may not lead, so any other node should come first.
     bool comes_last = false;
-    // It won the last number that was claimed, so no rival needs more time.
-    bool won_last = false;
-    // When it sent the last probe that the leader answered.
-    Instant answered_at = Instant::max();
+    // This process led the newest epoch itself, and has given up.
+    bool held_last = false;
   };
 
-  enum class Step : uint8_t { kWait, kKnock, kClaim };
+  enum class Step : uint8_t { kWait, kAsk, kKnock, kClaim };
 
   explicit Election(std::string name) : name_(std::move(name)) {}
 
+  // Call often, with the state of the link to the leader.
+  void Watch(const Tail& tail, bool linked, Instant replied_at, Instant now);
+  // Whether this node would object to the leader's being replaced.
+  bool Hears(const Tail& tail, const Circumstances& given, Instant now) const;
+
+  Ballot& OnAsked(Ballot ballot) { return ballot_.emplace(std::move(ballot)); }
+  // A rival has asked this node, which leaves it time to claim, unless it is asking too and comes
+  // first by name.
+  void OnAskedBy(const std::string& rival, const Circumstances& given, Instant now);
+  bool awaits_rival(Instant now) const { return now < awaits_rival_until_; }
   void OnKnocked(Instant began, Instant now);
+  void OnClaimed(const Tail& tail);
   // This node's claim of `number` was replaced. If the rival has not started that epoch after twice
   // as long as this campaign took, it has probably lost too, and this node claims the next. The
   // last claim of each round wins or drops out, so that soon ends.
@@ -44,16 +62,42 @@ class Election {
   Instant Due(const Tail& tail, const Circumstances& given) const;
 
  private:
+  // How long the holder may show no sign of life, if it is allowed `lease`.
+  Duration Patience(const Tail& tail, const Circumstances& given, Duration lease) const;
+  Instant LastSign(const Tail& tail) const;
+
+  Duration ShortPatience(const Tail& tail, const Circumstances& given) const;
+  Instant AskTime(const Tail& tail, const Circumstances& given) const;
+  Instant CarriedAt(const Tail& tail, const Circumstances& given) const;
+
   bool WasOverwritten(const Tail& tail) const;
-  bool NeedsKnock(const Tail& tail) const;
+  bool NeedsKnock(const Tail& tail, const Circumstances& given) const;
   Instant KnockTime(const Tail& tail, const Circumstances& given) const;
   // When a create of the leader's that was held up with the knock has had time to land.
   Instant KnockSettled(const Tail& tail, const Circumstances& given) const;
   Instant ClaimTime(const Tail& tail, const Circumstances& given) const;
+  // When the store's opinion next calls for a step.
+  Instant DueAlone(const Tail& tail, const Circumstances& given) const;
 
   std::string name_;
+
+  // What Watch has seen.
+  Instant watched_at_;
+  int64_t watched_number_ = 0;
+  bool linked_ = false;
+  Instant link_lost_at_ = kLongAgo;
+  Instant replied_at_ = kLongAgo;
+  Duration silence_{};
+  Duration longest_silence_{};  // Of those that the leader has lately come back from.
+  // When a leader was last seen to be replaced for its silence.
+  Instant outwaited_at_ = kLongAgo;
+
+  std::optional<Ballot> ballot_;
+  Instant awaits_rival_until_ = kLongAgo;
   Instant knocked_at_ = kLongAgo;
   Duration knock_time_{};
+  // The newest numbers that this node has tried to take from a rival.
+  std::set<int64_t> cut_short_;
   int64_t overwritten_number_ = 0;
   Instant claim_again_at_;
 };

@@ -26,7 +26,10 @@ constexpr Duration kReportInterval = 5s;
 }  // namespace
 
 Follower::Follower(NodeContext& node)
-    : node_(node), tailer_(node.replica.tailer()), candidate_(node), complainer_(node) {
+    : node_(node),
+      tailer_(node.replica.tailer()),
+      candidate_(node, [this] { wake_.Notify(); }),
+      complainer_(node) {
   OnLogMoved();
 }
 
@@ -34,6 +37,17 @@ void Follower::OnLogMoved() {
   // The caller may be the upstream link itself, so leave it to Run to replace that link.
   log_moved_ = true;
   wake_.Notify();
+}
+
+Stance Follower::OnGreeting(const Greeting& greeting) {
+  WatchLeader();
+  return candidate_.OnGreeting(greeting, request_time());
+}
+
+void Follower::WatchLeader() {
+  // If a new epoch has just begun, the link is to the previous leader.
+  const bool current = upstream_ && !log_moved_;
+  candidate_.Watch(current && upstream_->established(), current ? upstream_->replied_at() : Now());
 }
 
 Task<> Follower::Run() {
@@ -48,6 +62,7 @@ Task<> Follower::Run() {
   const Backoff first_pauses(10ms, kLongestPause);
   for (Backoff backoff = first_pauses; !candidate_.elected();) {
     NoteLeadership();
+    WatchLeader();
     if (const Instant poll_time = PollTime(); Now() < poll_time) {
       on_light_work(upstream_->established() && !upstream_->withheld());
       // Look again soon, since quicker pushes make the next one overdue sooner.
@@ -64,6 +79,7 @@ Task<> Follower::Run() {
     polled_at_ = at_tail.ok() && *at_tail ? asked_at : kLongAgo;
     if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
+    WatchLeader();
     if (polled_at_ != kLongAgo) {
       const Status acted =
           co_await Within(Now() + kStoreTimeout + kRequestsToTakeOver * request_time(),
@@ -111,8 +127,9 @@ Instant Follower::PollTime() const {
   const Duration lease = node_.replica.view().state->settings.lease;
   const Tail& tail = tailer_.tail();
   if (node_.replica.full() || tailer_.has_gap()) return kLongAgo;
+  const bool changing = tail.handover || tail.campaigns() > 0;
   const bool handing_over =
-      (tail.handover || tail.campaigns() > 0) && Now() < tail.moved_at + lease / 4;
+      candidate_.awaits_rival() || (changing && Now() < tail.moved_at + lease / 4);
   const Instant due = polled_at_ + (handing_over ? kHandoverPollInterval
                                                  : std::min(lease / 20, kLongestPollInterval));
   // A push is due every quarter of a lease. But a busy leader that stops dead leaves records that
@@ -120,7 +137,7 @@ Instant Follower::PollTime() const {
   const Tailer::Pushes& pushes = tailer_.pushes();
   const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease * 3 / 8);
   const Instant pushed_until =
-      upstream_ && upstream_->established() && !upstream_->withheld() && !tail.handover
+      upstream_ && upstream_->established() && !upstream_->withheld() && !changing && !handing_over
           ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
           : kLongAgo;
   return std::min(std::max(due, pushed_until), candidate_.Due(request_time()));
@@ -180,6 +197,7 @@ Task<> Follower::KeepUpWithRoots() {
 // Not a part of Run, since on a slow store one look at the log can outlast a complaint.
 Task<> Follower::WatchReplies() {
   for (;; co_await Sleep(kLongestPollInterval)) {
+    WatchLeader();
     // If a new epoch has just begun, it was the previous leader that did not reply.
     if (upstream_ && !log_moved_) complainer_.Watch(*upstream_, look_time_);
   }

@@ -21,6 +21,7 @@ class Follower : public Role {
 
   void OnLogMoved() override;
   void OnLayersChanged() override { wake_.Notify(); }
+  Stance OnGreeting(const Greeting& greeting) override;
 
  private:
   // When the store should next be read, unless a push comes first.
@@ -33,6 +34,7 @@ class Follower : public Role {
   void RefuseOtherStore();
   void Report(const Error& error);
   Task<> KeepUpWithRoots();
+  void WatchLeader();
   Task<> WatchReplies();
   Duration request_time() const { return look_time_ / kRequestsInALook; }
 

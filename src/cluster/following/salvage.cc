@@ -49,7 +49,8 @@ Task<Status> Salvage::OnWon(Slot last_batch) {
   co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
   const CheckpointPtr adopted = view.checkpoint;
   CO_RETURN_IF_ERROR(co_await writer.Publish(adopted->manifest(), node_.replica.applied_slot()));
-  co_return co_await CollectBy(adopted);
+  // It goes on beside the leader, whose rivals would not wait for a delete that hangs.
+  co_return co_await CollectBy(adopted).OrAt(Now() + Heartbeat(view.state->settings.lease), kOk);
 }
 
 Future<Status> Salvage::CollectBy(CheckpointPtr checkpoint) const {

@@ -27,7 +27,6 @@ class Gate {
  private:
   NodeShared& shared_;
   const Epoch epoch_;
-  // A rival takes over only after a lease of silence, so few looks need ask for its door too.
   std::atomic<Instant> door_seen_at_ = Now();
   std::atomic<Instant> freezes_logged_ = Now();
 };

@@ -160,6 +160,20 @@ class Succession {
   bool warned_ = false;
 };
 
+// A follower that gets to run. They are asked one by one, since this leader has little time.
+Task<std::optional<Successor>> FindUnstarved(NodeContext& node, const Downstream& downstream) {
+  for (const Member& member : downstream.live_followers()) {
+    // If it is the leader's work that starves a node, the lead must not keep going round.
+    if (node.turns.Last(member.name) || !downstream.ChooseSuccessor(member.name).ok()) continue;
+    const std::optional<Stance> stance = co_await node.scout.Greet(member);
+    if (!stance || stance->held_up || !node.starvation.starved()) continue;
+    REACHED("leader.yields_when_starved");
+    spdlog::warn("this leader hardly gets to run, so it hands over to {}", member.name);
+    co_return Successor{member.name};
+  }
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 Task<Successor> AwaitBetterLeader(NodeContext& node, const Downstream& downstream) {
@@ -167,6 +181,10 @@ Task<Successor> AwaitBetterLeader(NodeContext& node, const Downstream& downstrea
   size_t followers = 0;
   Instant alert_until = kLongAgo;
   for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
+    if (node.starvation.starved()) {
+      if (auto successor = co_await FindUnstarved(node, downstream))
+        co_return *std::move(successor);
+    }
     const size_t before = std::exchange(followers, downstream.live_followers().size());
     if (followers < before) alert_until = Now() + kAlertLength;
     const bool calm = Now() >= alert_until && !succession.deferring();

@@ -1,4 +1,4 @@
-// When a leader yields to complaints, and to whom (F5).
+// When a leader yields, and to whom (F5).
 #pragma once
 
 #include "cluster/context/context.h"
@@ -6,8 +6,8 @@
 
 namespace varve {
 
-// Reads the complaints of this node's epoch until most nodes get no reply from it, and another
-// might do better.
+// Waits until most nodes complain that they get no reply from this leader, or it hardly gets to
+// run, and another node might do better.
 Task<Successor> AwaitBetterLeader(NodeContext& node, const Downstream& downstream);
 
 }  // namespace varve

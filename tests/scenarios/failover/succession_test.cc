@@ -110,7 +110,8 @@ TEST(Survey, IsAnsweredByANodeThatKnowsACallerButHasYetToReadTheStore) {
   const Member target{.name = starter.name(), .peer_address = starter.name()};
   const Member caller{.name = "caller", .peer_address = cluster.outside().name()};
   Scout scout(*transport, caller,
-              {.peers = [&] { return std::vector{target}; }, .on_caller = [](const Member&) {}});
+              {.peers = [&] { return std::vector{target}; },
+               .on_greeting = [](const Greeting&) { return Stance{}; }});
   TaskScope scope;
   Pending(cluster, Start(scope, scout.Survey())).get();
   EXPECT_EQ(Pending(cluster, Start(scope, scout.AskForSurvey(target))).get(),
