@@ -1,6 +1,6 @@
 # varve-next stands in for the next release, in the tests of upgrades. It takes all but these few
 # objects from this build's libraries, whose own copies the linker then has no need of.
-set(changed cluster/following/upstream.cc cluster/messages/messages.cc layers/checkpoint.cc)
+set(changed cluster/following/upstream.cc cluster/messages/messages.cc layers/manifest_store.cc)
 list(TRANSFORM changed PREPEND ${PROJECT_SOURCE_DIR}/src/)
 set_source_files_properties(${changed} PROPERTIES COMPILE_OPTIONS
                             "-include;tests/next_release/next_release.h")

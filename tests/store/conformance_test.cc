@@ -144,6 +144,8 @@ TEST_P(Conformance, ListingsAndDeletesSpanPages) {
   for (Future<Status>& create : creates) ASSERT_EQ(Message(store_->Wait(std::move(create))), "OK");
   EXPECT_EQ(store_->Names("log/"), names);
   EXPECT_EQ(store_->Names("log/", names[9]).size(), 1090);
+  EXPECT_THAT(store_->Names("log/", {names[9], names[11]}), ElementsAre(names[10], names[11]));
+  EXPECT_EQ(store_->Names("log/", {"", names[1050] + "x"}).size(), 1051);
   EXPECT_EQ(Message(store_->Delete(names)), "OK");
   EXPECT_THAT(store_->Names(""), IsEmpty());
 }

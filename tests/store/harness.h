@@ -115,8 +115,8 @@ class BlockingStore {
     return Wait(store_->Get(name, options));
   }
   Status Delete(const std::vector<std::string>& names) { return Wait(store_->Delete(names)); }
-  Result<std::vector<ObjectInfo>> List(const std::string& prefix, const std::string& after = "") {
-    return Wait(store_->List(prefix, after, Lane::kLog));
+  Result<std::vector<ObjectInfo>> List(const std::string& prefix, const NameRange& range = "") {
+    return Wait(store_->List(prefix, range, Lane::kLog));
   }
 
   // The bytes, or the error's message.
@@ -124,8 +124,8 @@ class BlockingStore {
     const Result<Bytes> bytes = Get(name, options);
     return bytes.ok() ? std::string(bytes->view()) : Message(bytes);
   }
-  std::vector<std::string> Names(const std::string& prefix, const std::string& after = "") {
-    const auto objects = List(prefix, after);
+  std::vector<std::string> Names(const std::string& prefix, const NameRange& range = "") {
+    const auto objects = List(prefix, range);
     std::vector<std::string> names;
     for (const ObjectInfo& object : *objects) names.push_back(object.name);
     return names;
