@@ -1,7 +1,8 @@
 // Takes an hour of the main job's writes through the real flushes and compactions, at a hundredth
-// of the size, in memory and in virtual time. Every figure is a count, given at full size.
+// of the size, in memory and in virtual time. They keep to the real budget, and to the most that
+// the store takes. Every figure is a count, given at full size.
 //
-//   peak_model DOCUMENTS COMPACTION_MB_PER_SECOND [MINUTES [SEED]]
+//   peak_model DOCUMENTS MOST_MB_PER_SECOND [MINUTES [SEED]]
 #include <algorithm>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "base/counter.h"
 #include "bench/workload/dataset.h"
 #include "bench/workload/popularity.h"
+#include "compaction/blob_plan.h"
 #include "compaction/jobs.h"
 #include "derived_blob_store.h"
 #include "sim/world/sandbox.h"
@@ -30,10 +32,19 @@ constexpr StorageTuning kTuning{.table_bytes = StorageTuning{}.table_bytes / kSc
                                 .small_blobs = StorageTuning{}.small_blobs / kScale,
                                 .step_bytes = StorageTuning{}.step_bytes / kScale};
 
+constexpr Tuning kBudgetTuning{
+    .budget = {.least_bytes_per_second = BudgetTuning{}.least_bytes_per_second / kScale,
+               .backlog_bytes = BudgetTuning{}.backlog_bytes / kScale}};
+// A generation's worth in the time that it takes to fill.
+constexpr double kInflow =
+    1.0 * Tuning{}.generation_bytes / kScale / (kRowsInAGeneration * kTimeBetweenRows / 1.0s);
+
 double Total(std::string_view counter) {
   return static_cast<double>(
       (*std::ranges::find(Counter::All(), counter, &Counter::name))->total());
 }
+
+double Compacted() { return Total("compaction_written_bytes") + Total("blob_rewritten_bytes"); }
 
 // One value for each second.
 struct Series {
@@ -78,6 +89,7 @@ class Peak {
 
   void RunPeriod() {
     period_ = {};
+    const double repacked_before = Total("blob_rewritten_bytes");
     for (const Timestamp end = now_ + kPeriod; now_ < end;) {
       const double flushed = Total("flush_written_bytes");
       for (const Timestamp next = now_ + 1s; now_ < next; now_ = now_ + kTimeBetweenRows) {
@@ -85,17 +97,22 @@ class Peak {
         FlushIfFull();
       }
       period_.flushed.Add(Total("flush_written_bytes") - flushed);
-      period_.compacted.Add(CompactForASecond());
+      flush_bytes_ += period_.flushed.values.back();
+      period_.written.Add(WriteForASecond());
       Measure();
     }
     const double megabytes = kScale / 1e6;
+    const double repacked = Total("blob_rewritten_bytes") - repacked_before;
     fmt::print(
-        "{:7.2f} {:5.1f} {:5.1f} {:5.1f} {:6} {:5.2f} {:5.2f} {:6.1f} {:5.1f} {:4} {:6.2f} {:6}\n",
-        1 + (period_.compacted.sum() / period_.flushed.sum()), period_.flushed.mean() * megabytes,
-        period_.compacted.mean() * megabytes, period_.compacted.busiest_minute() * megabytes,
-        period_.steps, period_.tables.mean(), period_.tables.most(),
-        period_.store.mean() * megabytes / 1000, period_.runs.mean(), period_.runs.most(),
-        period_.runs_read.mean(), period_.table_count.most());
+        "{:7.2f} {:5.1f} {:6.1f} {:5.1f} {:6.1f} {:6.1f} {:6} {:5.2f} {:5.2f} {:6.1f} {:5.1f} {:4} "
+        "{:6.2f} {:6} {:7}\n",
+        (period_.written.sum() - repacked) / period_.flushed.sum(),
+        period_.flushed.mean() * megabytes, repacked / (kPeriod / 1s) * megabytes,
+        period_.written.mean() * megabytes, period_.written.busiest_minute() * megabytes,
+        period_.written.most() * megabytes, period_.steps, period_.tables.mean(),
+        period_.tables.most(), period_.store.mean() * megabytes / 1000, period_.runs.mean(),
+        period_.runs.most(), period_.runs_read.mean(), period_.table_count.most(),
+        period_.small_blobs.most() * kScale);
   }
 
  private:
@@ -154,24 +171,39 @@ class Peak {
     }
   }
 
-  // A step is worked out at once, and committed when its bytes would have been written.
-  double CompactForASecond() {
-    double left = bytes_per_second_;
-    while (left > 0 && (step_ || NeedsCompaction(*checkpoint_))) {
-      if (!step_) {
-        const double before = Total("compaction_written_bytes");
-        step_ticket_ = Tick();
-        step_ = *box_.Run(Compact({checkpoint_, step_ticket_}));
-        step_bytes_ = Total("compaction_written_bytes") - before;
-        ++period_.steps;
-      }
-      const double written = std::min(left, step_bytes_);
+  // A step is worked out at once, and committed when its bytes would have been written. A flush is
+  // committed at once, but its bytes go first.
+  double WriteForASecond() {
+    const Demand demand{.inflow_bytes_per_second = kInflow,
+                        .runs_share = static_cast<double>(tree().row_runs.size()) / kTuning.runs};
+    const double rate = std::min(bytes_per_second_, budget_.Allow(demand).bytes_per_second);
+    double left = rate;
+    const auto write = [&](double& bytes) {
+      const double written = std::min(left, bytes);
       left -= written;
-      step_bytes_ -= written;
-      if (step_bytes_ == 0)
-        Commit(*std::exchange(step_, std::nullopt), checkpoint_->manifest().cut);
+      bytes -= written;
+      return std::chrono::round<Duration>(1.0s * written / rate);
+    };
+    write(flush_bytes_);
+    while (left > 0 && (step_ || BeginStep())) {
+      budget_.Charge(chore_, write(step_bytes_));
+      if (step_bytes_ > 0) break;
+      Commit(*std::exchange(step_, std::nullopt), checkpoint_->manifest().cut);
     }
-    return bytes_per_second_ - left;
+    return rate - left;
+  }
+
+  bool BeginStep() {
+    const Backlog backlog = BacklogOf(*checkpoint_);
+    budget_.SetBacklog(backlog);
+    if (backlog.empty()) return false;
+    const double before = Compacted();
+    chore_ = budget_.Next();
+    step_ticket_ = Tick();
+    step_ = *box_.Run(Compact({.base = checkpoint_, .ticket = step_ticket_, .chore = chore_}));
+    step_bytes_ = Compacted() - before;
+    ++period_.steps;
+    return true;
   }
 
   void Commit(const TreeEdit& edit, const Cut& cut) {
@@ -205,6 +237,9 @@ class Peak {
     size_t tables = 0;
     for (const Run& run : tree().row_runs) tables += run.tables.size();
     period_.table_count.Add(tables);
+    period_.small_blobs.Add(std::ranges::count_if(tree().blobs, [](const BlobInfo& blob) {
+      return !blob.repacked && IsSmallBlob(blob.size, kTuning);
+    }));
     for (size_t read = 0; read < kReadsInASecond; ++read) {
       const uint64_t key = ranking_.Key(read_ranks_.Draw(random_));
       if (written_at_[key] <= checkpoint_->cut_ts()) period_.runs_read.Add(RunsRead(key));
@@ -232,12 +267,15 @@ class Peak {
   std::optional<uint64_t> deleted_;
   uint64_t live_tables_ = 0;
 
+  Budget budget_{kBudgetTuning};
+  double flush_bytes_ = 0;  // Still to be written.
+  Chore chore_{};
   std::optional<TreeEdit> step_;
   Timestamp step_ticket_;
   double step_bytes_ = 0;  // Still to be written.
 
   struct {
-    Series flushed, compacted, tables, store, runs, runs_read, table_count;
+    Series flushed, written, tables, store, runs, runs_read, table_count, small_blobs;
     size_t steps = 0;
   } period_;
 };
@@ -248,7 +286,7 @@ class Peak {
 int main(int count, char** arguments) {
   using varve::bench::kScale;
   if (count < 3) {
-    fmt::print(stderr, "usage: peak_model DOCUMENTS COMPACTION_MB_PER_SECOND [MINUTES [SEED]]\n");
+    fmt::print(stderr, "usage: peak_model DOCUMENTS MOST_MB_PER_SECOND [MINUTES [SEED]]\n");
     return 2;
   }
   varve::bench::Peak peak(std::stoull(arguments[1]) / kScale,
@@ -256,8 +294,10 @@ int main(int count, char** arguments) {
                           count > 4 ? std::stoull(arguments[4]) : 1);
   peak.Load();
   fmt::print(
-      "        written flush compaction        tables/live  store       runs   runs   most\n"
-      "minute /flushed  MB/s  MB/s  peak  steps  mean  most     GB  mean most a read tables\n");
+      "        written  MB/s:          all  in the busiest      tables/live  store       runs   "
+      "runs   most   small\n"
+      "minute /flushed flush repack  mean minute second  steps  mean  most     GB  mean most a "
+      "read tables   blobs\n");
   const int minutes = count > 3 ? std::stoi(arguments[3]) : 60;
   for (int minute = 15; minute <= minutes; minute += 15) {
     fmt::print("{:7} ", minute);

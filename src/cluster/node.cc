@@ -157,6 +157,7 @@ const Member& Node::self() const { return shared_->self; }
 const Tuning& Node::tuning() const { return shared_->tuning; }
 Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
+Allowance Node::allowance() const { return shared_->allowance(); }
 std::vector<Member> Node::members() const { return shared_->members(); }
 std::vector<Member> Node::recent_members() const { return shared_->recent_members(); }
 

@@ -7,6 +7,7 @@
 #include "base/async.h"
 #include "cluster/messages/member.h"
 #include "cluster/replica/environment.h"
+#include "flow/budget.h"
 #include "flow/tuning.h"
 #include "layers/view.h"
 #include "log/record.h"
@@ -48,6 +49,7 @@ class Node {
   std::vector<Member> members() const;
   std::vector<Member> recent_members() const;
   Freezes& freezes() const;
+  Allowance allowance() const;
   // Pickups since the node started.
   uint64_t checkpoints_adopted() const { return view()->pickups; }
 

@@ -23,8 +23,8 @@ constexpr uint64_t kLeastDeadPercentOfTables = 10;
 // A bulk load leaves blobs of a few MiB. Copying those gains little, so far more of them may stay.
 constexpr uint64_t kTinyBlobBytes = 1 * kMiB;
 constexpr size_t kSmallBlobsForATiny = 20;
-// A pass over small blobs moves this many steps' worth of values, or this many times the tables
-// that it rewrites.
+// Small blobs pile up until a pass ends. So it moves this many steps' worth of values, or this many
+// times the tables that it rewrites.
 constexpr uint64_t kStepsInARepack = 4;
 constexpr uint64_t kRepackedForTables = 8;
 
@@ -34,7 +34,8 @@ double DeadShare(const BlobInfo* blob) {
   return static_cast<double>(DeadBytes(*blob)) / static_cast<double>(blob->size);
 }
 
-void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
+void ChooseEmptiest(Blobs candidates, const Tree& tree, const StorageTuning& tuning,
+                    Blobs& chosen) {
   uint64_t dead = 0;
   uint64_t cheap = 0;
   for (const BlobInfo* blob : candidates) {
@@ -43,14 +44,22 @@ void ChooseEmptiest(Blobs candidates, const Tree& tree, Blobs& chosen) {
   }
   uint64_t stored = tree.blobs.totals().bytes;
   uint64_t tables = 0;
-  for (const Run& run : tree.row_runs) tables += run.bytes();
+  uint64_t pointing = 0;
+  for (const Run& run : tree.row_runs) {
+    tables += run.bytes();
+    for (const TableInfo& table : run.tables) pointing += table.blob_bytes > 0 ? table.size : 0;
+  }
   const auto exceeds = [&](uint64_t bytes, uint64_t percent) {
     return 100 * bytes > std::max(percent * stored, kLeastDeadPercentOfTables * tables);
   };
   if (!exceeds(dead, kMostDeadPercent) && !exceeds(cheap, kLeastFreedPercent)) return;
 
   std::ranges::sort(candidates, std::greater(), DeadShare);
+  uint64_t moved = 0;
   for (const BlobInfo* blob : candidates) {
+    if (moved >= std::max(kStepsInARepack * tuning.step_bytes, kRepackedForTables * pointing))
+      break;
+    moved += blob->live_bytes;
     if (100 * dead <= kDeadPercentAfterDraining * stored && DeadShare(blob) < kCheapDeadShare) {
       break;
     }
@@ -154,7 +163,7 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
                          [](const BlobInfo* blob) { return DeadBytes(*blob) > 0; });
     std::ranges::sort(chosen, std::greater(), DeadShare);
   } else {
-    ChooseEmptiest(candidates, manifest.tree, chosen);
+    ChooseEmptiest(candidates, manifest.tree, tuning, chosen);
     ChooseCheapestSmall(candidates, manifest.tree, tuning, chosen);
   }
   uint64_t left = room == Room::kAmple ? UINT64_MAX : DrainBytes(Extent::Of(manifest.tree), tuning);

@@ -31,14 +31,23 @@ StorageTuning TuningFor(const Checkpoint& checkpoint, Room room) {
 }
 
 // Takes the next step of one merge.
-Task<Status> Advance(const Checkpoint& base, const StorageTuning& tuning, Rewriter& rewriter,
-                     Space space, std::span<Run> all, Merge merge) {
+Task<Status> Advance(const Checkpoint& base, Rewriter& rewriter, Space space, std::span<Run> all,
+                     Merge merge) {
+  const StorageTuning& tuning = rewriter.tuning();
   const std::span<Run> runs = all.subspan(merge.first, merge.target - merge.first + 1);
   for (Run& run : runs) run.merging = &run != &runs.back();
   MoveLoneTables(runs, tuning);
   const std::optional<Slice> slice = NextSlice(runs, tuning);
   if (!slice) co_return kOk;
   co_return co_await MergeSlice(base, rewriter, space, runs, all.subspan(merge.target + 1), *slice);
+}
+
+// Rewrites some of the due tables of one run, which may be part of a merge.
+Task<Status> Drain(const Checkpoint& base, Rewriter& rewriter, std::span<Run> from_due) {
+  const std::span<Run> run = from_due.first(1);
+  const std::optional<Slice> slice = NextSlice(run, rewriter.tuning());
+  if (!slice) co_return kOk;
+  co_return co_await MergeSlice(base, rewriter, Space::kRows, run, from_due.subspan(1), *slice);
 }
 
 Task<Status> Carry(const Checkpoint& base, Rewriter& rewriter, std::span<Run> runs, Purge purge,
@@ -56,19 +65,60 @@ Task<Status> Carry(const Checkpoint& base, Rewriter& rewriter, std::span<Run> ru
   co_return kOk;
 }
 
+// One step on the rows, for the job's chore if that has work.
+Task<Status> DoChore(const Job& job, Rewriter& rewriter, Tree& tree, TreeEdit& edit) {
+  const Checkpoint& base = *job.base;
+  const StorageTuning& tuning = rewriter.tuning();
+  std::vector<Run>& runs = tree.row_runs;
+  for (const Chore chore : {job.chore, Chore::kMerge, Chore::kDrain, Chore::kPurge}) {
+    if (chore == Chore::kMerge) {
+      if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
+        co_return co_await Advance(base, rewriter, Space::kRows, runs, *merge);
+      }
+    } else if (chore == Chore::kDrain) {
+      if (const auto due = std::ranges::find_if(runs, HasDueTable); due != runs.end()) {
+        co_return co_await Drain(base, rewriter, {due, runs.end()});
+      }
+    } else if (const auto purge =
+                   NextPurge(tree, base.manifest().cut.state.horizon, tuning, job.room)) {
+      if (std::ranges::any_of(runs, &Run::merging)) REACHED("compaction.purged_amid_merge");
+      co_return co_await Carry(base, rewriter, runs, *purge, edit);
+    }
+  }
+  co_return kOk;
+}
+
+uint64_t BytesToDrain(const Checkpoint& checkpoint, Room room) {
+  const Tree& tree = checkpoint.manifest().tree;
+  uint64_t bytes = 0;
+  for (const Run& run : tree.row_runs) {
+    for (const TableInfo& table : run.tables) bytes += table.due ? table.size : 0;
+  }
+  if (bytes > 0) return bytes + tree.blobs.totals().draining_live_bytes;
+  for (const ObjectId id : BlobsToDrainNow(checkpoint, room))
+    bytes += tree.blobs.Find(id)->live_bytes;
+  return bytes;
+}
+
 }  // namespace
 
-bool NeedsCompaction(const Checkpoint& checkpoint, Room room) {
+Backlog BacklogOf(const Checkpoint& checkpoint, Room room) {
   const Tree& tree = checkpoint.manifest().tree;
   const ClusterState& state = checkpoint.manifest().cut.state;
   const StorageTuning& tuning = checkpoint.storage().tuning;
   const auto has_expired = [&](const Run& run) {
     return std::ranges::any_of(run.tables, IsExpired(state));
   };
-  return NextMerge(tree.row_runs, tuning) || NextMerge(tree.token_runs, tuning) ||
-         std::ranges::any_of(tree.token_runs, has_expired) ||
-         NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room) ||
-         !BlobsToDrainNow(checkpoint, room).empty();
+  Backlog backlog;
+  // Expired tokens go with any step, and cost no writing.
+  backlog[Chore::kMerge] = BytesToMerge(tree.row_runs, tuning) +
+                           BytesToMerge(tree.token_runs, tuning) +
+                           (std::ranges::any_of(tree.token_runs, has_expired) ? 1 : 0);
+  if (const auto purge = NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room)) {
+    backlog[Chore::kPurge] = purge->backlog_bytes;
+  }
+  backlog[Chore::kDrain] = BytesToDrain(checkpoint, room);
+  return backlog;
 }
 
 bool CompactionIsBehind(const Checkpoint& checkpoint) {
@@ -99,16 +149,14 @@ Task<Result<TreeEdit>> Compact(Job job) {
   StartDraining(edit.start_draining, tuning, tree);
 
   Rewriter rewriter(job, tuning, tree.blobs.Draining());
+  for (const Space space : kSpaces) SinkTables(tree.runs(space), tuning);
+  CO_RETURN_IF_ERROR(co_await DoChore(job, rewriter, tree, edit));
+  if (const std::optional<Merge> merge = NextMerge(tree.token_runs, tuning)) {
+    CO_RETURN_IF_ERROR(
+        co_await Advance(*job.base, rewriter, Space::kTokens, tree.token_runs, *merge));
+  }
   for (const Space space : kSpaces) {
     std::vector<Run>& runs = tree.runs(space);
-    SinkTables(runs, tuning);
-    if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
-      CO_RETURN_IF_ERROR(co_await Advance(*job.base, tuning, rewriter, space, runs, *merge));
-    } else if (space == Space::kRows) {
-      if (const auto purge = NextPurge(tree, base.cut.state.horizon, tuning, job.room)) {
-        CO_RETURN_IF_ERROR(co_await Carry(*job.base, rewriter, runs, *purge, edit));
-      }
-    }
     RemoveEmptyRuns(runs);
     edit.runs(space) = {.replaced = base.tree.runs(space).size(), .replacements = std::move(runs)};
   }

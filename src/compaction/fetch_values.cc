@@ -10,7 +10,8 @@
 namespace varve {
 namespace {
 
-constexpr size_t kRequestsInFlight = 16;
+// From a store 30 ms away, this many read eight times as many small blobs as the peak makes.
+constexpr size_t kRequestsInFlight = 64;
 constexpr int kAttempts = 4;
 // Reading across a gap of this size costs less than another request.
 constexpr uint64_t kMaxGapBytes = 64 * kKiB;

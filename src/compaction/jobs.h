@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "compaction/room.h"
 #include "compaction/tree_edit.h"
+#include "flow/budget.h"
 #include "layers/checkpoint.h"
 #include "layers/generation.h"
 #include "log/collect.h"
@@ -28,6 +29,8 @@ struct Job {
   std::vector<Executor*> compressors;
   Lane upload_lane = Lane::kBulk;
   Room room = Room::kAmple;
+  // What a compaction is for. If that has no backlog, it does the first chore that has.
+  Chore chore = Chore::kMerge;
   // The last such job failed, so reading its input again is no sign of progress.
   bool retry = false;
 };
@@ -39,8 +42,9 @@ Task<Result<TreeEdit>> Flush(Job job, std::vector<std::shared_ptr<const Generati
 Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut);
 
-// Whether Compact has something to do: runs to merge, or much history below the horizons to drop.
-bool NeedsCompaction(const Checkpoint& checkpoint, Room room = Room::kAmple);
+// What Compact has to do: runs to merge, much history below the horizons to drop, blobs to drain.
+Backlog BacklogOf(const Checkpoint& checkpoint, Room room = Room::kAmple);
+inline bool NeedsCompaction(const Checkpoint& checkpoint) { return !BacklogOf(checkpoint).empty(); }
 // Whether flushes should wait, because reads already cross too many runs. Implies NeedsCompaction.
 bool CompactionIsBehind(const Checkpoint& checkpoint);
 // One bounded step of compaction, at the horizons of the base's cut.

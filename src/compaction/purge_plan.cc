@@ -40,6 +40,8 @@ struct Goal {
   // The least gain for each byte of the tables that are read, and of the values that they point to.
   double for_tables = 0;
   double for_values = 0;
+  // The dead rows that must go before it is met, in bytes.
+  double excess = 0;
 };
 
 // Tables and blobs are judged apart. Otherwise dead values would bring rows due that have nothing
@@ -68,7 +70,8 @@ std::vector<Goal> GoalsFor(const Tree& tree, Timestamp horizon, const StorageTun
   }
   const double least_rows =
       std::min(kLeastDeadShareOfStore * store, static_cast<double>(tuning.table_bytes));
-  if (garbage.rows > std::max(kWastedShare * tables, least_rows)) goals.emplace_back();
+  const double excess = garbage.rows - std::max(kWastedShare * tables, least_rows);
+  if (excess > 0) goals.push_back({.excess = excess});
   // Once writes have stopped, no range gets cheaper by waiting.
   if (quiet) {
     goals.push_back({.values = true, .for_tables = kWastedShare, .for_values = kWastedShare});
@@ -160,9 +163,12 @@ std::optional<Purge> NextPurge(const Tree& tree, Timestamp horizon, const Storag
       tree.row_runs, [&](const Run& run) { return std::ranges::any_of(run.tables, is_old); });
   const std::vector<Cell> cells = CellsOf({first, tree.row_runs.end()}, horizon);
   const uint64_t most_bytes = tuning.step_bytes + Extent::Of(tree).largest_tables;
+  // A range is about a third dead when its turn comes, so twice its gain is written.
+  const auto backlog =
+      static_cast<uint64_t>(1 + (2 * std::ranges::max(goals, {}, &Goal::excess).excess));
   for (const Goal& goal : goals) {
     if (std::optional<Slice> slice = BestSlice(cells, goal, most_bytes, tuning)) {
-      return Purge{static_cast<size_t>(first - tree.row_runs.begin()), *std::move(slice)};
+      return Purge{static_cast<size_t>(first - tree.row_runs.begin()), *std::move(slice), backlog};
     }
   }
   return std::nullopt;

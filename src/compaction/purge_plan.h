@@ -18,6 +18,8 @@ struct Purge {
   // The newer runs hold nothing at or below the horizon, so they are left out.
   size_t first_run = 0;
   Slice slice;
+  // About what this purge and those that must follow it will write.
+  uint64_t backlog_bytes = 0;
 };
 
 // Unset if none is called for. It overlaps at most `step_bytes`, and one more table of each run.

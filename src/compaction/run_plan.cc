@@ -14,8 +14,6 @@ constexpr double kGoodGrowth = 3.5;
 
 double SizeOf(const Run& run) { return static_cast<double>(run.bytes()); }
 
-bool HasDueTable(const Run& run) { return std::ranges::any_of(run.tables, &TableInfo::due); }
-
 // The merge among the newest `count` runs with the most growth, if it has more than `least_growth`.
 std::optional<Merge> BestMerge(const std::vector<Run>& runs, size_t count, double least_growth) {
   std::vector<double> sizes(count);
@@ -66,10 +64,19 @@ std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning
   if (merging != runs.end()) {
     return Merge{fresh, index(std::ranges::find(merging, runs.end(), false, &Run::merging))};
   }
-  const auto due = std::ranges::find_if(runs, HasDueTable);
-  if (due != runs.end()) return Merge{index(due), index(due)};
   return std::nullopt;
 }
+
+uint64_t BytesToMerge(const std::vector<Run>& runs, const StorageTuning& tuning) {
+  const Merge next = NextMerge(runs, tuning).value_or(Merge{});
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (runs[i].merging || (next.first <= i && i < next.target)) bytes += runs[i].bytes();
+  }
+  return bytes;
+}
+
+bool HasDueTable(const Run& run) { return std::ranges::any_of(run.tables, &TableInfo::due); }
 
 bool AnyTableIsDue(const std::vector<Run>& runs) { return std::ranges::any_of(runs, HasDueTable); }
 

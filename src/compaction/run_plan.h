@@ -17,9 +17,13 @@ struct Merge {
 };
 
 // A new merge if one is called for, so that fresh runs do not pile up behind a long merge. Else the
-// newest that is under way. Else one run by itself, to rewrite its due tables.
+// newest that is under way.
 std::optional<Merge> NextMerge(const std::vector<Run>& runs, const StorageTuning& tuning);
 
+// The bytes that this merge, and all that are under way, have yet to take from their upper runs.
+uint64_t BytesToMerge(const std::vector<Run>& runs, const StorageTuning& tuning);
+
+bool HasDueTable(const Run& run);
 bool AnyTableIsDue(const std::vector<Run>& runs);
 
 // Moves tables down, unwritten, to the lowest run that they can reach without meeting their keys.

@@ -79,6 +79,8 @@ struct StoreTuning {
   double least_upload_bytes_per_second = 4 * kMiB;
   // An upload sends a millisecond's worth in a turn, but at least this, so as not to waste packets.
   double least_turn_bytes = 56 * kKiB;
+  // The same for a directory, where each turn costs the disk a request and a core an interrupt.
+  double least_disk_turn_bytes = 256 * kKiB;
   // The most that it sends in a turn.
   double most_turn_bytes = 1 * kMiB;
   // Timers are about this late, so turns may make up for that much time.

@@ -26,14 +26,16 @@ struct SequencerTuning {
   Duration longest_pause = 250ms;
 };
 
-// The rate at which flushes and compactions ask to upload while they are not behind.
-struct UploadTuning {
-  // The least that they ask for.
-  size_t least_bytes_per_second = 16 * kMiB;
-  // Times the rate at which clients write. Rows that compress by a third then flush in good time.
+// The claims on the budget for background work.
+struct BudgetTuning {
+  // Flushes claim this many times the rate at which clients write, and at least the second. Rows
+  // that compress by a third then flush in good time.
   double inflow_multiple = 1.25;
-  // Nothing says how much a long merge has left to do, so its rate grows by as much again in this.
-  Duration compaction_patience = 2min;
+  size_t least_bytes_per_second = 16 * kMiB;
+  // A chore with any backlog claims this share of that, and as much again each time that its
+  // backlog doubles beyond about the second.
+  double claim_step = 0.4;
+  size_t backlog_bytes = 256 * kMiB;
 };
 
 // Bounds and pacing of the protocol. A bad value may cost time, but never a right answer. The
@@ -86,7 +88,7 @@ struct Tuning {
   PushTuning pushes;
   RelayTuning relays;
   SequencerTuning sequencer;
-  UploadTuning uploads;
+  BudgetTuning budget;
 };
 
 }  // namespace varve

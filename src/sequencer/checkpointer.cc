@@ -6,7 +6,6 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
-#include "compaction/upload_need.h"
 
 namespace varve {
 namespace {
@@ -24,6 +23,21 @@ Backoff RedrainPauses() { return {2s, 24h}; }
 
 Task<Result<TreeEdit>> StopStalledDrain(Job job) {
   co_return TreeEdit{.stop_draining = DrainHasStalled(*job.base)};
+}
+
+Task<Backlog> Assess(CheckpointPtr checkpoint, Room room) {
+  co_return BacklogOf(*checkpoint, room);
+}
+
+// `cut` may be null. No job with a ticket before `oldest_open` is still running.
+Task<Manifest> NextManifest(CheckpointPtr base, const TreeEdit& edit, const Cut* cut,
+                            Timestamp oldest_open) {
+  Manifest manifest = base->manifest();
+  manifest.ref = {manifest.ref.id + 1};
+  if (cut != nullptr) manifest.cut = *cut;
+  ApplyEdit(edit, manifest.tree);
+  manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
+  co_return manifest;
 }
 
 Task<Result<CheckpointPtr>> Save(CheckpointPtr base, Manifest next) {
@@ -56,7 +70,10 @@ Checkpointer::Checkpointer(const ViewCell& views, Options options)
   tasks_.Spawn(Begin());
 }
 
-Checkpointer::~Checkpointer() { *cancelled_ = true; }
+Checkpointer::~Checkpointer() {
+  *cancelled_ = true;
+  options_.on_allowance({});
+}
 
 Task<> Checkpointer::Begin() {
   // An older base could name tables that the last committed checkpoint has condemned.
@@ -68,6 +85,7 @@ Task<> Checkpointer::Begin() {
   const CheckpointPtr adopted = views_.Load()->checkpoint;
   base_ = std::make_shared<const Checkpoint>(adopted->storage(), adopted->manifest());
   options_.on_committed(base_);
+  tasks_.Spawn(PaceLoop());
   tasks_.Spawn(FlushLoop());
   tasks_.Spawn(CompactLoop());
   tasks_.Spawn(RedrainLoop());
@@ -101,18 +119,33 @@ Task<> Checkpointer::FlushLoop() {
 Task<> Checkpointer::CompactLoop() {
   Backoff full_backoff = FullPauses();
   for (Backoff backoff = RetryPauses();;) {
-    while (!redrain_wanted_ && !NeedsCompaction(*base_, options_.reserve->room())) {
-      compacting_since_.reset();
-      co_await changed_.Wait();
-    }
-    if (!compacting_since_ || compaction_failing_) compacting_since_ = Now();
     if (redrain_wanted_) {
+      at_rest_ = false;
       std::ignore = co_await RunJob(*options_.compaction, StopStalledDrain, nullptr);
       redrain_wanted_ = false;
       changed_.Notify();
       continue;
     }
-    const Status done = co_await RunJob(*options_.compaction, Compact, nullptr);
+    // Planning takes milliseconds on a large tree, and fresh reads wait for this thread.
+    const std::pair assessed(base_->id(), options_.reserve->room());
+    auto assessing = RunOn(*options_.compaction, std::bind_front(Assess, base_, assessed.second));
+    const Backlog backlog = co_await assessing;
+    budget_.SetBacklog(backlog);
+    at_rest_ = backlog.empty();
+    if (at_rest_) {
+      while (!redrain_wanted_ && assessed == std::pair(base_->id(), options_.reserve->room())) {
+        co_await changed_.Wait();
+      }
+      continue;
+    }
+    const Chore chore = CompactionIsBehind(*base_) ? Chore::kMerge : budget_.Next();
+    Work step = [chore](Job job) {
+      job.chore = chore;
+      return Compact(std::move(job));
+    };
+    const Instant began = Now();
+    const Status done = co_await RunJob(*options_.compaction, std::move(step), nullptr);
+    budget_.Charge(chore, Elapsed(began, Now()));
     // A damaged table may stop compaction for good, but must not stop writes.
     compaction_failing_ = !done.ok();
     if (done.ok()) {
@@ -131,7 +164,7 @@ Task<> Checkpointer::RedrainLoop() {
   for (Backoff backoff = RedrainPauses();;) {
     for (; !DrainHasStalled(*base_); co_await changed_.Wait()) {
       // At rest, so the last try succeeded.
-      if (!compacting_since_) backoff = RedrainPauses();
+      if (at_rest_) backoff = RedrainPauses();
     }
     co_await backoff.Wait();
     redrain_wanted_ = DrainHasStalled(*base_);
@@ -152,9 +185,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
     REACHED("checkpoint.job_hurried");
     job.compressors = options_.compressors;
   }
-  TaskScope pacing;
-  pacing.Spawn(PaceUploads());
-  const Result<TreeEdit> edit = co_await RunOn(
+  Result<TreeEdit> edit = co_await RunOn(
       executor, [work = std::move(work), job = std::move(job)] { return work(job); });
   if (edit.ok()) {
     PAUSE_POINT("checkpoint.flushed");
@@ -163,7 +194,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   open_tickets_.erase(ticket);
   if (edit.ok()) {
     if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
-    co_await Commit(*edit, cut.get());
+    co_await Commit(std::exchange(*edit, {}), cut);
   } else if (edit.Is(ErrorCode::kFull)) {
     reserve.SetFull(true);
     co_await Abandon(began);
@@ -181,44 +212,42 @@ Task<> Checkpointer::Abandon(Timestamp ticket) {
   co_await Commit({}, nullptr);
 }
 
-Task<> Checkpointer::Commit(const TreeEdit& edit, const Cut* cut) {
+Task<> Checkpointer::Commit(TreeEdit edit, std::shared_ptr<const Cut> cut) {
   publishing_ = true;
-  co_await Publish(NextManifest(edit, cut));
+  const Timestamp oldest_open =
+      open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
+  auto building = RunOn(*options_.flush, [base = base_, edit = std::move(edit), cut, oldest_open] {
+    return NextManifest(base, edit, cut.get(), oldest_open);
+  });
+  co_await Publish(co_await building);
   publishing_ = false;
   changed_.Notify();
 }
 
-Task<> Checkpointer::PaceUploads() {
+Task<> Checkpointer::PaceLoop() {
   for (;; co_await Sleep(kPaceInterval)) {
-    const ViewPtr view = views_.Load();
-    const Storage& storage = base_->storage();
-    const Tree& tree = base_->manifest().tree;
-    // A load may have begun late in the sealed generation. The open one is measured over a little
-    // more than its age, since it is not empty when it is new.
-    const double filling =
-        FillBytesPerSecond(*view->generations.back(), view->applied_ts() + 500ms);
-    const Backlog backlog{
-        .inflow_bytes_per_second =
-            std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
-        .ingest_bytes = view->ingest_bytes(),
-        .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
-                           view->state->settings.checkpoint_interval,
-        .runs_share = static_cast<double>(std::max(tree.row_runs.size(), tree.token_runs.size())) /
-                      static_cast<double>(storage.tuning.runs),
-        .compacting = Elapsed(compacting_since_.value_or(Now()), Now())};
-    storage.store->PaceBulk(UploadNeed(backlog, *options_.tuning));
+    const Allowance allowance = budget_.Allow(MeasureDemand());
+    base_->storage().store->PaceBulk(allowance.bytes_per_second);
+    options_.on_allowance(allowance);
   }
 }
 
-Manifest Checkpointer::NextManifest(const TreeEdit& edit, const Cut* cut) const {
-  Manifest manifest = base_->manifest();
-  manifest.ref = {manifest.ref.id + 1};
-  if (cut != nullptr) manifest.cut = *cut;
-  ApplyEdit(edit, manifest.tree);
-  const Timestamp oldest_open =
-      open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
-  manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
-  return manifest;
+Demand Checkpointer::MeasureDemand() const {
+  const ViewPtr view = views_.Load();
+  const Tree& tree = base_->manifest().tree;
+  // A load may have begun late in the sealed generation. The open one is measured over a little
+  // more than its age, since it is not empty when it is new.
+  const double filling = FillBytesPerSecond(*view->generations.back(), view->applied_ts() + 500ms);
+  return {
+      .inflow_bytes_per_second =
+          std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
+      .ingest_bytes = view->ingest_bytes(),
+      .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
+                         view->state->settings.checkpoint_interval,
+      .runs_share = static_cast<double>(std::max(tree.row_runs.size(), tree.token_runs.size())) /
+                    static_cast<double>(base_->storage().tuning.runs),
+      .needs_room = options_.reserve->holds_writers(),
+      .awaited = base_->cut_ts() < options_.awaited_ts()};
 }
 
 Task<> Checkpointer::Publish(Manifest manifest) {

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "compaction/jobs.h"
+#include "flow/budget.h"
 #include "flow/tuning.h"
 #include "layers/view_cell.h"
 #include "sequencer/reserve.h"
@@ -25,10 +26,14 @@ class Checkpointer {
     std::vector<Executor*> compressors;
     const Tuning* tuning = nullptr;
     Reserve* reserve = nullptr;
+    // A client may be waiting for a checkpoint that reaches this far.
+    std::function<Timestamp()> awaited_ts;
     // Has the log commit a checkpoint whose manifest is durable.
     std::function<void(CheckpointPtr)> announce;
     // Told of the checkpoint that the epoch began with, and of each later one once it is committed.
     std::function<void(CheckpointPtr)> on_committed;
+    // Told of the budget several times a second.
+    std::function<void(const Allowance&)> on_allowance;
   };
 
   Checkpointer(const ViewCell& views, Options options);
@@ -49,11 +54,11 @@ class Checkpointer {
   Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
   // Commits a checkpoint that condemns what a failed job has uploaded.
   Task<> Abandon(Timestamp ticket);
-  Task<> Commit(const TreeEdit& edit, const Cut* cut);
-  // Keeps telling the store how fast the running jobs need to upload, until it is cancelled.
-  Task<> PaceUploads();
-  Manifest NextManifest(const TreeEdit& edit, const Cut* cut) const;
+  Task<> Commit(TreeEdit edit, std::shared_ptr<const Cut> cut);
   Task<> Publish(Manifest manifest);
+  // Keeps telling the store the budget's rate.
+  Task<> PaceLoop();
+  Demand MeasureDemand() const;
 
   const ViewCell& views_;
   Options options_;
@@ -65,7 +70,8 @@ class Checkpointer {
   double fill_bytes_per_second_ = 0;
   double blob_bytes_per_second_ = 0;
   std::optional<Instant> flushing_since_;
-  std::optional<Instant> compacting_since_;
+  Budget budget_{*options_.tuning};
+  bool at_rest_ = true;  // Compaction has nothing to do.
   bool publishing_ = false;
   bool compaction_failing_ = false;
   bool redrain_wanted_ = false;

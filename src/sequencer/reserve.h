@@ -26,6 +26,8 @@ class Reserve {
 
   bool full() const { return full_; }
   Room room() const;
+  // Whether writers are refused for lack of room, or wait for the reserve to grow.
+  bool holds_writers() const { return room() == Room::kShort || commits_wait_; }
 
   void SetFull(bool full);
   // A create of this size has failed for lack of room. Gives it some.

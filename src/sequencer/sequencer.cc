@@ -165,6 +165,7 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   Receipt receipt{now.ts};
   if (std::holds_alternative<CutNow>(command)) {
     cut_wanted_ = true;
+    cut_asked_ts_ = now.ts;
     return receipt;
   }
   if (const auto* handover = std::get_if<varve::HandOver>(&command)) {

@@ -58,6 +58,8 @@ class Sequencer {
   void HandOver(Successor successor);
   // Whether the timeline shows every freeze that OnFrozen was told of.
   bool HasLoggedFreezes() const { return clock_.HasLoggedFreezes(views_.Load()->dated_ts); }
+  // When a client last asked for a checkpoint.
+  Timestamp cut_asked_ts() const { return cut_asked_ts_; }
   // The machine is known to have been frozen for long.
   void OnFrozen() { clock_.OnFrozen(); }
   // Call after a pickup, which may have made room in ingest, and when the reserve changes.
@@ -115,6 +117,7 @@ class Sequencer {
   Instant horizons_moved_at_ = kLongAgo;
   bool record_wanted_ = false;
   bool cut_wanted_ = false;
+  Timestamp cut_asked_ts_;
   size_t cuts_in_flight_ = 0;
   int64_t cuts_since_full_ = 0;
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 
 #include "base/counter.h"
@@ -87,6 +88,17 @@ void AddPins(const View& view, Section& varve) {
   varve.Add("varve_oldest_pin_ts", oldest.value, "The oldest pinned timestamp, or 0");
 }
 
+void AddBudget(const Allowance& allowance, Section& varve) {
+  const double rate = allowance.bytes_per_second;
+  varve.Add("varve_budget_bytes_per_second", std::isinf(rate) ? -1 : static_cast<int64_t>(rate),
+            "How fast background work may write, or -1 for no limit");
+  varve.Add("varve_budget_set_by", allowance.reason, "What set that rate");
+  for (const Chore chore : kChores) {
+    varve.Add(fmt::format("varve_{}_backlog_bytes", NameOf(chore)), allowance.backlog[chore],
+              "About how much this kind of compaction has left to write");
+  }
+}
+
 void AddNode(const Service& service, std::vector<InfoField>& fields) {
   const Node& node = service.node;
   const ViewPtr view = node.view();
@@ -130,6 +142,7 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
   varve.Add("varve_store", view->state->store_full ? "full" : "ok",
             "Whether the store has room for writes");
+  AddBudget(node.allowance(), varve);
   AddPins(*view, varve);
 }
 

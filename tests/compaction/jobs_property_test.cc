@@ -81,7 +81,8 @@ class JobsProperty : public testing::TestWithParam<uint64_t> {
     if (compaction_) {
       CommitOrAbandon(compaction_);
     } else if (NeedsCompaction(tree_.checkpoint())) {
-      compaction_ = tree_.RunCompaction();
+      compaction_ =
+          tree_.RunCompaction(random_.OneOf({Chore::kMerge, Chore::kPurge, Chore::kDrain}));
     }
   }
 

@@ -87,8 +87,9 @@ TestTree::Done TestTree::RunFlush() {
   return {job.ticket, box_.Run(Flush(job, sealed_, cut)), cut};
 }
 
-TestTree::Done TestTree::RunCompaction() {
-  const Job job = NewJob();
+TestTree::Done TestTree::RunCompaction(Chore chore) {
+  Job job = NewJob();
+  job.chore = chore;
   return {job.ticket, box_.Run(Compact(job))};
 }
 

@@ -47,7 +47,7 @@ class TestTree {
   }
 
   Done RunFlush();
-  Done RunCompaction();
+  Done RunCompaction(Chore chore = Chore::kMerge);
   // A failed job changes nothing.
   Status Commit(const Done& done);
   Status Sweep() { return box_.Run(varve::Sweep(checkpoint_)); }

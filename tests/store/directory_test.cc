@@ -35,6 +35,24 @@ TEST_F(DirectoryStore, MissingDirectoryIsMadeOnlyOnRequest) {
   EXPECT_TRUE(fs::is_directory(url));
 }
 
+TEST_F(DirectoryStore, BulkCreatesKeepToThePaceAndHoldUpNothingElse) {
+  const std::string table = RandomText(kMiB);
+  store_.async().PaceBulk(4 * kMiB);
+  const auto began = std::chrono::steady_clock::now();
+  ASSERT_EQ(Message(store_.Create("tables/a", table, Lane::kBulk)), "OK");
+  EXPECT_GT(std::chrono::steady_clock::now() - began, 150ms);
+
+  store_.async().PaceBulk(kMiB);
+  const Bytes large(RandomText(32 * kMiB));
+  std::vector<Future<Status>> crawling;
+  for (const char* name : {"tables/b", "tables/c", "tables/d"}) {
+    crawling.push_back(store_.async().Create(name, large, Lane::kCompaction));
+  }
+  EXPECT_EQ(Message(store_.Create("log/1-a/1", table, Lane::kLog)), "OK");
+  EXPECT_EQ(store_.Get("tables/a", {.lane = Lane::kBulk})->view(), table);
+  EXPECT_TRUE(std::ranges::none_of(crawling, &Future<Status>::ready));
+}
+
 TEST_F(DirectoryStore, BadUrlsAreRefused) {
   std::ofstream(directory_ / "file") << "bytes";
   EXPECT_THAT(Message(OpenStore({.url = directory_ / "file"})), HasSubstr("Not a directory"));

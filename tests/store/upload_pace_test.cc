@@ -2,6 +2,7 @@
 #include <netinet/tcp.h>
 
 #include "store/s3/upload_rate.h"
+#include "store/upload_turns.h"
 #include "tests/store/s3_servers.h"
 
 namespace varve {
@@ -95,6 +96,19 @@ TEST(UploadRate, LogThatIsLateForOtherReasonsNeverStopsUploads) {
   link.Run(5s);
   link.Run(5s);
   EXPECT_GT(link.uploaded(), 0.6 * kLink);
+}
+
+TEST(UploadTurns, CompactionGivesWayOnlyWhileAFlushWaits) {
+  UploadTurns turns(kTuning, kMiB);
+  const auto wait = [&turns](Instant now, bool gives_way) {
+    return Elapsed(now, turns.Take(now, 100 * kMiB, kGiB, gives_way).at);
+  };
+  const Instant start;
+  EXPECT_LE(wait(start, /*gives_way=*/true), 0s);
+  EXPECT_LE(wait(start, /*gives_way=*/true), 10ms);
+  EXPECT_LE(wait(start, /*gives_way=*/false), 20ms);
+  EXPECT_EQ(wait(start, /*gives_way=*/true), kTuning.give_way);
+  EXPECT_LE(wait(start + 1s, /*gives_way=*/true), 0s);
 }
 
 std::string Table(size_t size) {

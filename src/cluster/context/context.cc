@@ -31,6 +31,16 @@ std::vector<Member> NodeShared::recent_members() const {
   return recent;
 }
 
+Allowance NodeShared::allowance() const {
+  const std::lock_guard lock(mutex_);
+  return allowance_;
+}
+
+void NodeShared::SetAllowance(const Allowance& allowance) {
+  const std::lock_guard lock(mutex_);
+  allowance_ = allowance;
+}
+
 void NodeShared::NoteCaller(Member caller) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::find(members_, caller.name, &Member::name) != members_.end()) return;

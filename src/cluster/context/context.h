@@ -15,6 +15,7 @@
 #include "cluster/messages/member.h"
 #include "cluster/replica/environment.h"
 #include "cluster/replica/replica.h"
+#include "flow/budget.h"
 #include "layers/holds.h"
 #include "log/store_pace.h"
 #include "table/blob.h"
@@ -32,6 +33,9 @@ class NodeShared {
   void SetMembers(std::vector<Member> members);
   // Counts a node as a recent member, unless the leader has named it as a present one.
   void NoteCaller(Member caller);
+  // For background work, while this node leads.
+  Allowance allowance() const;
+  void SetAllowance(const Allowance& allowance);
 
   const NodeEnvironment environment;
   const Member self;
@@ -45,6 +49,7 @@ class NodeShared {
 
  private:
   mutable std::mutex mutex_;
+  Allowance allowance_;
   std::vector<Member> members_;
   std::map<std::string, std::pair<Member, Instant>> left_;  // By name, with when each left.
 };

@@ -31,21 +31,23 @@ Leader::Leader(NodeContext& node)
                   node.roots, epoch_},
                  downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
-      checkpointer_(node.shared.views, {.flush = node.shared.environment.flush,
-                                        .compaction = node.shared.environment.compaction,
-                                        .compressors = node.shared.environment.compressors,
-                                        .tuning = &node.shared.tuning,
-                                        .reserve = &reserve_,
-                                        .announce =
-                                            [this](const CheckpointPtr& checkpoint) {
-                                              node_.replica.Prepare(checkpoint);
-                                              sequencer_.Announce(checkpoint->manifest().ref);
-                                            },
-                                        .on_committed =
-                                            [this](CheckpointPtr checkpoint) {
-                                              collector_.Add(std::move(checkpoint),
-                                                             node_.replica.applied_slot());
-                                            }}) {
+      checkpointer_(node.shared.views,
+                    {.flush = node.shared.environment.flush,
+                     .compaction = node.shared.environment.compaction,
+                     .compressors = node.shared.environment.compressors,
+                     .tuning = &node.shared.tuning,
+                     .reserve = &reserve_,
+                     .awaited_ts = [this] { return sequencer_.cut_asked_ts(); },
+                     .announce =
+                         [this](const CheckpointPtr& checkpoint) {
+                           node_.replica.Prepare(checkpoint);
+                           sequencer_.Announce(checkpoint->manifest().ref);
+                         },
+                     .on_committed =
+                         [this](CheckpointPtr checkpoint) {
+                           collector_.Add(std::move(checkpoint), node_.replica.applied_slot());
+                         },
+                     .on_allowance = std::bind_front(&NodeShared::SetAllowance, &node.shared)}) {
   node_.replica.SetLeading(true);
   tasks_.Spawn(YieldToComplaints());
 }

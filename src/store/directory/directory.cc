@@ -31,18 +31,23 @@ std::string ParentOf(const std::string& name) {
 //
 // Clients' blobs are mostly this large only when they arrive in a flood. That would push the tables
 // out of the page cache, and finding it new pages costs more than writing them.
-Status WriteDurably(const File& file, std::string_view bytes, Lane lane) {
+Status WriteDurably(const File& file, std::string_view bytes, Lane lane,
+                    const Directory::Pace& pace = {}) {
   constexpr size_t kPieceBytes = 1 * kMiB;
   constexpr size_t kUncachedBytes = 4 * kMiB;
-  const unsigned flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
-                         (lane == Lane::kBulk ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
+  const unsigned flags =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | (pace ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
   const auto uncache = [&] {
     if (lane != Lane::kClient || bytes.size() < kUncachedBytes) return;
     posix_fadvise(file.fd(), 0, 0, POSIX_FADV_DONTNEED);
   };
   size_t offset = 0;
-  for (; lane != Lane::kLog && bytes.size() - offset > kPieceBytes; offset += kPieceBytes) {
-    RETURN_IF_ERROR(file.Write(offset, bytes.substr(offset, kPieceBytes)));
+  while (lane != Lane::kLog) {
+    const size_t left = bytes.size() - offset;
+    const size_t piece = pace ? pace(left) : kPieceBytes;
+    if (piece >= left) break;
+    RETURN_IF_ERROR(file.Write(offset, bytes.substr(offset, piece)));
+    offset += piece;
     if (sync_file_range(file.fd(), 0, 0, flags) != 0) return SystemError("write", file.path());
     uncache();
   }
@@ -102,7 +107,8 @@ Timestamp KernelDate() {
 Directory::Directory(File root)
     : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)), local_(IsOnLocalMount(root_)) {}
 
-Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane) {
+Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane,
+                         const Pace& pace) {
   const std::string folder = ParentOf(name);
   RETURN_IF_ERROR(Establish(folder));
   // Linux reports a failed write to whoever had the folder open by then, and to only one other.
@@ -112,7 +118,7 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
     const Duration asked_at = StoreClock::Uptime();
     ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
     SetClock(asked_at, temporary.file.Stat());
-    Status placed = WriteDurably(temporary.file, bytes, lane);
+    Status placed = WriteDurably(temporary.file, bytes, lane, pace);
     if (placed.ok()) placed = Publish(temporary.name, name);
     if (placed.ok()) {
       return PLANTED_BUG("skip_directory_sync") ? kOk : SyncName(parent, temporary.file);

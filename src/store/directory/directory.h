@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -21,7 +22,10 @@ class Directory {
  public:
   explicit Directory(File root);
 
-  Status Create(const std::string& name, std::string_view bytes, Lane lane);
+  // Waits for a turn, and says how many of the bytes that are left to write in it.
+  using Pace = std::function<size_t(size_t left)>;
+
+  Status Create(const std::string& name, std::string_view bytes, Lane lane, const Pace& pace = {});
   Result<bool> Exists(const std::string& name);
   // Never blocks. If it is true, Exists would have been false.
   bool IsKnownAbsent(const std::string& name);

@@ -1,10 +1,14 @@
 #include "store/directory/directory_backend.h"
 
 #include <array>
+#include <atomic>
+#include <limits>
+#include <thread>
 
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
 #include "store/directory/mount_point.h"
+#include "store/upload_turns.h"
 #include "store/workers.h"
 
 namespace varve {
@@ -13,14 +17,21 @@ namespace {
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  explicit DirectoryBackend(File root) : journal_(CheckJournal(root)), directory_(std::move(root)) {
+  DirectoryBackend(File root, const StoreTuning& tuning)
+      : tuning_(tuning), journal_(CheckJournal(root)), directory_(std::move(root)) {
     TidyAfter(0s);
   }
+  // The creates that are under way are waited for.
+  ~DirectoryBackend() override { bulk_rate_ = kUnlimited; }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
-    Run(WorkersOf(lane), std::move(reply),
-        [this, name = std::move(name), bytes = std::move(bytes), lane] {
-          return directory_.Create(name, bytes.view(), Merged(lane));
+    Directory::Pace pace;
+    if (Merged(lane) == Lane::kBulk) {
+      pace = std::bind_front(&DirectoryBackend::TakeTurn, this, lane);
+    }
+    Run(pace ? bulk_creates_ : WorkersOf(lane), std::move(reply),
+        [this, name = std::move(name), bytes = std::move(bytes), lane, pace] {
+          return directory_.Create(name, bytes.view(), lane, pace);
         });
   }
 
@@ -66,8 +77,18 @@ class DirectoryBackend : public Backend {
 
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
   bool has_exact_date() const override { return true; }
+  void PaceBulk(double bytes_per_second) override { bulk_rate_ = bytes_per_second; }
 
  private:
+  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+  size_t TakeTurn(Lane lane, size_t left) {
+    const auto [at, bytes] = bulk_turns_.Take(std::chrono::steady_clock::now(), bulk_rate_, left,
+                                              /*gives_way=*/lane == Lane::kCompaction);
+    std::this_thread::sleep_until(at);
+    return bytes;
+  }
+
   static Lane Merged(Lane lane) { return lane == Lane::kCompaction ? Lane::kBulk : lane; }
 
   Workers& WorkersOf(Lane lane) { return lanes_.at(static_cast<size_t>(Merged(lane))); }
@@ -89,10 +110,16 @@ class DirectoryBackend : public Backend {
     });
   }
 
+  const StoreTuning tuning_;
   const Status journal_;
   Directory directory_;
-  // In Lane's order. Each bulk thread keeps at most one piece in the disk's queue.
+  std::atomic<double> bulk_rate_ = kUnlimited;
+  UploadTurns bulk_turns_{tuning_, tuning_.least_disk_turn_bytes};
+  // In Lane's order.
   std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};
+  // Enough for a flush, a compaction and a manifest. Each keeps at most one piece in the disk's
+  // queue, and mostly waits for its turn.
+  Workers bulk_creates_{7};
   Workers log_looks_{4};  // All of the log's own threads may be waiting for syncs.
   Workers janitor_{1};
 };
@@ -108,7 +135,7 @@ Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
                  root.error().message};
   }
   RETURN_IF_ERROR(CheckMount(*root, options.only_reads));
-  return std::make_unique<DirectoryBackend>(*std::move(root));
+  return std::make_unique<DirectoryBackend>(*std::move(root), options.tuning);
 }
 
 }  // namespace varve

@@ -7,11 +7,13 @@
 
 #include <pugixml.hpp>
 
+#include "base/async.h"
 #include "store/open_store.h"
 #include "store/s3/channel.h"
 #include "store/s3/listing.h"
 #include "store/s3/server_check.h"
-#include "store/s3/upload_turns.h"
+#include "store/s3/upload_rate.h"
+#include "store/upload_turns.h"
 
 namespace varve {
 namespace {
@@ -199,9 +201,7 @@ class S3Backend : public Backend {
       // Hashing a blob takes long enough to hold up the gets on the same thread.
       Run(uploads_, std::move(reply), PutObject, std::move(name), std::move(bytes), PutOptions{});
     } else {
-      const BodyPace pace = [this, lane](size_t left) {
-        return bulk_turns_.Take(left, /*gives_way=*/lane == Lane::kCompaction);
-      };
+      const BodyPace pace = [this, lane](size_t left) { return TakeTurn(left, lane); };
       Run(bulk_, std::move(reply), PutObject, std::move(name), std::move(bytes),
           PutOptions{.pace = pace});
     }
@@ -251,6 +251,15 @@ class S3Backend : public Backend {
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 
  private:
+  Task<size_t> TakeTurn(size_t left, Lane lane) {
+    const Instant now = Now();
+    const auto [at, bytes] = bulk_turns_.Take(now, bulk_rate_.Allowed(now), left,
+                                              /*gives_way=*/lane == Lane::kCompaction);
+    if (at > now) co_await SleepUntil(at);
+    bulk_rate_.OnUploaded(bytes);
+    co_return bytes;
+  }
+
   ServerKind server_kind() const {
     ServerKind kind = ServerKind::kOther;
     for (const S3Channel* channel : channels_) kind = std::max(kind, channel->server_kind());
@@ -277,7 +286,7 @@ class S3Backend : public Backend {
   ExpirySighting expiry_;
   StoreClock clock_;
   UploadRate bulk_rate_{tuning_};
-  UploadTurns bulk_turns_{bulk_rate_, tuning_};
+  UploadTurns bulk_turns_{tuning_, tuning_.least_turn_bytes};
   S3Channel log_;
   S3Channel log_looks_;  // The log's creates may fill its channel, or keep its thread hashing.
   S3Channel client_;

@@ -198,6 +198,15 @@ def test_a_checkpoint_covers_earlier_writes_and_shows_in_info(db, node, key):
     assert db("INFO", "cpu").startswith(b"# CPU\r\nused_cpu_sys:")
 
 
+def test_only_the_leader_has_a_budget(shared_cluster):
+    leader = shared_cluster.leader()
+    wait_until(lambda: leader.info()["varve_budget_set_by"] == "flushes")
+    for node in shared_cluster.nodes:
+        info = node.info()
+        assert (info["varve_budget_bytes_per_second"] != 0) == (node is leader)
+        assert min(info[f"varve_{c}_backlog_bytes"] for c in ("merges", "purges", "drains")) >= 0
+
+
 def test_nodes_lists_every_member(db, shared_cluster):
     leader = shared_cluster.leader()
     expected = [

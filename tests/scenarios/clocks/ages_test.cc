@@ -189,6 +189,8 @@ TEST(AgesAtAColdStart, AreNotCountedByAFollowerBeforeAllOfTheFirstBatchIsIn) {
     reads.push_back(follower.GetAsync("k", When::Ago(15s)));
   }
   for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("new", "ERR", "LAGGING"));
+  // With the delay, any later batch that has the cluster's state outlasts a read too.
+  cluster.store().SetDelay(leader.name(), 0s);
   EXPECT_EQ(follower.Get("k", When::Ago(100ms)), "new");
 }
 
