@@ -25,6 +25,8 @@ struct Job {
   Timestamp ticket;
   // Set when nobody wants the result any more.
   std::shared_ptr<const std::atomic<bool>> cancelled;
+  // The budget's rate, as it changes. Null for no limit.
+  std::shared_ptr<const std::atomic<double>> bytes_per_second;
   // Other executors, to share the compression of its tables.
   std::vector<Executor*> compressors;
   Lane upload_lane = Lane::kBulk;

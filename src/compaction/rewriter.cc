@@ -8,6 +8,8 @@ namespace {
 // A turn is about a millisecond of work. A row costs as much as this many bytes, beside its own.
 constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kRowCostBytes = 128;
+// Tables are built this much faster than the budget, so that the store seldom waits for one.
+constexpr double kBuildingLead = 1.25;
 
 }  // namespace
 
@@ -45,8 +47,15 @@ Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
   return kOk;
 }
 
+Future<Done> Rewriter::Rest(uint64_t built_bytes) {
+  if (!job_.bytes_per_second) return Yield();
+  const Instant now = Now();
+  const Instant turn = pace_.Reserve(now, built_bytes, kBuildingLead * *job_.bytes_per_second);
+  return turn > now ? SleepUntil(turn) : Yield();
+}
+
 Task<Status> Rewriter::EndTurn(RunWriter& writer) {
-  co_await Yield();
+  co_await Rest(writer.TakeBuiltBytes());
   if (job_.cancelled && *job_.cancelled) {
     co_return Error{ErrorCode::kUnavailable, "the job was cancelled"};
   }

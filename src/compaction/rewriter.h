@@ -8,6 +8,7 @@
 #include "compaction/jobs.h"
 #include "compaction/row_filter.h"
 #include "compaction/value_mover.h"
+#include "flow/rate_limit.h"
 #include "table/row_cursor.h"
 
 namespace varve {
@@ -45,11 +46,15 @@ class Rewriter {
  private:
   Status Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer);
   Task<Status> EndTurn(RunWriter& writer);
+  // Spreads the building of tables over the time that writing them takes. A core that works flat
+  // out slows its neighbours for long enough that reads queue there.
+  Future<Done> Rest(uint64_t built_bytes);
 
   Job job_;
   Uploader uploader_;
   BlobLedger ledger_;
   ValueMover mover_;
+  RateLimit pace_{/*slack=*/30ms};  // It makes up for a get that it had to wait for.
 };
 
 }  // namespace varve

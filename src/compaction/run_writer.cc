@@ -126,7 +126,10 @@ Task<> RunWriter::Compress(Table& table, size_t most_unplaced) {
       [drafts = table.builder.TakeDrafts()]() mutable { return CompressAll(std::move(drafts)); }));
   for (; table.compressing.size() > most_unplaced; table.compressing.pop_front()) {
     const std::vector<DraftBlock> drafts = co_await table.compressing.front();
-    for (const DraftBlock& draft : drafts) table.builder.Place(draft);
+    for (const DraftBlock& draft : drafts) {
+      table.builder.Place(draft);
+      built_bytes_ += draft.bytes.size();
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "compaction/row_sampler.h"
@@ -27,6 +28,8 @@ class RunWriter {
 
   // Call this often: rows are compressed, and full tables uploaded, only then.
   Task<Status> Advance() { return Advance(/*open_tables=*/1); }
+  // The size of the blocks that have been compressed since the last call.
+  uint64_t TakeBuiltBytes() { return std::exchange(built_bytes_, 0); }
   // The tables are durable only once the uploader has finished.
   Task<Result<std::vector<TableInfo>>> Finish();
 
@@ -72,6 +75,7 @@ class RunWriter {
   bool long_key_ = false;
   bool table_ends_ = true;  // Before the next row that is released.
   size_t seams_ = 0;
+  uint64_t built_bytes_ = 0;
   std::vector<TableInfo> tables_;
 };
 

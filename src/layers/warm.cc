@@ -21,6 +21,9 @@ constexpr Duration kTimeForMemory = 1s;
 // Ingest grows meanwhile. And a pickup may wait for the one before it, so two must fit in the time
 // that the leader keeps the older checkpoint (G2).
 constexpr Duration kTimeForDisk = 3s;
+// A MiB of new tables takes a node under a hundredth of this to warm.
+constexpr Duration kSpreadForAMiB = 10ms;
+constexpr Duration kLongestSpread = 1s;
 constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 
 // Newest first, since reads look there first.
@@ -166,10 +169,16 @@ Task<Status> Checkpoint::LoadHashIndexes() const {
   return IndexAll(storage_, TablesToIndex(), succeeded_);
 }
 
-Task<> Checkpoint::Warm(const Checkpoint& previous) const {
+Task<> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
+  uint64_t bytes = 0;
+  for (const TableInfo* table : tables) bytes += table->size;
+  const Duration spread =
+      std::min({leisure, kLongestSpread, kSpreadForAMiB * static_cast<int64_t>(bytes / kMiB)});
+  const Instant begin = Now() + (spread > 0s ? Jitter(spread) : 0s);
   // The disk comes first. A read of an index block that is not there yet would hurry the copies.
   std::ignore = co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
+  if (Now() < begin) co_await SleepUntil(begin);
   InheritHashIndexes(previous);
   const Instant deadline = Now() + kTimeForMemory;
   const absl::flat_hash_set<const TableInfo*> is_new(tables.begin(), tables.end());

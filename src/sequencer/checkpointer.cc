@@ -178,7 +178,11 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   co_await reserve.BeginJob(/*flush=*/cut != nullptr);
   const Timestamp began = views_.Load()->applied_ts();
   const auto ticket = open_tickets_.insert(began);
-  Job job{.base = base_, .ticket = began, .cancelled = cancelled_, .room = reserve.room()};
+  Job job{.base = base_,
+          .ticket = began,
+          .cancelled = cancelled_,
+          .bytes_per_second = bytes_per_second_,
+          .room = reserve.room()};
   if (!cut) job.upload_lane = Lane::kCompaction;
   job.retry = compaction_failing_;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
@@ -228,6 +232,7 @@ Task<> Checkpointer::PaceLoop() {
   for (;; co_await Sleep(kPaceInterval)) {
     const Allowance allowance = budget_.Allow(MeasureDemand());
     base_->storage().store->PaceBulk(allowance.bytes_per_second);
+    *bytes_per_second_ = allowance.bytes_per_second;
     options_.on_allowance(allowance);
   }
 }

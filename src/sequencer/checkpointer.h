@@ -56,7 +56,7 @@ class Checkpointer {
   Task<> Abandon(Timestamp ticket);
   Task<> Commit(TreeEdit edit, std::shared_ptr<const Cut> cut);
   Task<> Publish(Manifest manifest);
-  // Keeps telling the store the budget's rate.
+  // Keeps telling the jobs and the store the budget's rate.
   Task<> PaceLoop();
   Demand MeasureDemand() const;
 
@@ -76,6 +76,7 @@ class Checkpointer {
   bool compaction_failing_ = false;
   bool redrain_wanted_ = false;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  std::shared_ptr<std::atomic<double>> bytes_per_second_ = std::make_shared<std::atomic<double>>();
   Signal changed_;
   TaskScope tasks_;
 };

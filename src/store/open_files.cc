@@ -86,8 +86,11 @@ void OpenFiles::Forget(const Key& key) {
   forgotten = shard.files.extract(key);
 }
 
-void OpenFiles::CloseDeleted() {
-  for (Shard& shard : shards_) {
+Duration OpenFiles::CloseDeleted() {
+  constexpr size_t kFilesAtOnce = 512;
+  size_t shards = 0;
+  for (size_t seen = 0; shards < kShards && seen < kFilesAtOnce; ++shards) {
+    Shard& shard = shards_[next_shard_++ % kShards];
     std::vector<std::pair<Key, std::shared_ptr<const File>>> files;
     std::shared_lock lock(shard.mutex);
     files.reserve(shard.files.size());
@@ -96,7 +99,9 @@ void OpenFiles::CloseDeleted() {
     for (const auto& [key, file] : files) {
       if (file->Deleted()) Forget(key);
     }
+    seen += files.size();
   }
+  return Duration(1s) * shards / kShards;
 }
 
 }  // namespace varve

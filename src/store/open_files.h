@@ -27,8 +27,10 @@ class OpenFiles {
   // Never blocks: reads the whole range if the file is open and the range is in the page cache.
   bool ReadIfResident(std::string_view name, uint64_t offset, std::span<char> out);
   void Forget(std::string_view name) { Forget(KeyOf(name)); }
-  // Closes the files that any node has deleted, which gives their space back.
-  void CloseDeleted();
+  // Closes files that any node has deleted, which gives their space back. Each call looks at only
+  // some, so as not to hold a core for long, and says when to call again to see all in a second.
+  // One thread calls.
+  Duration CloseDeleted();
 
  private:
   static constexpr size_t kShards = 32;
@@ -57,6 +59,7 @@ class OpenFiles {
   void Forget(const Key& key);
 
   size_t files_per_shard_;
+  size_t next_shard_ = 0;  // For CloseDeleted.
   std::array<Shard, kShards> shards_;
 };
 

@@ -35,6 +35,7 @@ Result<std::shared_ptr<DiskCache>> DiskCache::Open(ClusterId cluster, const Cach
   std::future<Status> loaded = load.get_future();
   cache->writer_.Post(std::move(load));
   cache->TidyLater();
+  cache->CloseDeletedAfter(1s);
   if (loaded.wait_for(patience) != std::future_status::ready) {
     spdlog::warn("the node starts without its disk cache, until {} answers", options.directory);
   } else if (const Status status = loaded.get(); status.Is(ErrorCode::kFull)) {
@@ -220,9 +221,12 @@ void DiskCache::TidyLater() {
   writer_.PostAfter(1s, [this] {
     FitBudget();
     resting_ = false;
-    directory_.CloseDeleted();
     TidyLater();
   });
+}
+
+void DiskCache::CloseDeletedAfter(Duration delay) {
+  writer_.PostAfter(delay, [this] { CloseDeletedAfter(directory_.CloseDeleted()); });
 }
 
 }  // namespace varve

@@ -52,6 +52,7 @@ class DiskCache : public UnitStore {
   Status ClaimAgain();
   void FitBudget();
   void TidyLater();
+  void CloseDeletedAfter(Duration delay);
 
   const uint64_t most_unwritten_bytes_;
   const uint64_t limit_;

@@ -37,7 +37,7 @@ class UnitDirectory {
 
   Status Write(const Piece& unit, std::string_view bytes);
   void Remove(const Piece& unit);
-  void CloseDeleted() { open_files_.CloseDeleted(); }
+  Duration CloseDeleted() { return open_files_.CloseDeleted(); }
 
  private:
   // A zero byte must follow the name.

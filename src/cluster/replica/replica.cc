@@ -16,6 +16,8 @@ Counter jumps("checkpoint_jumps",
               "Times this node skipped part of the log by loading a checkpoint");
 
 constexpr Duration kRescuePatience = 10s;
+// A follower may put a pickup off until ingest has grown by one part in this many.
+constexpr int kLeisuresInIngest = 16;
 // How many checkpoints in a row may be collected before they are read, until that is an error.
 constexpr int kMostCheckpointsMissed = 30;
 
@@ -45,7 +47,7 @@ Task<CheckpointPtr> ReadLastManifest(Storage storage) {
 
 // `prepared` and `previous` may be null.
 Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
-                                 CheckpointPtr previous, bool warm) {
+                                 CheckpointPtr previous, bool warm, Duration leisure) {
   CheckpointPtr checkpoint = std::move(prepared);
   if (!checkpoint || checkpoint->manifest().ref != ref) {
     CO_ASSIGN_OR_RETURN(
@@ -54,7 +56,7 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());
-  if (previous && warm) co_await checkpoint->Warm(*previous);
+  if (previous && warm) co_await checkpoint->Warm(*previous, leisure);
   if (previous && !warm) checkpoint->InheritHashIndexes(*previous);
   Executor::Current().tasks().Spawn(LoadHashIndexes(checkpoint));
   co_return checkpoint;
@@ -252,9 +254,13 @@ Task<Status> Replica::Rescue(Misses::Miss miss) {
 }
 
 Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
-  return RunOn(*environment_.flush, [storage = environment_.storage, ref, warm,
+  // The leader's next job waits for its pickup.
+  const Duration leisure =
+      warm && !view_.leading ? (view_.applied_ts() - view_.checkpoint->cut_ts()) / kLeisuresInIngest
+                             : 0s;
+  return RunOn(*environment_.flush, [storage = environment_.storage, ref, warm, leisure,
                                      prepared = std::move(prepared_), previous = view_.checkpoint] {
-    return Open(storage, ref, prepared, previous, warm);
+    return Open(storage, ref, prepared, previous, warm, leisure);
   });
 }
 

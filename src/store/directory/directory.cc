@@ -310,9 +310,9 @@ Status Directory::Delete(const std::vector<std::string>& names) {
   return deleted;
 }
 
-void Directory::Tidy(Instant now) {
-  open_files_.CloseDeleted();
+Duration Directory::Tidy(Instant now) {
   staging_.Tidy(now);
+  return open_files_.CloseDeleted();
 }
 
 }  // namespace varve

@@ -41,8 +41,9 @@ class Directory {
   // The file system's, as it stamps new files.
   const StoreClock& clock() const { return clock_; }
 
-  // Gives back the space of deleted objects, and of temporary files whose writer died.
-  void Tidy(Instant now);
+  // Gives back the space of deleted objects, and of temporary files whose writer died. Says when
+  // to call again.
+  Duration Tidy(Instant now);
 
  private:
   // Makes `directory` ("" or ending in "/") exist, and the path to it survive a power cut.

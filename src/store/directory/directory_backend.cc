@@ -104,10 +104,8 @@ class DirectoryBackend : public Backend {
   }
 
   void TidyAfter(Duration delay) {
-    janitor_.PostAfter(delay, [this] {
-      directory_.Tidy(std::chrono::steady_clock::now());
-      TidyAfter(1s);
-    });
+    janitor_.PostAfter(delay,
+                       [this] { TidyAfter(directory_.Tidy(std::chrono::steady_clock::now())); });
   }
 
   const StoreTuning tuning_;
