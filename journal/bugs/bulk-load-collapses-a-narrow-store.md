@@ -46,5 +46,6 @@ The patch also slows a load on a wide store that moves away, so that `IsNotSuspe
 and a floor for uploads that follows the link, are the fixes left to try. Both touch what keeps a full or distant store working.
 
 **Tests.** `NarrowStore.CarriesWhatItCanAndKeepsTheLease`, and `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` for the window's own risk.
-`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. So are `OpenBugRefusesReadsAndMovesTheLeadAt8Megabits` and `OpenBugMovesTheLeadAt20Megabits`.
+`OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. So are `OpenBugMovesTheLeadAt8Megabits` and `OpenBugMovesTheLeadAt20Megabits`.
+The first of those also expected a refused read, which was luck: in two seeds of six the lead changed 1,100 times in 400 rounds, under a tenth of the writes committed, and no read failed.
 The last needs checkpoints to crowd the link, which the real case does not, since the simulated link has no queue and loses no packets.

@@ -110,14 +110,11 @@ TEST_F(NarrowStore, OpenBugHoldsWritesForOnePieceOfTheReserve) {
 }
 
 // The link is narrow from the start, and the load goes on until a checkpoint crowds it.
-TEST_F(NarrowStore, OpenBugRefusesReadsAndMovesTheLeadAt8Megabits) {
+TEST_F(NarrowStore, OpenBugMovesTheLeadAt8Megabits) {
   const int64_t epoch = EpochOf(leader_);
   cluster_.Set("checkpoint-interval", 10s);
   NarrowAll(1'000'000);
-  for (int round = 0; round < 1000 && (failed_reads_ == 0 || EpochOf(leader_) == epoch); ++round) {
-    Load(10, 30);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_reads_, 0), "failed_reads_");
+  for (int round = 0; round < 1000 && EpochOf(leader_) == epoch; ++round) Load(10, 30);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(leader_), epoch), "epoch");
 }
 
