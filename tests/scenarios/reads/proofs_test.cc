@@ -97,7 +97,8 @@ TEST_F(UntrustedClocks, ALookProvesNothingForAReadThatCameAfterItWasSent) {
   follower_.CutOffFromStore();
   const SimStore::Trap unaware(cluster_.store(), Creates("log/", leader_), Fate::kHold);
   cluster_.RunFor(10ms);
-  SimStore::Trap slow(cluster_.store(), {StoreOp::kGet, "epochs/", leader_.name()},
+  // A later look would find the gate closed, and its reply would race with this one's.
+  SimStore::Trap slow(cluster_.store(), {StoreOp::kGet, "epochs/", leader_.name(), /*limit=*/1},
                       Fate::kHoldReply);
   auto early = follower_.GetAsync("k");
   WaitUntilCaught(cluster_, slow);
