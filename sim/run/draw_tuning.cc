@@ -66,6 +66,9 @@ void ShakeLeader(Random& random, Tuning& tuning) {
   Shake(random, tuning.pushes.least_piece_bytes, 1, 64 * kKiB);
   Shake(random, tuning.pushes.roster_spacing_per_follower, 100us, 20ms);
   Shake(random, tuning.relays.suspicion, 10ms, 10s);
+  Shake(random, tuning.relays.least_fan_out, 1, 2);
+  Shake(random, tuning.relays.calm_time, 10ms, 10s);
+  Shake(random, tuning.relays.longest_narrowing, 10ms, 1min);
   Shake(random, tuning.sequencer.nodes_per_spacing, 1, 8);
   Shake(random, tuning.sequencer.most_spacings, 1, 16);
   Shake(random, tuning.sequencer.longest_pause, 1ms, 1s);

@@ -70,7 +70,7 @@ struct PushTuning {
   Duration roster_spacing_per_follower = 4ms;
 };
 
-// How long a follower waits for a relay before it goes back to the leader.
+// When the leader uses relays, and how long a follower waits for one before it goes back.
 struct RelayTuning {
   // For a new relay's first record. The leader writes at least two a second.
   Duration trial_patience = 2s;
@@ -82,6 +82,12 @@ struct RelayTuning {
   Duration backed_up_patience = 2s;
   // A relay that was left gets no new followers for this long, so the tree cannot change often.
   Duration suspicion = 2s;
+  // A leader whose link has filled still feeds this many followers itself.
+  size_t least_fan_out = 4;
+  // It feeds them all again once the log has run at under half that rate for this long,
+  Duration calm_time = 2s;
+  // or else after this, in case it was other traffic that filled the link.
+  Duration longest_narrowing = 10min;
 };
 
 }  // namespace varve

@@ -41,11 +41,7 @@ Status CheckReads(const Member& member, FormatNumber format) {
 }  // namespace
 
 Downstream::Downstream(NodeContext& node, Handlers handlers)
-    : node_(node),
-      tuning_(node.shared.tuning),
-      handlers_(std::move(handlers)),
-      began_at_(Now()),
-      tree_(tuning_.fan_out, tuning_.relays) {
+    : node_(node), tuning_(node.shared.tuning), handlers_(std::move(handlers)), began_at_(Now()) {
   node_.shared.environment.transport->OnAccept(
       PeerService::kLeader, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
   tasks_.Spawn(RosterLoop());
@@ -79,6 +75,8 @@ void Downstream::Push(const Confirmation& confirmation) {
     backlog_.pop_front();
   }
   for (Peer& peer : peers_) PacePushes(peer);
+  const bool link_is_full = (full_since_ && narrow_at_ >= *full_since_) || Queues();
+  if (fan_out_.OnRecord(Now(), message.size(), link_is_full)) membership_.Notify();
 }
 
 LeaderTime Downstream::TimeAt(Instant instant) const {
@@ -255,7 +253,7 @@ bool Downstream::IsLive(const Peer& peer) const {
 }
 
 void Downstream::MendTree() {
-  for (const RelayTree::Move& move : tree_.Mend(Now())) {
+  for (const RelayTree::Move& move : tree_.Mend(fan_out_.For(tree_.size()), Now())) {
     for (Peer& peer : peers_) {
       if (!peer.member || peer.member->peer_address != move.node) continue;
       Send(peer, Encode(ToFollower(UseRelay{move.relay})));

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/leading/fan_out.h"
 #include "cluster/leading/relay_tree.h"
 #include "cluster/messages/messages.h"
 #include "log/log_writer.h"
@@ -113,7 +114,8 @@ class Downstream : public Census {
   Instant full_at_ = kLongAgo;         // When most of them were last full.
   std::optional<Instant> full_since_;  // They have been full at every look since.
   Instant narrow_at_ = kLongAgo;       // When they had last been full for too long.
-  RelayTree tree_;
+  FanOut fan_out_{tuning_};
+  RelayTree tree_{tuning_.relays};
   Bytes roster_;
   Signal membership_;
   TaskScope tasks_;

@@ -29,12 +29,17 @@ void RelayTree::OnLeft(const std::string& node, const std::string& relay, Instan
   Detach(*child);
 }
 
-std::vector<RelayTree::Move> RelayTree::Mend(Instant now) {
+std::vector<RelayTree::Move> RelayTree::Mend(size_t fan_out, Instant now) {
+  const size_t fed = Fed().size();
+  return fed < fan_out ? Recall(fan_out - fed) : Shed(fan_out, now);
+}
+
+std::vector<RelayTree::Place*> RelayTree::Fed() {
   std::vector<Place*> fed;
   for (Place& place : places_) {
     if (place.relay.empty()) fed.push_back(&place);
   }
-  return fed.size() < fan_out_ ? Recall(fan_out_ - fed.size()) : Shed(std::move(fed), now);
+  return fed;
 }
 
 std::vector<RelayTree::Move> RelayTree::Recall(size_t most) {
@@ -48,21 +53,30 @@ std::vector<RelayTree::Move> RelayTree::Recall(size_t most) {
   return moves;
 }
 
-std::vector<RelayTree::Move> RelayTree::Shed(std::vector<Place*> fed, Instant now) const {
+std::vector<RelayTree::Move> RelayTree::Shed(size_t fan_out, Instant now) {
   const auto suspect = [now](const Place* place) { return now < place->suspect_until; };
+  std::vector<Place*> fed = Fed();
   // Ties go by place in `places_`, which is by age.
   std::ranges::sort(fed, {}, [&](const Place* place) {
     return std::tuple(place->children == 0, suspect(place), place);
   });
+  const auto relays = fed | std::views::take(fan_out);
+  if (std::ranges::all_of(relays, suspect)) return {};
   std::vector<Move> moves;
-  for (Place* const child : fed | std::views::drop(fan_out_)) {
-    Place* const relay = std::ranges::min(fed | std::views::take(fan_out_), {}, [&](Place* place) {
-      return std::pair(suspect(place), place->children);
-    });
-    if (suspect(relay)) break;
-    child->relay = relay->node;
+  const auto move = [&](Place& child) {
+    Place* const relay = std::ranges::min(
+        relays, {}, [&](Place* place) { return std::pair(suspect(place), place->children); });
+    Detach(child);
+    child.relay = relay->node;
     ++relay->children;
-    moves.push_back({child->node, relay->node});
+    moves.push_back({child.node, relay->node});
+  };
+  for (Place* const spare : fed | std::views::drop(fan_out)) {
+    // A node passes on only what the leader itself sends it.
+    for (Place& place : places_) {
+      if (place.relay == spare->node) move(place);
+    }
+    move(*spare);
   }
   return moves;
 }

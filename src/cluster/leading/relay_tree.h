@@ -7,7 +7,7 @@
 
 namespace varve {
 
-// The leader's plan of who feeds whom. It feeds `fan_out` followers itself, and spreads the rest
+// The leader's plan of who feeds whom. It feeds some followers itself, and spreads the rest
 // evenly over those. Nodes go by their peer addresses. The plan is advice: a follower that is not
 // fed well comes back, so safety never rests on it.
 class RelayTree {
@@ -17,8 +17,7 @@ class RelayTree {
     std::string relay;  // Empty for the leader.
   };
 
-  explicit RelayTree(size_t fan_out, const RelayTuning& tuning = {})
-      : fan_out_(fan_out), suspicion_(tuning.suspicion) {}
+  explicit RelayTree(const RelayTuning& tuning = {}) : suspicion_(tuning.suspicion) {}
 
   // The leader feeds a new node.
   void Add(std::string node);
@@ -27,9 +26,10 @@ class RelayTree {
   // left, another follower may take its place.
   void OnLeft(const std::string& node, const std::string& relay, Instant now);
 
-  // The moves after which the leader feeds `fan_out` followers again. The plan assumes that they
-  // are made. A relay that has children is never moved.
-  std::vector<Move> Mend(Instant now);
+  // The moves after which the leader feeds `fan_out` followers. The plan assumes that they are
+  // made. A relay that has children is moved only if there are too many relays.
+  std::vector<Move> Mend(size_t fan_out, Instant now);
+  size_t size() const { return places_.size(); }
 
  private:
   struct Place {
@@ -41,11 +41,11 @@ class RelayTree {
 
   // Recall brings followers back to the leader, and Shed moves those beyond the fan-out to relays.
   std::vector<Move> Recall(size_t most);
-  std::vector<Move> Shed(std::vector<Place*> fed, Instant now) const;
+  std::vector<Move> Shed(size_t fan_out, Instant now);
+  std::vector<Place*> Fed();
   Place* Find(const std::string& node);
   void Detach(Place& place);
 
-  const size_t fan_out_;
   const Duration suspicion_;
   std::vector<Place> places_;  // The oldest first.
 };

@@ -1,4 +1,5 @@
 // The leader's link carries less than its clients offer.
+#include "base/counter.h"
 #include "base/limits.h"
 #include "tests/scenarios/crowd.h"
 
@@ -71,6 +72,32 @@ TEST_F(NarrowLink, LeavesNoFollowerBehindANewLeader) {
     }
   }
   EXPECT_LE(worst, kMaxLag);
+}
+
+// The link carries eight copies of the log, and there are 15 followers.
+TEST(NarrowLeader, FeedsFewFollowersForAsLongAsTheLogIsHeavy) {
+  TestCluster cluster({.nodes = 16});
+  Crowd crowd(cluster);
+  const auto total = [](std::string_view name) {
+    return static_cast<double>((*std::ranges::find(Counter::All(), name, &Counter::name))->total());
+  };
+  Crowd::Tally tally;
+  const auto copies_at = [&](int per_second) {
+    const double pushed = total("pushed_bytes");
+    const double logged = total("log_written_bytes");
+    tally = crowd.Offer(per_second, 3s);
+    return (total("pushed_bytes") - pushed) / (total("log_written_bytes") - logged);
+  };
+  cluster.network().NarrowOutOf(cluster.leader().name(), 8'000'000);
+  EXPECT_GT(copies_at(200), 15);
+  copies_at(1000);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_LT(copies_at(1000), 4.1);
+    EXPECT_THAT(tally.outcomes, ElementsAre(Key("OK")));
+    EXPECT_LT(tally.longest, 30ms);
+  }
+  copies_at(200);
+  EXPECT_GT(copies_at(200), 15);
 }
 
 // The leader's own writers are held back by no link, so its pushes queue for many seconds.

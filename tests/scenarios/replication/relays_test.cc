@@ -12,42 +12,49 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::IsEmpty;
 
-RelayTree TreeOf(size_t fan_out, std::string_view nodes) {
-  RelayTree tree(fan_out);
+RelayTree TreeOf(std::string_view nodes) {
+  RelayTree tree;
   for (const char node : nodes) tree.Add({node});
   return tree;
 }
 
-TEST(RelayTree, ASmallClusterHasNoRelays) { EXPECT_THAT(TreeOf(3, "abc").Mend({}), IsEmpty()); }
+TEST(RelayTree, ASmallClusterHasNoRelays) { EXPECT_THAT(TreeOf("abc").Mend(3, {}), IsEmpty()); }
 
 TEST(RelayTree, SpreadsTheRestEvenlyOverTheOldest) {
-  RelayTree tree = TreeOf(2, "abcde");
-  EXPECT_THAT(tree.Mend({}),
+  RelayTree tree = TreeOf("abcde");
+  EXPECT_THAT(tree.Mend(2, {}),
               ElementsAre(FieldsAre("c", "a"), FieldsAre("d", "b"), FieldsAre("e", "a")));
-  EXPECT_THAT(tree.Mend({}), IsEmpty());
+  EXPECT_THAT(tree.Mend(2, {}), IsEmpty());
 }
 
 TEST(RelayTree, ARelayThatLostItsChildrenBecomesAChild) {
-  RelayTree tree = TreeOf(1, "abc");
-  tree.Mend({});
+  RelayTree tree = TreeOf("abc");
+  tree.Mend(1, {});
   tree.OnLeft("b", "a", {});
   tree.OnLeft("c", "a", {});
-  EXPECT_THAT(tree.Mend({}), ElementsAre(FieldsAre("c", "b"), FieldsAre("a", "b")));
+  EXPECT_THAT(tree.Mend(1, {}), ElementsAre(FieldsAre("c", "b"), FieldsAre("a", "b")));
 }
 
 TEST(RelayTree, AChildWaitsWithTheLeaderWhileEveryRelayIsSuspect) {
-  RelayTree tree = TreeOf(1, "abc");
-  tree.Mend({});
+  RelayTree tree = TreeOf("abc");
+  tree.Mend(1, {});
   tree.OnLeft("b", "a", {});
-  EXPECT_THAT(tree.Mend({}), IsEmpty());
-  EXPECT_THAT(tree.Mend(Instant() + 1min), ElementsAre(FieldsAre("b", "a")));
+  EXPECT_THAT(tree.Mend(1, {}), IsEmpty());
+  EXPECT_THAT(tree.Mend(1, Instant() + 1min), ElementsAre(FieldsAre("b", "a")));
 }
 
 TEST(RelayTree, AChildTakesAFreePlaceWithTheLeader) {
-  RelayTree tree = TreeOf(2, "abc");
-  tree.Mend({});
+  RelayTree tree = TreeOf("abc");
+  tree.Mend(2, {});
   tree.Remove("b");
-  EXPECT_THAT(tree.Mend({}), ElementsAre(FieldsAre("c", "")));
+  EXPECT_THAT(tree.Mend(2, {}), ElementsAre(FieldsAre("c", "")));
+}
+
+TEST(RelayTree, ARelayTooManyGivesUpItsChildrenFirst) {
+  RelayTree tree = TreeOf("abcd");
+  tree.Mend(2, {});
+  EXPECT_THAT(tree.Mend(1, {}), ElementsAre(FieldsAre("d", "a"), FieldsAre("b", "a")));
+  EXPECT_THAT(tree.Mend(3, {}), ElementsAre(FieldsAre("b", ""), FieldsAre("c", "")));
 }
 
 // A leader, one relay, and its two children, which cannot fall back on the store.

@@ -1,0 +1,34 @@
+#include "cluster/leading/fan_out.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace varve {
+namespace {
+
+constexpr Duration kFadeTime = 250ms;
+
+}  // namespace
+
+// Relays empty the link, so that cannot show when they are no longer needed. The log's rate can.
+bool FanOut::OnRecord(Instant now, size_t bytes, bool link_is_full) {
+  const Duration passed = Elapsed(std::exchange(recorded_at_, now), now);
+  recent_bytes_ = recent_bytes_ * std::exp(-1.0 * passed / kFadeTime) + static_cast<double>(bytes);
+  if (link_is_full) {
+    filling_bytes_ = std::max(narrow_ ? filling_bytes_ : 0, recent_bytes_);
+    full_at_ = now;
+  }
+  if (link_is_full || recent_bytes_ > filling_bytes_ / 2) heavy_at_ = now;
+  const bool narrow = (narrow_ || link_is_full) && now < heavy_at_ + tuning_.calm_time &&
+                      now < full_at_ + tuning_.longest_narrowing;
+  return std::exchange(narrow_, narrow) != narrow;
+}
+
+size_t FanOut::For(size_t followers) const {
+  if (!narrow_) return most_;
+  const auto root = static_cast<size_t>(std::ceil(std::sqrt(followers)));
+  return std::min(most_, std::max(root, tuning_.least_fan_out));
+}
+
+}  // namespace varve
