@@ -59,6 +59,25 @@ class Rig : public sim::Deployment {
     store().Write(NameOf(cluster_id(), record), SealRecord(cluster_id(), record));
   }
 
+  // Starts the node as the peer's follower, and takes the links that it dials for these services.
+  void Follow(std::initializer_list<PeerService> services) {
+    CheckpointPeersElection();
+    // The first link asks for a record, to show that the peer uses this store.
+    const LogPosition shown{{}, Slot{2}};
+    Store({.position = shown});
+    const auto take = [this](std::unique_ptr<Link> link) { Take(std::move(link)); };
+    for (const PeerService service : services) peer().OnAccept(service, take);
+    const bool takes_main = std::ranges::count(services, PeerService::kLeader) > 0;
+    peer().OnAccept(PeerService::kLeader, [=, this](std::unique_ptr<Link> link) {
+      if (first_ && takes_main) take(std::move(link));
+      if (first_) return;
+      first_ = std::move(link);
+      first_->Start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
+      first_->Send(Encode(ToFollower(NewRecord{shown})));
+    });
+    node_.Start();
+  }
+
   bool Leads() {
     return world().RunUntil([&] { return node_.serving() && node_.view()->leading; }, 1200ms);
   }
@@ -98,6 +117,7 @@ class Rig : public sim::Deployment {
  private:
   sim::Machine node_;
   std::unique_ptr<Transport> peer_ = network().Listen(outside());
+  std::unique_ptr<Link> first_;
   std::vector<std::unique_ptr<Link>> links_;
   bool hung_up_ = false;
 };
@@ -226,20 +246,7 @@ bool RunToFollower(const std::string& input) {
     push.object = SealAsIs(rig.cluster_id(), RecordName(push.position), push.object.view());
     message = Text(*decoded);
   }
-  rig.CheckpointPeersElection();
-  // The first link asks for a record, to show that the peer uses this store.
-  const LogPosition shown{{}, Slot{2}};
-  rig.Store({.position = shown});
-  std::unique_ptr<Link> first;
-  for (const PeerService service : {PeerService::kLeader, PeerService::kRelay}) {
-    rig.peer().OnAccept(service, [&](std::unique_ptr<Link> link) {
-      if (first) return rig.Take(std::move(link));
-      first = std::move(link);
-      first->Start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
-      first->Send(Encode(ToFollower(NewRecord{shown})));
-    });
-  }
-  rig.node().Start();
+  rig.Follow({PeerService::kLeader, PeerService::kRelay});
   rig.Say(messages);
   return rig.Settle();
 }
@@ -296,6 +303,43 @@ Inputs ToFollowerCrashers() {
                                             kNextLink, SampleLog()[1], last_slot})};
 }
 
+// The input is a follower's questions. Each is addressed to the right epoch.
+bool RunQuestions(const std::string& input) {
+  Rig rig(/*may_lead=*/true);
+  rig.node().Start();
+  INVARIANT(rig.Leads(), "a lone node leads");
+  Inputs messages = Split(input);
+  for (std::string& message : messages) {
+    Result<ProofQuestion> question = Decode<ProofQuestion>(Bytes(message));
+    if (!question.ok()) continue;
+    question->epoch = rig.node().view()->leadership->epoch;
+    message = Text(*question);
+  }
+  rig.Take(rig.peer().Dial("node", PeerService::kProof));
+  rig.Say(messages);
+  return rig.Settle();
+}
+
+Inputs QuestionSeeds() {
+  return {Join({Text(ProofQuestion{.tag = 1}), Text(ProofQuestion{.tag = 2, .for_read = true}),
+                kNextLink, Text(ProofQuestion{.tag = 3})})};
+}
+
+bool RunAnswers(const std::string& input) {
+  Rig rig(/*may_lead=*/false);
+  rig.Follow({PeerService::kProof});
+  rig.Say(Split(input));
+  return rig.Settle();
+}
+
+Inputs AnswerSeeds() {
+  return {Join({Text(ProofAnswer{.spacing = 20us}), Text(ProofAnswer{1, Slot{1}, kStart}),
+                kNextLink, Text(ProofAnswer{2, Slot{9}, kStart, 1ms})})};
+}
+
+// A proof from the future would let the node serve stale reads until then.
+Inputs AnswerCrashers() { return {Text(ProofAnswer{INT64_MAX, Slot{1}, kStart})}; }
+
 // The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
 // writes them out as a checkpoint.
 bool RunLog(const std::string& input) {
@@ -339,6 +383,8 @@ Inputs LogCrashers() {
 const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds, ToLeaderCrashers};
 const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds, ToFollowerCrashers};
 const Target kGreetings{"greetings", RunGreetings, GreetingSeeds};
+const Target kQuestions{"proof_questions", RunQuestions, QuestionSeeds};
+const Target kAnswers{"proof_answers", RunAnswers, AnswerSeeds, AnswerCrashers};
 const Target kLog{"log", RunLog, LogSeeds, LogCrashers};
 
 }  // namespace varve::fuzz

@@ -26,12 +26,13 @@ struct Target {
   Inputs (*crashers)() = [] { return Inputs(); };
 };
 
-extern const Target kResp, kHandshake, kToLeader, kToFollower, kLog, kManifest, kDelta, kTable,
-    kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kGreetings, kOldLog;
-inline constexpr std::array kTargets = {&kResp,      &kHandshake,     &kToLeader,     &kToFollower,
-                                        &kLog,       &kManifest,      &kDelta,        &kTable,
-                                        &kBlob,      &kCacheRequests, &kCacheReplies, &kCsv,
-                                        &kJsonLines, &kGreetings,     &kOldLog};
+extern const Target kResp, kHandshake, kToLeader, kToFollower, kQuestions, kAnswers, kLog,
+    kManifest, kDelta, kTable, kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kGreetings,
+    kOldLog;
+inline constexpr std::array kTargets = {
+    &kResp,         &kHandshake, &kToLeader,  &kToFollower, &kQuestions, &kAnswers,
+    &kLog,          &kManifest,  &kDelta,     &kTable,      &kBlob,      &kCacheRequests,
+    &kCacheReplies, &kCsv,       &kJsonLines, &kGreetings,  &kOldLog};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.
