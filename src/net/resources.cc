@@ -1,9 +1,12 @@
 #include "net/resources.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+
+#include "net/descriptor.h"
 
 namespace varve {
 
@@ -18,6 +21,8 @@ size_t RaiseOpenFileLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  const auto last = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 65'536)) - 1;
+  const Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last));
   return limit.rlim_cur;
 }
 

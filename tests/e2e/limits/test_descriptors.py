@@ -24,3 +24,9 @@ def test_idle_connections_on_every_port_leave_room_for_the_store(start_cluster):
         assert len(list(Path(f"/proc/{node.process.pid}/fd").iterdir())) <= LIMIT * 3 / 4 - 64
         assert node.call("SET", "k", bytes(20_000))
     assert "Too many open files" not in node.log()
+
+
+def test_the_table_of_descriptors_need_not_grow_under_load(start_cluster):
+    node = start_cluster(0).add_node(prefix=["prlimit", "--nofile=8192"])
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    assert "FDSize:\t8192\n" in status
