@@ -66,6 +66,7 @@ void ShakeLeader(Random& random, Tuning& tuning) {
   Shake(random, tuning.pushes.least_piece_bytes, 1, 64 * kKiB);
   Shake(random, tuning.pushes.roster_spacing_per_follower, 100us, 20ms);
   Shake(random, tuning.relays.suspicion, 10ms, 10s);
+  Shake(random, tuning.relays.most_pushed_bytes_per_second, 1, 1 * kMiB);
   Shake(random, tuning.relays.least_fan_out, 1, 2);
   Shake(random, tuning.relays.calm_time, 10ms, 10s);
   Shake(random, tuning.relays.longest_narrowing, 10ms, 1min);

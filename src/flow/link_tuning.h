@@ -82,6 +82,9 @@ struct RelayTuning {
   Duration backed_up_patience = 2s;
   // A relay that was left gets no new followers for this long, so the tree cannot change often.
   Duration suspicion = 2s;
+  // However wide the link, it counts as full if pushes to all would exceed this. Encrypting and
+  // sending so much takes half of the leader's protocol thread.
+  size_t most_pushed_bytes_per_second = 400 * kMiB;
   // A leader whose link has filled still feeds this many followers itself.
   size_t least_fan_out = 4;
   // It feeds them all again once the log has run at under half that rate for this long,

@@ -76,7 +76,7 @@ void Downstream::Push(const Confirmation& confirmation) {
   }
   for (Peer& peer : peers_) PacePushes(peer);
   const bool link_is_full = (full_since_ && narrow_at_ >= *full_since_) || Queues();
-  if (fan_out_.OnRecord(Now(), message.size(), link_is_full)) membership_.Notify();
+  if (fan_out_.OnRecord(Now(), message.size(), tree_.size(), link_is_full)) membership_.Notify();
 }
 
 LeaderTime Downstream::TimeAt(Instant instant) const {

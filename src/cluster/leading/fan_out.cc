@@ -12,9 +12,12 @@ constexpr Duration kFadeTime = 250ms;
 }  // namespace
 
 // Relays empty the link, so that cannot show when they are no longer needed. The log's rate can.
-bool FanOut::OnRecord(Instant now, size_t bytes, bool link_is_full) {
+bool FanOut::OnRecord(Instant now, size_t bytes, size_t followers, bool link_is_full) {
   const Duration passed = Elapsed(std::exchange(recorded_at_, now), now);
   recent_bytes_ = recent_bytes_ * std::exp(-1.0 * passed / kFadeTime) + static_cast<double>(bytes);
+  const double pushed =
+      recent_bytes_ * (1.0s / kFadeTime) * static_cast<double>(std::min(followers, most_));
+  link_is_full |= pushed > static_cast<double>(tuning_.most_pushed_bytes_per_second);
   if (link_is_full) {
     filling_bytes_ = std::max(narrow_ ? filling_bytes_ : 0, recent_bytes_);
     full_at_ = now;

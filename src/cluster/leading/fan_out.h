@@ -12,7 +12,7 @@ class FanOut {
   explicit FanOut(const Tuning& tuning) : most_(tuning.fan_out), tuning_(tuning.relays) {}
 
   // Call for each record. Says whether For has changed.
-  bool OnRecord(Instant now, size_t bytes, bool link_is_full);
+  bool OnRecord(Instant now, size_t bytes, size_t followers, bool link_is_full);
   size_t For(size_t followers) const;
 
  private:
