@@ -217,13 +217,13 @@ class Connection {
 
   static void AddParts(const Body& body, uint64_t from, uint64_t to,
                        std::vector<asio::const_buffer>& parts) {
-    static const std::string kZeros(kPieceBytes, '\0');
+    static const std::string zeros(kPieceBytes, '\0');
     for (const Body::Extent& extent : body.Extents(from, to)) {
-      parts.push_back(asio::buffer(kZeros, extent.offset - from));
+      parts.push_back(asio::buffer(zeros, extent.offset - from));
       parts.push_back(asio::buffer(extent.bytes));
       from = extent.offset + extent.bytes.size();
     }
-    parts.push_back(asio::buffer(kZeros, to - from));
+    parts.push_back(asio::buffer(zeros, to - from));
   }
 
   void WriteAll(std::vector<asio::const_buffer>& parts) {

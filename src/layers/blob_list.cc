@@ -49,8 +49,8 @@ void BlobList::Whole::Add(std::span<const BlobInfo> blobs) {
 }
 
 const BlobList::Chunks& BlobList::chunks() const {
-  static const Chunks kNone;
-  return whole_ ? whole_->chunks : kNone;
+  static const Chunks none;
+  return whole_ ? whole_->chunks : none;
 }
 
 BlobList BlobList::With(std::span<const BlobInfo> changes) const {

@@ -133,13 +133,13 @@ std::optional<Bytes> PlaceInChain(const Storage& storage, const Manifest& previo
   next.chain.reset();
   if (whole <= small) return std::nullopt;
   const auto extend = [&](const Tree& before, DeltaChain chain) {
-    const Bytes delta = Seal(storage.cluster, DeltaName(next.ref), DeltaBetween(before, next.tree));
+    Bytes delta = Seal(storage.cluster, DeltaName(next.ref), DeltaBetween(before, next.tree));
     // Each costs a get, so an idle cluster's chain must end too.
     next.chain = {chain.first, chain.weight_bytes + std::max<uint64_t>(delta.size(), small)};
     return delta;
   };
   if (previous.chain && previous.ref == CheckpointRef{next.ref.id - 1, next.ref.nonce}) {
-    const Bytes delta = extend(previous.tree, *previous.chain);
+    Bytes delta = extend(previous.tree, *previous.chain);
     if (next.chain->weight_bytes <= kMostChainGrowth * whole) return delta;
     REACHED("manifest.chain_ended");
   }

@@ -121,7 +121,7 @@ Result<BlobList> ApplyToBlobs(const BlobList& before, const TreeDelta& delta) {
   }
   std::ranges::sort(changes, {}, &BlobInfo::id);
   if (std::ranges::adjacent_find(changes, {}, &BlobInfo::id) != changes.end()) return Misfit();
-  const BlobList after = before.With(changes);
+  BlobList after = before.With(changes);
   if (after.size() != delta.blob_count || after.totals().live_bytes != delta.live_bytes) {
     return Misfit();
   }

@@ -50,7 +50,7 @@ TEST(BlobList, AgreesWithAMapAsItGrowsAndShrinks) {
 
 TEST(BlobList, SharesTheMemoryOfWhatHasNotChanged) {
   std::vector<BlobInfo> blobs;
-  for (uint64_t number = 0; number < 10'000; ++number) blobs.push_back({Id(number), 9, 1});
+  while (blobs.size() < 10'000) blobs.push_back({Id(blobs.size()), 9, 1});
   const BlobList before(blobs);
   const BlobList after = before.WithDraining(std::vector{Id(5000)});
   const auto copied = [&](const BlobInfo& blob) { return before.Find(blob.id) != &blob; };
