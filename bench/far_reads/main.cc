@@ -30,7 +30,8 @@ struct Options {
   size_t seconds_after = 0;
 
   Dataset data() const {
-    return {documents ? Dataset::Kind::kDocuments : Dataset::Kind::kShipments, keys, /*seed=*/1};
+    using enum Dataset::Kind;
+    return {documents ? kSparseDocuments : kShipments, keys, /*seed=*/1};
   }
 };
 
@@ -99,6 +100,8 @@ class Clients {
 
   // With a rate, it keeps sending whatever becomes of its earlier reads.
   Task<Status> Read(client::Client& client, size_t /*number*/) {
+    // A read of the past waits for nothing but its own gets.
+    CO_ASSIGN_OR_RETURN(ts_, co_await client.CallForInteger({"NOW"}));
     TaskScope reads;
     if (options_.rate == 0) {
       for (size_t i = 0; i < options_.depth; ++i) reads.Spawn(ReadInTurn(client));
@@ -121,7 +124,7 @@ class Clients {
 
   Task<> ReadOne(client::Client& client, Instant due) {
     const uint64_t key = Executor::Current().Random() % data_.size();
-    const client::Request request{"GETAT", "RECENT", data_.Key(key)};
+    const client::Request request{"GETAT", fmt::to_string(ts_), data_.Key(key)};
     const Result<Bytes> reply = co_await client.connection().Call(request, kPatience);
     if (!reply.ok()) co_return Count(due, {.refused = 1});
     client::ReplyReader reader(reply->view());
@@ -150,6 +153,7 @@ class Clients {
   const Instant end_;
   const size_t thread_;
   std::vector<Second> seconds_;
+  int64_t ts_ = 0;
   bool wrong_ = false;
 };
 
@@ -189,7 +193,8 @@ int Main(int count, char** arguments) {
   app.require_subcommand(1)->fallthrough();
   app.add_option("--node", options.address, "HOST:PORT")->required();
   app.add_option("--keys", options.keys, "How many were loaded, or are to be")->required();
-  app.add_flag("--documents", options.documents, "In place of rows");
+  app.add_flag("--documents", options.documents,
+               "In place of rows. The blob server holds them cheaply.");
   app.add_option("--threads", options.threads);
   app.add_option("--connections", options.connections);
   app.add_option("--seconds", options.seconds);

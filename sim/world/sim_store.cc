@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/envelope.h"
+#include "store/line_gauge.h"
 
 namespace varve::sim {
 namespace {
@@ -49,10 +50,13 @@ class SimStore::Client : public Store {
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
-    return store_.Submit<Bytes>(
-        store_.Admit(process_, StoreOp::kGet, {name}),
-        [&store = store_, name, options](Request&) { return store.Get(name, options); });
+    if (store_.conditions_.gets_at_once == 0 || options.lane != Lane::kClient) {
+      return SendGet(name, options);
+    }
+    return Start(Executor::Current().tasks(), GetInTurn(std::move(name), options));
   }
+
+  StoreLine client_line() const override { return line_.Read(); }
 
   bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
     return store_.GetResident(process_, name, offset, out);
@@ -75,6 +79,27 @@ class SimStore::Client : public Store {
   std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
+  Future<Result<Bytes>> SendGet(const std::string& name, GetOptions options) {
+    return store_.Submit<Bytes>(
+        store_.Admit(process_, StoreOp::kGet, {name}),
+        [&store = store_, name, options](Request&) { return store.Get(name, options); });
+  }
+
+  Task<Result<Bytes>> GetInTurn(std::string name, GetOptions options) {
+    const size_t at_once = store_.conditions_.gets_at_once;
+    line_.Join();
+    if (gets_++ >= at_once) co_await turns_.emplace_back().future();
+    const Instant began = Now();
+    Result<Bytes> bytes = co_await SendGet(name, options);
+    line_.OnAnswer(Now(), Elapsed(began, Now()), at_once);
+    line_.Leave();
+    if (--gets_ >= at_once) {
+      turns_.front().Set({});
+      turns_.pop_front();
+    }
+    co_return bytes;
+  }
+
   Future<Status> SendCreate(const std::string& name, const Bytes& bytes, Lane lane,
                             const Promise<Done>& stored, bool once) {
     store_.world_.Note(Checksum(bytes.view()));
@@ -97,6 +122,9 @@ class SimStore::Client : public Store {
   SimStore& store_;
   Process& process_;
   Timestamp date_at_zero_;
+  LineGauge line_{1};
+  size_t gets_ = 0;
+  std::list<Promise<Done>> turns_;
 };
 
 SimStore::Trap::Trap(SimStore& store, StoreFilter filter, Fate fate)

@@ -46,6 +46,8 @@ struct StoreConditions {
   Duration bulk_delay{};
   // Listings take this much longer.
   Duration list_delay{};
+  // Unless it is zero, each process's gets for clients take turns, as those to S3 do.
+  size_t gets_at_once = 0;
   // The share of requests that draw a fate other than kNormal and kGarble, and the longest hold
   // that they get.
   double fault_rate = 0;

@@ -12,7 +12,8 @@ namespace varve {
 inline constexpr size_t kValueBatchBytes = 8 * kMiB;
 inline constexpr size_t kValueBatchesAtOnce = 8;
 
-// For a store that a tool only reads. A node sends fewer bulk gets at once, to spare its log.
+// For a store that a tool only reads. A node sends fewer bulk gets while they queue, to spare its
+// log.
 inline constexpr size_t kToolGetsAtOnce = 64;
 
 // A store, with the small cache that reading its tables needs.

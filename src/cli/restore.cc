@@ -48,7 +48,7 @@ Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options)
 
 Action DefineRestore(CLI::App& command) {
   auto options = std::make_shared<Options>();
-  options->from.tuning.bulk.concurrency = kToolGetsAtOnce;
+  options->from.tuning.bulk.least_concurrency = kToolGetsAtOnce;
   command.add_option("--from", options->from.url, "A store of backups")
       ->type_name("URL")
       ->required();

@@ -14,7 +14,7 @@ namespace varve {
 
 Action DefineVerify(CLI::App& command) {
   auto options = std::make_shared<StoreOptions>(StoreOptions{.only_reads = true});
-  options->tuning.bulk.concurrency = kToolGetsAtOnce;
+  options->tuning.bulk.least_concurrency = kToolGetsAtOnce;
   AddStoreOption(command, options->url)->required();
   return [options]() -> Status {
     using client::FormatCount;

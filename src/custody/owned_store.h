@@ -54,6 +54,7 @@ class OwnedStore : public Store {
     return store_.List(std::move(prefix), std::move(range), lane);
   }
   bool outage() const override { return store_.outage(); }
+  StoreLine client_line() const override { return store_.client_line(); }
   bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
   bool has_exact_date() const override { return store_.has_exact_date(); }

@@ -23,22 +23,30 @@ struct StoreTuning {
   ChannelTuning log{.concurrency = 32, .attempts = 4};
   // Lists, and gets of whole objects, that a client waits for.
   ChannelTuning client{.concurrency = 128, .attempts = 5};
-  // Gets of a small part of an object, that a client waits for.
+  // Gets of a small part of an object, that a client waits for. This is for each of their threads.
   ChannelTuning pieces{.concurrency = 128, .least_concurrency = 8, .attempts = 5};
+  size_t piece_threads = 4;
+  // The concurrency at which one of those threads shares its work with the next.
+  size_t wide_window = 32;
   // Gets of a large part. If every node sent dozens, the log would queue behind seconds of them.
-  ChannelTuning large_pieces{.concurrency = 8, .least_concurrency = 2, .attempts = 5};
+  ChannelTuning large_pieces{.concurrency = 32, .least_concurrency = 2, .attempts = 5};
   // Creates of blobs that a client waits for.
   ChannelTuning uploads{.concurrency = 16, .attempts = 5};
-  // Flushes, compactions and deletes.
-  ChannelTuning bulk{.concurrency = 8, .attempts = 7};
+  // The creates of flushes and compactions, which are paced, and so keep their places for long.
+  ChannelTuning bulk_uploads{.concurrency = 8, .attempts = 7};
+  // Their other requests.
+  ChannelTuning bulk{.concurrency = 64, .least_concurrency = 8, .attempts = 7};
   // The least size of a large part.
   uint64_t large_piece_bytes = 512 * kKiB;
+  // A larger body, but for the log's, is hashed on one of these threads before it is sent.
+  size_t hashed_apart_bytes = 512 * kKiB;
+  size_t hashing_threads = 4;
 
   // ---- Concurrency.
-  // How long the store's quickest answer is remembered.
-  QueueMemory memory{.span = 60s};
-  // A first byte that takes longer than this allows, over the quickest, has met a queue.
-  QueueTolerance first_byte_tolerance{.factor = 3, .margin = 20ms};
+  // A first byte that takes longer than this allows, over the least mean, has met a queue.
+  QueueTolerance first_byte_tolerance{.factor = 2, .margin = 40ms};
+  // A delay that keeps the concurrency at its least for this long is taken for distance.
+  Duration slower_for_good = 5s;
   // What each answer that met a queue takes off the concurrency.
   double window_shrink = 0.5;
   // What each other answer adds to it, while requests are waiting.
@@ -47,8 +55,9 @@ struct StoreTuning {
   double throttled_share = 0.05;
   // How long after a refusal the store still counts as throttling.
   Duration throttle_memory = 1s;
-  // Once the oldest get of a small part has waited this long, the newest goes first.
-  Duration jammed_after = 500ms;
+  // Once the oldest get of a small part has waited this long, the newest goes first. Reads keep the
+  // line shorter than that (see StoreLine), but the lookups of writes and of peers do not.
+  Duration jammed_after = 750ms;
   // One that has waited this long outlasted every reader's deadline, and has its turn back.
   Duration outlasts_readers = 4s;
 
@@ -65,6 +74,8 @@ struct StoreTuning {
   // ---- Background uploads, which slow down while the log's creates meet a queue.
   // How often their rate is reviewed.
   Duration review_period = 50ms;
+  // How long the quickest create is remembered.
+  QueueMemory memory{.span = 60s};
   // A create that takes longer than this allows, over the quickest, has met a queue.
   QueueTolerance create_tolerance{.factor = 2, .margin = 30ms};
   // The least that is allowed when writers are about to wait for uploads. It protects the lease.

@@ -134,7 +134,6 @@ Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAh
   if (!ahead->resumed() || reservation_ == nullptr) return Charge(bytes);
   const Status room = reservation_->Expect(std::max(bytes, ahead->ExpectedCharge(rows)));
   if (room.ok()) return Charge(bytes);
-  REACHED("scan.page_waits_for_room");
   ReadAhead::PutBack(view_->checkpoint->storage(), std::move(ahead));
   return room;
 }
@@ -142,17 +141,15 @@ Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAh
 Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const {
   if (row.kind == RowKind::kPointer && !query.keys_only) {
     ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.payload));
-    transfer_bytes_ += row.key.size() + large.value_size;
-    RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes));
+    RETURN_IF_ERROR(
+        ChargeFor(row.key.size() + large.value_size, ReadBudget::kCopies, ReadBudget::kRowBytes));
     rows.Add(row, large);
     return kOk;
   }
   const size_t bytes = row.key.size() + (query.keys_only ? 0 : row.payload.size());
-  transfer_bytes_ += bytes;
   // With a format, the reply is no second copy.
-  const size_t held_once = query.format != nullptr ? bytes : 0;
-  charged_bytes_ += held_once;
-  RETURN_IF_ERROR(Charge(ReadBudget::kRowBytes + held_once));
+  const size_t copies = query.format != nullptr ? 1 : ReadBudget::kCopies;
+  RETURN_IF_ERROR(ChargeFor(bytes, copies, ReadBudget::kRowBytes));
   rows.Add(row);
   return kOk;
 }

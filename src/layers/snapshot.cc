@@ -25,6 +25,12 @@ Status Snapshot::Charge(size_t overhead) const {
   return reservation_->Charge(ReadBudget::kCopies * found + overhead);
 }
 
+Status Snapshot::ChargeFor(uint64_t bytes, size_t copies, size_t overhead) const {
+  transfer_bytes_ += bytes;
+  charged_bytes_ += bytes;
+  return Charge(copies * bytes + overhead);
+}
+
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   RETURN_IF_ERROR(CheckRetained(ts, *view->state));
   if (ts > view->applied_ts()) {
@@ -64,8 +70,11 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
   CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.payload.view()));
   Entry entry{.version = large.ts, .value_size = pointer.value_size};
   if (const ValueRange taken = part.Of(pointer.value_size); taken.size > 0) {
-    transfer_bytes_ += taken.size;
-    CO_RETURN_IF_ERROR(Charge());
+    // A whole value that is checked in one turn is held twice only for that turn, and its reply
+    // shares it.
+    const bool held_once =
+        taken.size == pointer.value_size && taken.size <= kChunksInATurn * kBlobChunkBytes;
+    CO_RETURN_IF_ERROR(ChargeFor(taken.size, held_once ? 1 : ReadBudget::kCopies));
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
                                                             taken.offset, taken.size));
     if (entry.value.size() < entry.value_size) Trim(entry);

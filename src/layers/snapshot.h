@@ -62,6 +62,8 @@ class Snapshot {
  private:
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
 
+  // Counts `bytes` of keys and values as found, and charges for so many copies of them.
+  Status ChargeFor(uint64_t bytes, size_t copies, size_t overhead = 0) const;
   Status ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const;
   // Charges for a row of a page, and then adds it.
   Status Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const;

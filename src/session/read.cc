@@ -6,20 +6,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/async.h"
-#include "base/hooks.h"
 #include "base/turn_meter.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGetsInFlight = 64;
-
-Error NotTried() {
-  REACHED("read.no_patience_to_fetch");
-  return {ErrorCode::kUnavailable,
-          "the reads before it on this connection waited in vain for the store, so this one was "
-          "not tried"};
-}
 
 Status CheckSize(const Snapshot& snapshot) {
   if (snapshot.transfer_bytes() <= kMaxReadBytes) return snapshot.Charge();
@@ -107,11 +99,11 @@ std::optional<Status> Read::TakeFromMemory() {
   return snapshot().Charge();
 }
 
-Task<Status> Read::Fetch(bool may_fetch) {
+Task<Status> Read::Fetch(Refusal refusal) {
   if (const auto* of_keys = std::get_if<OfKeys>(&query)) {
-    co_return co_await FetchKeys(of_keys->part, may_fetch);
+    co_return co_await FetchKeys(of_keys->part, refusal);
   }
-  if (!may_fetch) co_return NotTried();
+  if (refusal != nullptr) co_return refusal();
   if (const auto* range = std::get_if<RangeQuery>(&query)) {
     CO_ASSIGN_OR_RETURN(other, co_await snapshot().Range(*range));
   } else {
@@ -122,7 +114,7 @@ Task<Status> Read::Fetch(bool may_fetch) {
 }
 
 // Each search goes on from where it stopped, so no key is searched twice.
-Task<Status> Read::FetchKeys(ValueRange part, bool may_fetch) {
+Task<Status> Read::FetchKeys(ValueRange part, Refusal refusal) {
   CO_RETURN_IF_ERROR(ChargeForKeys());
   found.entries.resize(keys.size());
   size_t most_gets = 0;
@@ -143,7 +135,7 @@ Task<Status> Read::FetchKeys(ValueRange part, bool may_fetch) {
     if (Snapshot::IsAtHand(search)) {
       entry = snapshot().TakeEntry(search, part);
     } else {
-      if (!may_fetch) co_return NotTried();
+      if (refusal != nullptr) co_return refusal();
       if (gets.size() == most_gets) {
         ++most_gets;
         CO_RETURN_IF_ERROR(room_->Charge(ReadBudget::kLookupBytes));

@@ -70,10 +70,11 @@ class Read : public boost::intrusive::list_base_hook<> {
   void Open(Snapshot snapshot, ReadBudget::Reservation& room);
   // Takes the result, if those searches have found it all.
   std::optional<Status> TakeFromMemory();
-  // The rest of a try that TakeFromMemory did not end. Without `may_fetch`, it fails where it would
-  // need the store.
-  Task<Status> Fetch(bool may_fetch);
-  Task<Status> FetchKeys(ValueRange part, bool may_fetch);
+  // The rest of a try that TakeFromMemory did not end. With a `refusal`, it fails with that where
+  // it would need the store.
+  using Refusal = Error (*)();
+  Task<Status> Fetch(Refusal refusal);
+  Task<Status> FetchKeys(ValueRange part, Refusal refusal);
   void BeginSearches(size_t first_key);
   // Call it for each key in order. The search has gone as far as memory allows.
   Search& SearchFor(size_t key);
@@ -90,6 +91,7 @@ class Read : public boost::intrusive::list_base_hook<> {
   uint64_t number_ = 0;
   uint64_t writes_before_ = 0;
   ReadRequest request_;
+  bool shed_ = false;  // This try may not wait for the store.
   // A later write of its connection has been submitted, which it must not see. So it reads at
   // `kept_ts_`, or where `place_` says.
   bool overtaken_ = false;

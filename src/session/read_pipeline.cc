@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/context/context.h"
 
@@ -14,6 +15,8 @@ namespace {
 // One connection gives way to the others after opening this many reads.
 constexpr size_t kOpenedPerTurn = 64;
 
+Counter shed_reads("shed_reads", "Reads that were refused early, since the store was overloaded");
+
 Error Lagging(Duration waited, const View& view) {
   const std::string why =
       waited > 0s ? fmt::format("could not catch up within {} ms", waited / 1ms)
@@ -21,6 +24,26 @@ Error Lagging(Duration waited, const View& view) {
   return MakeError(ErrorCode::kLagging,
                    "this node {}; it has applied timestamp {}. Try another node", why,
                    view.applied_ts());
+}
+
+Error NotTried() {
+  REACHED("read.no_patience_to_fetch");
+  return {ErrorCode::kUnavailable,
+          "the reads before it on this connection waited in vain for the store, so this one was "
+          "not tried"};
+}
+
+Error Shed() {
+  shed_reads.Add();
+  return {ErrorCode::kUnavailable,
+          "this node is asked for more than the store can send it, so this read was not tried; "
+          "send fewer"};
+}
+
+// The ReadBudget lets only a few of these run at once, and a scan cannot go on without one.
+bool IsLargePage(const Read& read) {
+  const auto* range = std::get_if<RangeQuery>(&read.query);
+  return range != nullptr && range->limit >= kDefaultPageRows;
 }
 
 Error Unplaced(const Error& cause) {
@@ -55,7 +78,9 @@ ReadPipeline::ReadPipeline(Gateway& gateway, ReadBudget& budget, ReadBudget::Res
       room_(room),
       writes_(writes),
       on_progress_(std::move(on_progress)),
-      patience_(gateway.node().tuning().patience) {}
+      patience_(gateway.node().tuning().patience),
+      store_(*gateway.shared().environment.storage.store),
+      depth_({.bulk_depth = kMostOpen}) {}
 
 void ReadPipeline::Add(Read& read, Instant arrived) {
   read.number_ = ++added_;
@@ -63,6 +88,10 @@ void ReadPipeline::Add(Read& read, Instant arrived) {
   read.request_ = {read.when, arrived, gateway_.shared().started_at};
   if (NeedsProof(read)) newest_arrival_ = arrived;
   reads_.push_back(read);
+  depth_.OnRequest(arrived, first().request_.arrived, size());
+  // In an overload, such a client's reads pile up in its socket, and then look like a bulk load.
+  if (keeps_sending_ && size() == 1) keeps_sending_ = store_.client_line().IsOverload();
+  keeps_sending_ |= depth_.IsSurplus(size());
   if (next_ == reads_.end()) next_ = reads_.iterator_to(read);
   gateway_.CountRead();
   gateway_.Visit(*this);
@@ -174,15 +203,26 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
   awaiting_view_ = false;
   // A read that has begun its turn, or has waited for room, sees it through.
   const size_t allowed = std::max<size_t>(allowed_, turn_ || room_is_taken_ || callers_bytes_);
-  const size_t most = awaiting_room_ ? 0 : std::min({allowed, width_, kMostOpen});
+  const size_t most = awaiting_room_ ? 0 : std::min(allowed, kMostOpen);
   for (size_t opened = 0; next_ != reads_.end() && open_ < most; ++opened) {
-    if (to_try_again_ != nullptr) break;
+    if (to_try_again_ != nullptr || !Admit(*next_)) break;
     if (opened == kOpenedPerTurn) return gateway_.Visit(*this);
     if (!OpenNext(group, view, now)) break;
   }
   if (awaiting_view_ && NeedsProof(*next_) && asked_for_ < newest_arrival_) {
     gateway_.RequestProof(asked_for_ = newest_arrival_);
   }
+}
+
+// A read that cannot start now waits in its connection, which slows a client that keeps to its
+// depth. That does not work on one that keeps sending, nor for a lone read. Once the overload has
+// lasted, their reads are answered from memory alone.
+bool ReadPipeline::Admit(Read& read) {
+  const StoreLine line = store_.client_line();
+  const bool may_start = open_ < width_ && !line.IsTooLongFor(open_);
+  const bool may_shed = (keeps_sending_ || size() == 1) && !IsLargePage(read);
+  read.shed_ = !may_start && may_shed && line.IsOverload();
+  return may_start || read.shed_ || open_ == 0;
 }
 
 // Even a read at a timestamp may need one, to be told that it is in the future.
@@ -323,7 +363,9 @@ void ReadPipeline::Continue(Read& read) {
 }
 
 Task<> ReadPipeline::Fetch(Read& read) {
-  EndTry(read, co_await read.Fetch(patience_.For(ReadPatience::kFetch, Now()) > 0s));
+  Read::Refusal refusal = read.shed_ ? Shed : nullptr;
+  if (patience_.For(ReadPatience::kFetch, Now()) == 0s) refusal = NotTried;
+  EndTry(read, co_await read.Fetch(refusal));
   const bool frees_write = std::exchange(write_waits_, false);
   progressed_ |= frees_write;
   if ((&read == &first() || frees_write) && !gateway_.visiting()) gateway_.Visit(*this);
@@ -332,7 +374,10 @@ Task<> ReadPipeline::Fetch(Read& read) {
 void ReadPipeline::EndTry(Read& read, Status status) {
   read.charged = read.room_->used();
   bool again = false;
-  if (status.Is(ErrorCode::kOverloaded)) {
+  if (status.Is(ErrorCode::kOverloaded) && read.own_room_ && keeps_sending_ &&
+      store_.client_line().IsOverload()) {
+    status = Shed();  // The reads that wait for the store hold the memory.
+  } else if (status.Is(ErrorCode::kOverloaded)) {
     again = read.own_room_ || (room_.MustWait(status) && !callers_bytes_);
     read.tripped_.reset();
   } else if (status.Is(ErrorCode::kNotFound) || status.Is(ErrorCode::kCorrupt)) {

@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "session/gateway.h"
+#include "session/pipeline_depth.h"
 #include "session/read.h"
 #include "session/read_patience.h"
 #include "session/write_pipeline.h"
@@ -33,7 +34,7 @@ class SearchGroup {
 //   - One that a later write has overtaken keeps its timestamp.
 //
 // Only the first has a time limit, and only it may wait for memory. The others run ahead on memory
-// that nobody is short of.
+// that nobody is short of, and only while the store's line is short.
 class ReadPipeline final : public Gateway::Customer {
  public:
   static constexpr size_t kMostOpen = 1'024;
@@ -99,6 +100,7 @@ class ReadPipeline final : public Gateway::Customer {
   // Whether it asks for a round trip, if it must wait for a View.
   bool NeedsProof(const Read& read) const;
   // Each is false if the next read must wait.
+  bool Admit(Read& read);
   bool OpenNext(SearchGroup& group, const ViewPtr& view, Instant now);
   bool FollowsWrites(Read& read);
   Result<Snapshot> Choose(Read& read, const ViewPtr& view, Instant now);
@@ -125,6 +127,8 @@ class ReadPipeline final : public Gateway::Customer {
   WritePipeline& writes_;
   Callback on_progress_;
   ReadPatience patience_;
+  const Store& store_;
+  ChosenDepth depth_;
 
   Reads reads_;
   Reads::iterator next_ = reads_.end();  // Those before it are open: running or finished.
@@ -140,6 +144,7 @@ class ReadPipeline final : public Gateway::Customer {
   std::optional<Instant> unplaced_since_;
   Read* to_try_again_ = nullptr;  // The earliest such.
 
+  bool keeps_sending_ = false;  // Its client has gone deeper than it chose, while it waited.
   bool progressed_ = false;
   bool write_waits_ = false;  // For a running read.
   bool awaiting_view_ = false;

@@ -9,19 +9,15 @@
 #include "base/envelope.h"
 
 namespace varve {
-namespace {
 
-// Leaves most of the process's descriptors to its connections.
-size_t MaxOpenFiles() {
+size_t StoreDescriptors() {
   constexpr size_t kMost = 8192;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   return std::min<size_t>(limit.rlim_cur / 8, kMost);
 }
 
-}  // namespace
-
-OpenFiles::OpenFiles() : files_per_shard_(std::max<size_t>(MaxOpenFiles() / kShards, 1)) {}
+OpenFiles::OpenFiles() : files_per_shard_(std::max<size_t>(StoreDescriptors() / kShards, 1)) {}
 
 OpenFiles::Key OpenFiles::KeyOf(std::string_view name) {
   return {Checksum(name, 0), Checksum(name, 1)};

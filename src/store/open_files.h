@@ -14,6 +14,9 @@
 
 namespace varve {
 
+// How many descriptors a store may keep open. It leaves most of the process's to its connections.
+size_t StoreDescriptors();
+
 // A bounded set of open files, so that reading one costs a single system call. The one that has
 // gone unused for longest makes room. Any thread may call.
 class OpenFiles {

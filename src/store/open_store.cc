@@ -73,6 +73,7 @@ class BackedStore : public Store {
   }
 
   bool outage() const override { return backend_->outage(); }
+  StoreLine client_line() const override { return backend_->client_line(); }
   bool may_misplace() const override { return backend_->may_misplace(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
   bool has_exact_date() const override { return backend_->has_exact_date(); }

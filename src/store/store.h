@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/types.h"
+#include "flow/store_line.h"
 
 namespace varve {
 
@@ -113,6 +114,9 @@ class Store {
   // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
   // starting or too busy. A refusal, as of a wrong key, is no outage.
   virtual bool outage() const { return false; }
+
+  // The line that a small get in Lane::kClient would join.
+  virtual StoreLine client_line() const { return {}; }
 
   // Whether a create can succeed and yet not be in this store. MinIO writes into the bare mount
   // point if its drive goes away at the wrong moment.

@@ -10,6 +10,9 @@
 
 namespace varve {
 
+// Checking this many takes about 100 microseconds. Other connections get a turn after each lot.
+inline constexpr size_t kChunksInATurn = 8;
+
 // Up to `size` bytes of a value from `offset`, checked. Fetches little more than it returns.
 Task<Result<Bytes>> ReadBlobValue(Storage storage, BlobPointer pointer, uint64_t offset = 0,
                                   uint64_t size = UINT64_MAX);

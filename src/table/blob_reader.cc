@@ -5,8 +5,7 @@
 namespace varve {
 namespace {
 
-// Checking this much takes about 100 microseconds. Other connections get a turn after each.
-constexpr size_t kTurnBytes = 8 * kStoredChunkBytes;
+constexpr size_t kTurnBytes = kChunksInATurn * kStoredChunkBytes;
 
 Result<Bytes> DecodeChunks(ClusterId cluster, const Piece& piece, const Bytes& stored) {
   std::string value;

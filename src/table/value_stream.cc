@@ -88,6 +88,7 @@ std::list<ValueStream::Early> ValueStream::Claim(std::span<const BlobPointer> wa
 
 Task<> ValueStream::Request(const Storage& storage, std::span<const BlobPointer> upcoming,
                             TurnMeter& turn) {
+  if (storage.store->client_line().IsTooLongToReadAhead()) co_return;
   upcoming = upcoming.subspan(std::min(early_.size(), upcoming.size()));
   std::vector<Early*> added;
   std::vector<BlobPointer> pointers;

@@ -1,3 +1,4 @@
+#include <random>
 #include <ranges>
 #include <thread>
 
@@ -266,6 +267,7 @@ TEST(S3, AuthoritiesAreReadOnceForAllConnections) {
   const Variable bundle("AWS_CA_BUNDLE", directory / "bundle");
   BlockingStore store = Connect();
   ASSERT_EQ(Message(store.Create("a", "bytes", Lane::kBulk)), "OK");
+  ASSERT_EQ(store.Text("a", {.lane = Lane::kBulk}), "bytes");
 
   std::filesystem::remove(directory / "bundle");
   // One that needed the file would fail, and be sent again on the first connection.
@@ -419,16 +421,28 @@ TEST(S3Window, OpensForADistantStoreAndClosesForOneThatQueues) {
   Window window(8, 128, kTuning);
   Instant now;
   EXPECT_EQ(SettledWindow(window, now, [](int) { return 60ms; }), 128);
-  EXPECT_NEAR(SettledWindow(window, now, [](int gets) { return gets * 10ms; }), 20, 1);
+  EXPECT_NEAR(SettledWindow(window, now, [](int gets) { return gets * 10ms; }), 16, 1);
   EXPECT_EQ(SettledWindow(window, now, [](int) { return 1s; }), 8);
 }
 
-TEST(S3Window, OpensAgainForAStoreThatHasBecomeSlowerForGood) {
+TEST(S3Window, StaysOpenForAStoreThatIsALittleSlowerAndSoonOpensForOneThatIsMuchSlower) {
   Window window(8, 128, kTuning);
   Instant now;
   SettledWindow(window, now, [](int) { return 1ms; });
-  EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 8);
-  EXPECT_EQ(SettledWindow(window, now += 1min, [](int) { return 100ms; }), 128);
+  EXPECT_EQ(SettledWindow(window, now, [](int) { return 30ms; }), 128);
+  EXPECT_EQ(SettledWindow(window, now, [](int) { return 100ms; }), 8);
+  EXPECT_EQ(SettledWindow(window, now, [](int) { return 100ms; }), 128);
+}
+
+TEST(S3Window, OpensForAnIdleStoreWhoseTimesVaryAsAmazonsDo) {
+  Window window(8, 128, kTuning);
+  Instant now;
+  std::mt19937_64 random(1);                     // NOLINT(cert-msc*)
+  std::lognormal_distribution factor(0.0, 0.6);  // Its p99 is four times its median.
+  const auto latency = [&](int) {
+    return std::chrono::duration_cast<Duration>(factor(random) * 30ms);
+  };
+  EXPECT_GT(SettledWindow(window, now, latency), 120);
 }
 
 TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {

@@ -8,11 +8,14 @@
 #include "store/directory/directory.h"
 #include "store/directory/mount.h"
 #include "store/directory/mount_point.h"
+#include "store/line_gauge.h"
 #include "store/upload_turns.h"
 #include "store/workers.h"
 
 namespace varve {
 namespace {
+
+constexpr size_t kClientThreads = 16;
 
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
@@ -49,11 +52,23 @@ class DirectoryBackend : public Backend {
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
     // Bulk work always waits its turn, so that a long job lets the others on its thread run.
-    if (options.lane == Lane::kClient) {
-      if (auto bytes = directory_.GetIfResident(name, options)) return reply(*std::move(bytes));
+    if (options.lane != Lane::kClient) {
+      Run(WorkersOf(options.lane), std::move(reply),
+          [this, name = std::move(name), options] { return directory_.Get(name, options); });
+      return;
     }
-    Run(WorkersOf(options.lane), std::move(reply),
-        [this, name = std::move(name), options] { return directory_.Get(name, options); });
+    if (auto bytes = directory_.GetIfResident(name, options)) return reply(*std::move(bytes));
+    line_.Join();
+    const bool posted =
+        Run(WorkersOf(Lane::kClient), std::move(reply), [this, name = std::move(name), options] {
+          const Instant began = std::chrono::steady_clock::now();
+          Result<Bytes> bytes = directory_.Get(name, options);
+          const Instant now = std::chrono::steady_clock::now();
+          line_.OnAnswer(now, Elapsed(began, now), kClientThreads);
+          line_.Leave();
+          return bytes;
+        });
+    if (!posted) line_.Leave();
   }
 
   bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
@@ -76,6 +91,7 @@ class DirectoryBackend : public Backend {
   void CheckServer(Reply<Done> reply) override { reply(journal_); }
 
   std::optional<Timestamp> date() const override { return directory_.clock().Read(); }
+  StoreLine client_line() const override { return line_.Read(); }
   bool has_exact_date() const override { return true; }
   void PaceBulk(double bytes_per_second) override { bulk_rate_ = bytes_per_second; }
 
@@ -93,14 +109,16 @@ class DirectoryBackend : public Backend {
 
   Workers& WorkersOf(Lane lane) { return lanes_.at(static_cast<size_t>(Merged(lane))); }
 
+  // False if it was refused.
   template <typename T, typename Call>
-  static void Run(Workers& workers, Reply<T> reply, Call call) {
+  static bool Run(Workers& workers, Reply<T> reply, Call call) {
     if (workers.waiting() >= kMaxWaitingRequests) {
-      return reply(MakeError(ErrorCode::kUnavailable,
-                             "the store has stalled, with {} requests waiting",
-                             kMaxWaitingRequests));
+      reply(MakeError(ErrorCode::kUnavailable, "the store has stalled, with {} requests waiting",
+                      kMaxWaitingRequests));
+      return false;
     }
     workers.Post([reply = std::move(reply), call = std::move(call)]() mutable { reply(call()); });
+    return true;
   }
 
   void TidyAfter(Duration delay) {
@@ -111,10 +129,11 @@ class DirectoryBackend : public Backend {
   const StoreTuning tuning_;
   const Status journal_;
   Directory directory_;
+  LineGauge line_{kClientThreads};
   std::atomic<double> bulk_rate_ = kUnlimited;
   UploadTurns bulk_turns_{tuning_, tuning_.least_disk_turn_bytes};
   // In Lane's order.
-  std::array<Workers, 3> lanes_{Workers(8), Workers(16), Workers(3)};
+  std::array<Workers, 3> lanes_{Workers(8), Workers(kClientThreads), Workers(3)};
   // Enough for a flush, a compaction and a manifest. Each keeps at most one piece in the disk's
   // queue, and mostly waits for its turn.
   Workers bulk_creates_{7};

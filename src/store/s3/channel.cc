@@ -39,8 +39,10 @@ Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> a
                            fmt::format("{} requests are already waiting", kMaxWaitingRequests)};
   }
   if (!co_await turn) co_return S3Answer{.message = "nobody waits for it any more"};
+  const Instant began = Now();
   S3Answer answer = co_await Retry(request);
   if (answer.ok()) window_.Record(Now(), answer.http.to_first_byte, !waiting_.empty());
+  line_.OnAnswer(Now(), Elapsed(began, Now()), window_.size());
   --active_;
   LetWaitersIn();
   co_return answer;

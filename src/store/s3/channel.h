@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "flow/store_tuning.h"
+#include "store/line_gauge.h"
 #include "store/s3/answer.h"
 #include "store/s3/expiry.h"
 #include "store/s3/window.h"
@@ -47,6 +48,10 @@ class S3Channel {
   // Of the last answer that came from a known kind. Any thread may call.
   ServerKind server_kind() const { return server_kind_; }
 
+  // Whoever wants it measured tells it of each request's start and end. Any thread may call.
+  LineGauge& line() { return line_; }
+  const LineGauge& line() const { return line_; }
+
   // Waits its turn, then sends the request until it gets a lasting answer or runs out of attempts.
   // Call on executor(), and never cancel it. It fails unsent if `abandoned` is true by its turn.
   Task<S3Answer> Call(const S3Request& request, std::function<bool()> abandoned = nullptr);
@@ -79,6 +84,7 @@ class S3Channel {
   const StoreTuning& tuning_;
   const Options options_;
   Window window_;
+  LineGauge line_{window_.size()};
   size_t active_ = 0;
   std::deque<Waiter> waiting_;
   HedgeTimer get_timer_{tuning_.hedge};

@@ -223,7 +223,7 @@ HttpLoop::~HttpLoop() {
 void HttpLoop::Stop() {
   if (!thread_.joinable()) return;
   thread_.request_stop();
-  curl_multi_wakeup(multi_);
+  poller_.Wake();
   thread_.join();
 }
 
@@ -242,9 +242,9 @@ void HttpLoop::DropConnections() { pool_ = NewPool(); }
 void HttpLoop::Post(Callback callback) {
   std::unique_lock lock(mutex_);
   posted_.push_back(std::move(callback));
-  const bool wake = std::exchange(sleeping_, false);
+  const bool wake = sleeping_.exchange(false);
   lock.unlock();
-  if (wake) curl_multi_wakeup(multi_);
+  if (wake) poller_.Wake();
 }
 
 void HttpLoop::PostAt(Instant when, Callback callback) {
@@ -258,14 +258,12 @@ Timestamp HttpLoop::WallTime() const {
 
 void HttpLoop::Run(const std::stop_token& stop) {
   const Enter enter(*this);
+  poller_.Serve(multi_);
   while (!stop.stop_requested()) {
     RunCallbacks();
-    int running = 0;
-    curl_multi_perform(multi_, &running);
+    poller_.Poll(PrepareToSleep());
+    sleeping_ = false;
     FinishTransfers();
-    if (const int sleep = MillisecondsToSleep()) {
-      curl_multi_poll(multi_, nullptr, 0, sleep, nullptr);
-    }
   }
   tasks().Cancel();
 }
@@ -274,7 +272,6 @@ void HttpLoop::RunCallbacks() {
   std::vector<Callback> posted;
   {
     const std::lock_guard lock(mutex_);
-    sleeping_ = false;
     posted.swap(posted_);
   }
   for (Callback& callback : posted) callback();
@@ -292,12 +289,12 @@ void HttpLoop::FinishTransfers() {
   }
 }
 
-int HttpLoop::MillisecondsToSleep() {
+// Says until when.
+Instant HttpLoop::PrepareToSleep() {
   const std::lock_guard lock(mutex_);
   sleeping_ = posted_.empty();
-  if (!sleeping_) return 0;
-  const auto idle = timers_.empty() ? 1s : timers_.begin()->first - Now();
-  return std::max(static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(idle).count()), 0);
+  if (!sleeping_) return kLongAgo;
+  return std::min(Now() + 1min, timers_.empty() ? Instant::max() : timers_.begin()->first);
 }
 
 }  // namespace varve

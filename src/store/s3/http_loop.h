@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,6 +16,7 @@
 #include "base/executor.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "store/s3/curl_poller.h"
 #include "store/s3/endpoint.h"
 
 namespace varve {
@@ -68,11 +70,12 @@ class HttpLoop final : public Executor {
   void Run(const std::stop_token& stop);
   void RunCallbacks();
   void FinishTransfers();
-  int MillisecondsToSleep();
+  Instant PrepareToSleep();
 
   Endpoint& endpoint_;
   const std::string ca_file_;
   const bool quick_resends_;
+  CurlPoller poller_;
   CURLM* multi_;
   // The connections of one route. Transfers keep an earlier route's alive until they end.
   std::shared_ptr<CURLSH> pool_;
@@ -81,7 +84,7 @@ class HttpLoop final : public Executor {
   std::multimap<Instant, Callback> timers_;
   std::mutex mutex_;
   std::vector<Callback> posted_;
-  bool sleeping_ = false;
+  std::atomic<bool> sleeping_ = false;
   std::jthread thread_;
 };
 

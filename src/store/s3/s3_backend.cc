@@ -1,19 +1,21 @@
 #include "store/s3/s3_backend.h"
 
 #include <algorithm>
-#include <array>
 #include <cstdlib>
+#include <deque>
 #include <sstream>
 
 #include <pugixml.hpp>
 
 #include "base/async.h"
+#include "store/open_files.h"
 #include "store/open_store.h"
 #include "store/s3/channel.h"
 #include "store/s3/listing.h"
 #include "store/s3/server_check.h"
 #include "store/s3/upload_rate.h"
 #include "store/upload_turns.h"
+#include "store/workers.h"
 
 namespace varve {
 namespace {
@@ -89,6 +91,7 @@ Task<Status> AwaitSync(S3Channel& channel) {
 
 // As in S3Request.
 struct PutOptions {
+  std::string body_hash;
   BodyPace pace;
   bool once = false;
 };
@@ -99,6 +102,7 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOpt
       .key = channel.settings().prefix + name,
       .headers = {{"if-none-match", "*"}, {"content-type", "application/octet-stream"}},
       .body = bytes,
+      .body_hash = std::move(options.body_hash),
       .pace = std::move(options.pace),
       .once = options.once};
   const S3Answer answer = co_await channel.Call(request);
@@ -164,7 +168,9 @@ Task<> ReplyWith(Task<Result<T>> task, Reply<T> reply) {
 Task<> GetWhileWanted(S3Channel& channel, std::string name, GetOptions options,
                       Reply<Bytes> reply) {
   const auto abandoned = [&reply] { return reply.abandoned(); };
-  reply(co_await GetObject(channel, std::move(name), options, abandoned));
+  Result<Bytes> bytes = co_await GetObject(channel, std::move(name), options, abandoned);
+  channel.line().Leave();
+  reply(std::move(bytes));
 }
 
 class S3Backend : public Backend {
@@ -186,24 +192,30 @@ class S3Backend : public Backend {
                     .yields = false,
                     .clock = &clock_}),
         client_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.client, .hedged = true}),
-        pieces_(settings, *endpoint_, expiry_, tuning_,
-                {.bounds = tuning.pieces, .hedged = true, .newest_first = true}),
         large_pieces_(settings, *endpoint_, expiry_, tuning_,
                       {.bounds = tuning.large_pieces, .hedged = true}),
         uploads_(settings, *endpoint_, expiry_, tuning_,
                  {.bounds = tuning.uploads, .hedged = true}),
-        bulk_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk}) {}
+        bulk_uploads_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk_uploads}),
+        bulk_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk}) {
+    // Each request under way holds a descriptor.
+    const size_t threads =
+        std::clamp<size_t>(StoreDescriptors() / tuning.pieces.concurrency, 1, tuning.piece_threads);
+    while (pieces_.size() < threads) {
+      channels_.push_back(&pieces_.emplace_back(
+          settings, *endpoint_, expiry_, tuning_,
+          S3Channel::Options{.bounds = tuning.pieces, .hedged = true, .newest_first = true}));
+    }
+  }
 
   void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) override {
     if (lane == Lane::kLog) {
       Run(log_, std::move(reply), PutRecord, std::move(name), std::move(bytes), &bulk_rate_);
     } else if (lane == Lane::kClient) {
-      // Hashing a blob takes long enough to hold up the gets on the same thread.
-      Run(uploads_, std::move(reply), PutObject, std::move(name), std::move(bytes), PutOptions{});
+      Upload(uploads_, std::move(name), std::move(bytes), {}, std::move(reply));
     } else {
       const BodyPace pace = [this, lane](size_t left) { return TakeTurn(left, lane); };
-      Run(bulk_, std::move(reply), PutObject, std::move(name), std::move(bytes),
-          PutOptions{.pace = pace});
+      Upload(bulk_uploads_, std::move(name), std::move(bytes), pace, std::move(reply));
     }
   }
 
@@ -219,7 +231,9 @@ class S3Backend : public Backend {
 
   void Get(std::string name, GetOptions options, Reply<Bytes> reply) override {
     if (options.lane == Lane::kClient && options.size != GetOptions::kToEnd) {
-      S3Channel& channel = options.size < tuning_.large_piece_bytes ? pieces_ : large_pieces_;
+      S3Channel& channel =
+          options.size < tuning_.large_piece_bytes ? ChannelForPiece() : large_pieces_;
+      channel.line().Join();
       Spawn(channel, GetWhileWanted(channel, std::move(name), options, std::move(reply)));
     } else {
       Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options, nullptr);
@@ -236,8 +250,10 @@ class S3Backend : public Backend {
   }
 
   bool outage() const override {
-    return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing();
+    return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing() ||
+           bulk_uploads_.failing();
   }
+  StoreLine client_line() const override { return pieces_.front().line().Read(); }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
   std::optional<Timestamp> date() const override { return clock_.Read(); }
   Refusal TakeRefusal() override {
@@ -271,6 +287,26 @@ class S3Backend : public Backend {
     return lane == Lane::kClient ? client_ : bulk_;
   }
 
+  // The least loaded. A thread is used only once the one before it has a wide window, so a light
+  // load keeps to the first, and so does a store that queues or throttles.
+  S3Channel& ChannelForPiece() {
+    auto end = std::next(pieces_.begin());
+    while (end != pieces_.end() && std::prev(end)->line().at_once() >= tuning_.wide_window) ++end;
+    return *std::ranges::min_element(pieces_.begin(), end, {},
+                                     [](S3Channel& channel) { return channel.line().load(); });
+  }
+
+  void Upload(S3Channel& channel, std::string name, Bytes bytes, BodyPace pace, Reply<Done> reply) {
+    const bool large = bytes.size() > tuning_.hashed_apart_bytes;
+    auto hash_and_send = [&channel, large, name = std::move(name), bytes = std::move(bytes),
+                          pace = std::move(pace), reply = std::move(reply)]() mutable {
+      PutOptions options{large ? Sha256Hex(bytes.view()) : "", std::move(pace)};
+      Run(channel, std::move(reply), PutObject, std::move(name), std::move(bytes),
+          std::move(options));
+    };
+    large ? hashers_.Post(std::move(hash_and_send)) : hash_and_send();
+  }
+
   template <typename T, typename Operation, typename... Args>
   static void Run(S3Channel& channel, Reply<T> reply, Operation operation, Args... args) {
     Spawn(channel, ReplyWith(operation(channel, std::move(args)...), std::move(reply)));
@@ -290,12 +326,14 @@ class S3Backend : public Backend {
   S3Channel log_;
   S3Channel log_looks_;  // The log's creates may fill its channel, or keep its thread hashing.
   S3Channel client_;
-  S3Channel pieces_;
+  std::deque<S3Channel> pieces_;
   S3Channel large_pieces_;
   S3Channel uploads_;
+  S3Channel bulk_uploads_;
   S3Channel bulk_;
-  const std::array<S3Channel*, 7> channels_{&log_,          &log_looks_, &client_, &pieces_,
-                                            &large_pieces_, &uploads_,   &bulk_};
+  std::vector<S3Channel*> channels_{&log_,     &log_looks_,    &client_, &large_pieces_,
+                                    &uploads_, &bulk_uploads_, &bulk_};
+  Workers hashers_{tuning_.hashing_threads};
 };
 
 }  // namespace

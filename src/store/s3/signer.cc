@@ -21,10 +21,6 @@ std::string Digest(const EVP_MD* kind, std::string_view bytes) {
   return digest;
 }
 
-std::string Sha256Hex(std::string_view bytes) {
-  return absl::BytesToHexString(Digest(EVP_sha256(), bytes));
-}
-
 std::string Hmac(std::string_view key, std::string_view message) {
   std::string mac(EVP_MD_get_size(EVP_sha256()), 0);
   HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), Unsigned(message), message.size(),
@@ -68,7 +64,8 @@ std::string Authorization(const S3Settings& settings, const std::string& time,
 HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now) {
   const std::string time =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMicros(now.value), absl::UTCTimeZone());
-  const std::string body_hash = Sha256Hex(request.body.view());
+  const std::string body_hash =
+      request.body_hash.empty() ? Sha256Hex(request.body.view()) : request.body_hash;
   std::map<std::string, std::string> headers = request.headers;
   headers.insert(
       {{"host", settings.host}, {"x-amz-content-sha256", body_hash}, {"x-amz-date", time}});
@@ -95,6 +92,10 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
     http.headers.push_back(fmt::format("{}: {}", name, value));
   }
   return http;
+}
+
+std::string Sha256Hex(std::string_view bytes) {
+  return absl::BytesToHexString(Digest(EVP_sha256(), bytes));
 }
 
 std::string ContentMd5(std::string_view body) {

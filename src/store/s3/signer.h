@@ -15,6 +15,7 @@ struct S3Request {
   std::map<std::string, std::string> query;
   std::map<std::string, std::string> headers;  // Names in lower case.
   Bytes body;
+  std::string body_hash;    // Its Sha256Hex, if that is known already.
   BodyPace pace;            // Optional.
   std::string server_path;  // If set, it stands for the bucket and the key.
   bool once = false;        // It is never hedged or tried again.
@@ -22,6 +23,7 @@ struct S3Request {
 
 HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);
 
+std::string Sha256Hex(std::string_view bytes);
 // The value of a Content-MD5 header.
 std::string ContentMd5(std::string_view body);
 

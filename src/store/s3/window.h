@@ -22,10 +22,10 @@ class Window {
 
   // `full` says whether the window was holding requests back.
   void Record(Instant now, Duration to_first_byte, bool full) {
-    gauge_.Record(now, to_first_byte);
     ceiling_ += now > throttled_at_ + tuning_.throttle_memory ? tuning_.window_growth
                                                               : tuning_.throttled_share;
-    if (gauge_.Queued(to_first_byte, tuning_.first_byte_tolerance) > 0s) {
+    Learn(now, to_first_byte);
+    if (to_first_byte > allowed_) {
       size_ = std::max(size_ - tuning_.window_shrink, least_);
     } else if (full) {
       size_ = std::min(size_ + tuning_.window_growth, most_);
@@ -38,13 +38,30 @@ class Window {
   }
 
  private:
+  static constexpr int kAnswersInMean = 16;
+
+  // It goes by the least mean, since S3's quickest answers take a fraction of its usual time.
+  void Learn(Instant now, Duration to_first_byte) {
+    answers_ = std::min(answers_ + 1, kAnswersInMean);
+    mean_ += (to_first_byte - mean_) / answers_;
+    if (answers_ == kAnswersInMean) {
+      allowed_ = std::min(allowed_, tuning_.first_byte_tolerance.Over(mean_));
+    }
+    if (size_ >= least_ + 1) open_at_ = now;
+    // So few requests do not cause the delay: the store has become slower.
+    if (now > open_at_ + tuning_.slower_for_good) allowed_ = std::max(allowed_, mean_ * 5 / 4);
+  }
+
   const StoreTuning& tuning_;
   double least_;
   double most_;
   double size_;
   double ceiling_ = most_;  // What throttling allows.
   Instant throttled_at_ = kLongAgo;
-  QueueGauge gauge_{tuning_.memory};
+  Instant open_at_ = kLongAgo;  // When it was last wider than the least.
+  int answers_ = 0;
+  Duration mean_{};
+  Duration allowed_ = Duration::max();  // A first byte that takes longer has met a queue.
 };
 
 }  // namespace varve
