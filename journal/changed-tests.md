@@ -20,7 +20,7 @@ only the lists of searches were compared.
 | The audit's `exact-timestamp` and two of its tampers, `DateDuringAFreeze` | A date may read up to 1 s before its own timestamp. | It reads the newest timestamp that is certainly no later. | A narrower promise. A date missed a write from 30 ms before it. In return, the audit allows a date to be 10 ms too new, down from 1 s. |
 | `test_a_time_may_be_an_instant_or_an_age` | It reads 1 s after the write, not at its own instant. | The same | The same narrower promise, on a healthy cluster. Only a scenario still checks that a date reads at its own timestamp. |
 | `Ages.GainNothingFromAColdStartOfAClockThatWasALittleBehind` | The store now has exact dates. | Other stores bound the downtime less well. | Lost precision. On the old store the age is over 1 s too old, where the test allows 0.1 s. The promise is 5 s. |
-| The simulator's "an age counts from after the connection's past" | It allows 0.5% of the age, and is skipped across a step of the clock, which each new leader makes. | Time that the clock gained is no part of an age. | A new excuse. Without its two parts, 12 and 5 of 101 seeds fail. The 5 s bounds stay, and a check in true time is new. |
+| The simulator's "an age counts from after the connection's past" | It allows what the clock is seen to have gained in the age, and 0.1 s. With no step in the age, it allows at most 0.5% of it. | Time that the clock gained is no part of an age. | Looser than in 0.2.0, [which asked for ages that are too young](dates-and-ages.md#an-age-and-the-connections-past). At first it was skipped across steps. The 5 s bounds stay, and a check in true time is new. |
 | The guarantees' assumptions | They add a truthful `HEAD`, and no two power cuts of MinIO in one election. | The gate and the seal rest on them. | Narrower promises. The model shows the second limit. |
 
 ## Looser, but harmless

@@ -32,8 +32,8 @@ Each batch says how far the last span holds, in one field. The whole state is lo
 - **Retention** counts only the steady clock. Every clock can be a year fast after a reboot, so time with no leader can never be proved to have passed.
   The horizon moves whenever a leader runs, and trails by the downtime within the last retention.
 
-A dead leader leaves about a second undated. Its successor bounds that by its own first readings, less the time that it can prove has passed since: by
-what it last heard from that leader, and by the date that the store lists for the last record. Without that listing, a crash under load cannot
+A dead leader leaves about a second undated. Its successor bounds each of those batches by its own first readings, less the time that it can prove has passed since: by
+when it read the batch, by what it last heard from that leader, and by the date that the store lists for its record. Without that listing, a crash under load cannot
 be told from a freeze that ended just before the restart, and all of the downtime would be refused.
 
 Real time never falls behind the steady clock, so an upper bound holds for all earlier timestamps and a lower bound for all later ones. That one fact
@@ -61,7 +61,7 @@ The nodes' clocks then show the same date as the answer.
 | Wait for a read of the present date, idle and busy (median of 10) | 1.25 s and 1.25 s | 1.17 s and 1.02 s |
 | Dates that read at their own timestamp, with right clocks | 200 of 200 | 200 of 200 |
 | Fields of the state for the clock | 9 | 1: a last step, and at most 64 spans of 6 fields |
-| Lines in the clock's own files | 914 | About 1,000 |
+| Lines in the clock's own files | 914 | About 1,070 |
 
 The first two rows are one run on three nodes and a directory, on a busy machine. The aim of fewer lines was missed. About 50 also left the sequencer, the tailer and the leader, but each
 part that could still go (the listing, serving dates again, a freeze that only the host's clock shows) keeps a promise of 0.2.0.
@@ -88,6 +88,35 @@ Past 64 spans, the two neighbours whose merging blurs the least time are merged.
 - A successor took the lower bound of a span in which the clocks were far apart for a sure one, and gave a date 3 s too old (1 seed in about 20,000).
 
 With dates made to read their own timestamps, the simulator's new check failed 8 of 150 seeds.
+
+## A review
+
+Three sweeps of 100,000 seeds had each found a few refused ages, at 3.5 core-hours a sweep. So a review used [a biased simulator](patches/sim-biased-to-ages.patch): 80% of reads are ages, runs last 15 to 30 s,
+and the faults are those that change leaders or clocks. `BIAS=1` has right wall clocks, and `BIAS=2` many wrong ones. It found such failures about 80 times as often.
+
+| Code | Biased seeds | Failed for a date or an age |
+| --- | --- | --- |
+| Before | 4,000 | 20: one [too young](bugs/age-counts-an-unlogged-step.md), 8 `ERR` and 11 `LAGGING` |
+| [Each batch dated by itself, and a limit on the wait for evidence](bugs/ages-wait-for-evidence.md) | 12,000 | 1 `LAGGING`, and a date too old through drift in a pause. Both fixed. |
+| No wait for a step to be logged | 8,000 | 1 [too old](bugs/two-clock-faults-in-a-second.md) |
+| That fixed | 6,000 | 1 `LAGGING` on a thawed follower |
+| That fixed | 10,000 | 1 `LAGGING`, which is [left](bugs/ages-wait-for-evidence.md#what-is-left) |
+
+Real processes ran for 400 s in all, as 1 to 3 nodes on a directory, with kills, freezes of their clocks and wrong wall clocks. Of 30,000 answers, none was over 1 ms too new, and no age was over 4 s too old.
+Five dates lacked a write from up to 1.6 s earlier, on a lone node whose clock was 3 s fast. That is by design, since the store overrules fast nodes only by whole seconds, and the manual now says so.
+
+The review also found that an age allowed 0.5% for slews, up to all that the clock had gained since its last step. After 5 s of slews, every age of over 17 minutes was refused until the next
+change of leader. An age now also uses the spans, which know the gain to about 50 ms.
+
+The clock did not get smaller. Per-batch dating and the other fixes added about 60 lines. It first dropped the use of the leader's last word, but a plain seed then had a held record that the listing hid. Two larger cuts were weighed and not built.
+Without the wait for the edges of S3's seconds, a freeze of under 1 s could make dates too new by as much. Without the wait for a new leader's readings, one fast clock would get ages refused for a second after each failover.
+
+### An age and the connection's past
+
+0.2.0's simulator required an age's timestamp, plus the age, to be no less than any timestamp that the connection had seen. Its manual promised that only for `LATEST` and `RECENT`. Of an age it said "that long ago".
+
+The two conflict whenever the clock gains. Slew it forward for 19.95 s after a write, and its timestamps are over 20 s past that write. The old check then requires `-20s` to show a write that is not 20 s old.
+`Ages.LeaveOutWhatTheClockHasGainedBySlewing` is that run. So the check now allows what the clock has gained, and is never skipped.
 
 ## No server can fix clocks that are all wrong together
 

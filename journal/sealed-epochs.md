@@ -93,8 +93,8 @@ None lost a write, and none passed whole.
 | 937c56c | 8000000 | 9 | One date was 195 ms too new, and one [too old](dates-and-ages.md#wrong-guesses). Fixed. |
 | ca536f7 | 9000000 | 9 | None |
 
-In the last, ages got `ERR` in 9014129, 9030238, 9079161 and 9085756, and `LAGGING` in 9077814 and 9094803. They look like [the known kind](bugs/ages-wait-for-evidence.md),
-but were not traced. Elections outlasted the checker's allowance in 9026011, 9030681 and 9033951. In the last of those, two claims replaced each other, one
+In the last, ages got `ERR` in 9014129, 9030238, 9079161 and 9085756, and `LAGGING` in 9077814 and 9094803. Five were [traced and fixed](bugs/ages-wait-for-evidence.md) later,
+and 9077814 was a slow election. Elections outlasted the checker's allowance in 9026011, 9030681 and 9033951. In the last of those, two claims replaced each other, one
 candidate was killed, and the others waited a lease for it. The first two were not traced.
 
 ## Limits

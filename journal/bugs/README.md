@@ -5,7 +5,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [An age is refused just after a change of leader](ages-wait-for-evidence.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
@@ -30,6 +29,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
+| [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
+| [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |

@@ -6,6 +6,9 @@
 namespace varve::sim {
 namespace {
 
+// The timeline knows no better than this what the clock had gained by a timestamp.
+constexpr Duration kGainGrain = 100ms;
+
 // Two clocks differ by 2% at most, and the cluster's may be slewed by 0.5%.
 Duration WithDrift(WorldTime time) { return std::chrono::ceil<Duration>(time * 103 / 100); }
 
@@ -48,8 +51,8 @@ class ReadChecker {
 
   // `clock` is what the node took the time to be.
   void CheckAge(Duration age, Timestamp clock) {
-    // What the clock gained is no part of an age. Across a step, only the checks in true time
-    // apply.
+    // What the clock gained is no time, and to count it would make the read too young. Between
+    // steps it gains by slews alone.
     const auto step = history_.steps.upper_bound(clock - age);
     const auto is_within = [&](WorldTime when) {
       return when >= operation_->sent - age && when <= operation_->answered;
@@ -57,7 +60,9 @@ class ReadChecker {
     const bool stepped =
         std::ranges::any_of(history_.step_times, is_within) ||
         (step != history_.steps.end() && step->second <= operation_->answered + kLongestLook);
-    Expect(stepped || clock + age / kSlewDivisor >= seen_[operation_->connection],
+    const Timestamp seen = seen_[operation_->connection];
+    const Duration gained = MostGained(clock - age, seen) + kGainGrain;
+    Expect(clock + (stepped ? gained : std::min(gained, age / kSlewDivisor)) >= seen,
            "an age counts from after the connection's past");
     Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
     Expect(clock - age <= truth_.UpperBound(operation_->answered - age * 99 / 100 + kClockGrain),
@@ -71,6 +76,14 @@ class ReadChecker {
     Expect(in_time, "a read by age is at most 5 s older than that");
     Expect(clock - age >= truth_.LowerBound(fresh - WithDrift(age)),
            "a read by age is at most 5 s older than that, in true time");
+  }
+
+  Duration MostGained(Timestamp from, Timestamp until) const {
+    const auto& gains = history_.gains;
+    const auto first = gains.upper_bound(from);
+    const auto last = gains.lower_bound(std::max(from, until));
+    return (last == gains.end() ? *gains.rbegin() : *last).second.most -
+           (first == gains.begin() ? 0s : std::prev(first)->second.least);
   }
 
   // No leader's clock had passed this at `when`, even if its successors lost time. A step may have

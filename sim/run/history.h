@@ -155,6 +155,8 @@ struct History {
   std::map<Timestamp, WorldTime> steps;
   // When each step was sent to the log, since its leader may die before it is seen.
   std::vector<WorldTime> step_times;
+  // What the clock had gained by some of its timestamps: as far as was dated by then, and in all.
+  std::map<Timestamp, Lead> gains;
   std::map<CheckpointId, Timestamp> cuts;
   // When each manifest was first sent to the store.
   std::map<std::string, WorldTime> manifests;

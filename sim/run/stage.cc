@@ -150,6 +150,8 @@ Task<> Stage::Watch() {
 }
 
 void Stage::InspectTimeline(const View& view) {
+  history.gains.emplace(view.applied.ts,
+                        Lead{-view.state->timeline.spans.back().steady.most, view.applied.gained});
   history.steps.emplace(view.state->timeline.stepped.ts, world().now());
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {

@@ -14,7 +14,9 @@ namespace varve {
 // the View if it has a proof from after the read arrived (F3).
 struct Freshness {
   Timestamp StoreDateAt(Instant moment) const {
-    return store_date + Elapsed(complete_at, std::max(moment, complete_at));
+    // Counting back, it allows for a monotonic clock that is 5% fast.
+    const Duration since = Elapsed(complete_at, moment);
+    return store_date + std::max(since, since - since / 20);
   }
 
   // All that a leader's proof moves on.

@@ -148,27 +148,27 @@ Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store
   const Timestamp present = now.steady() - last.steady.most;
   const Timestamp unstepped =
       now.ts - age - std::min(age / kSlewDivisor, now.gained - stepped.gained);
-  if (unstepped < stepped.ts && present + kClockTolerance < now.ts) return NotYet();
   Duration leaps{};
   const Found found = Newest(spans, [&](const Span& span) {
-    if (unstepped >= stepped.ts) return unstepped;
+    const Timestamp by_steady = now.steady() - span.steady.most - age;
+    if (unstepped >= stepped.ts) return std::max(unstepped, by_steady);
     // Time with no leader counts only as far as the nodes' clocks and the store's both prove it.
     leaps += span.leap;
     const Duration unproved =
         std::max({{}, span.date.most - last.date.least, span.store.most - last.store.least});
-    return std::max(now.steady() - span.steady.most, present - leaps - unproved) - age;
+    return std::max(by_steady, present - leaps - unproved - age);
   });
-  const Duration by_nodes = present + last.date.most - (found.missed + found.span->date.most);
-  const Duration by_store = store_date + 1s - (found.missed + found.span->store.least);
+  // Such a step may have followed the nodes' clocks, and says nothing of the store's.
+  const Timestamp date = std::max(present + last.date.most, now.ts + std::min(last.date.most, {}));
+  const Duration by_nodes = date - (found.missed + found.span->date.most);
+  const Timestamp missed =
+      std::clamp(dated_ts, found.missed - std::max(now.ts - present, {}), found.missed);
+  const Duration by_store = store_date + 1s - (missed + found.span->store.least);
   const bool store_set_back = store_date + kMaxLag < present + last.store.least;
   if (leaps < kMaxLag && std::max(by_nodes, by_store) <= age + kMaxLag && !store_set_back) {
     return found.Toward(unstepped);
   }
-  // A new leader has yet to hear the other nodes.
-  const bool is_new = dated_ts < stepped.ts + kClockGrain;
-  if (is_new || store_set_back || store_date > present + last.store.most + kClockTolerance) {
-    return NotYet();
-  }
+  if (store_set_back || store_date > present + last.store.most + kClockTolerance) return NotYet();
   return Error{ErrorCode::kInvalid,
                "the clocks leapt, stood still or disagreed in that time, so no age can be counted "
                "across it. Give a shorter age, or a timestamp"};

@@ -74,7 +74,8 @@ struct Timeline {
 
   // The newest timestamp that is certainly `age` old, once the cluster's clock has reached `now`,
   // and the store's says `store_date`, in whole seconds or better. If it may be over kMaxLag older,
-  // fails with kInvalid, or with kNotYet while more evidence is due.
+  // fails with kInvalid, or with kNotYet if the store's date shows something that is not logged
+  // yet.
   Result<Timestamp> AtAge(Duration age, ClusterTime now, Timestamp store_date,
                           Timestamp dated_ts) const;
 

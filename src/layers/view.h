@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,6 +16,18 @@
 #include "layers/misses.h"
 
 namespace varve {
+
+// A batch that the timeline does not cover yet. If its leader dies, the next one dates it (F9).
+struct UndatedBatch {
+  ClusterTime closed;
+  bool has_commits = true;
+  Instant read_at;
+  // Its last record, and the store's date for that, once a leader has asked.
+  Epoch epoch;
+  Slot slot;
+  std::optional<Timestamp> landed;
+};
+using UndatedBatches = std::deque<UndatedBatch>;
 
 // The layers that one read sees. Nothing that it can reach changes or is freed while it lives,
 // except that the newest generation gains rows above `applied.ts`, and gaps come and go.
@@ -36,10 +49,11 @@ struct View {
     Epoch epoch;
     Slot slot;
   } last_batch;
-  // No commit is later than this.
-  Timestamp last_commit_ts;
   // The timeline holds up to here.
   Timestamp dated_ts;
+  // The batches after that, oldest first. The first may stand for all that a checkpoint holds.
+  // Shared by all of a node's Views, and only for the thread that applies the log.
+  std::shared_ptr<UndatedBatches> undated = std::make_shared<UndatedBatches>();
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   // A batch has followed that leader's start.

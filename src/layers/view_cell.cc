@@ -14,8 +14,9 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   const Instant noticed_at = freezes.back().noticed_at;
   // The store's clock may have stopped too, and the log takes this long to tell of a leader's
   // freeze.
-  const bool may_lack_freeze =
-      freezes.back().lost > kLongPause && view->applied_by < noticed_at + 2s;
+  const bool may_lack_freeze = freezes.back().lost > kLongPause &&
+                               view->applied_by < noticed_at + 2s &&
+                               view->freshness.StoreDateAt(noticed_at) < freezes.back().shown_by;
   if (known_at > noticed_at && !may_lack_freeze) return view;
   const auto aged = std::make_shared<View>(*view);
   Freshness& freshness = aged->freshness;
@@ -60,6 +61,9 @@ void ViewCell::Age(Instant noticed_at, Duration lost) {
   std::erase_if(freezes_, [&](const Freeze& old) { return old.noticed_at + kMaxLag < noticed_at; });
   freezes_.push_back({noticed_at, std::min<Duration>(lost, 24h)});
   if (!view_) return;
+  if (view_->freshness.store_date != Timestamp{}) {
+    freezes_.back().shown_by = view_->freshness.StoreDateAt(noticed_at) + lost - 1500ms;
+  }
   Replace(Aged(view_, std::span(freezes_).last(1)), lock);
 }
 

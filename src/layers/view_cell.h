@@ -35,6 +35,8 @@ class ViewCell {
   struct Freeze {
     Instant noticed_at;
     Duration lost{};
+    // If the store's clock says this much, it ran through the freeze.
+    Timestamp shown_by = Timestamp::Max();
   };
 
   ViewPtr Proved(ViewPtr view) const;

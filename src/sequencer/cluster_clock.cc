@@ -1,6 +1,7 @@
 #include "sequencer/cluster_clock.h"
 
 #include <algorithm>
+#include <map>
 
 #include <spdlog/spdlog.h>
 
@@ -61,33 +62,45 @@ ClusterClock::ClusterClock(Store& store, const View& view)
       origin_at_(view.applied_by),
       followed_at_(Now()),
       last_(view.applied_ts()),
-      dater_(view, Read(), followed_at_, store.has_exact_date() ? kClockGrain : 1s),
-      span_from_(Next()),
-      stepped_(span_from_) {
+      dater_(Read(), followed_at_, store.has_exact_date() ? kClockGrain : 1s),
+      span_from_(Next()) {
   // An empty span, which is logged at once. So the time with no leader is known to hold no commits,
   // however soon this one dies.
   OnConfirmed(view.applied);
-  const Duration own = Executor::Current().WallTime() - Read().ts;
-  HearNodes({{{own, own}, Timestamp::Max()}});
-  Adjust({});
-  if (dater_.wants_last_record()) {
-    tasks_.Spawn(DateLastRecord(view.last_batch.epoch, view.last_batch.slot));
+  began_behind_ = Executor::Current().WallTime() - Read().ts;
+  HearNodes({{{began_behind_, began_behind_}, Timestamp::Max()}});
+  Step({}, {});
+  UndatedBatches batches = *view.undated;
+  for (UndatedBatch& batch : batches) {
+    batch.has_commits &= batch.closed.ts > view.dated_ts;
+    // Its leader's later word may show that it was closed long before this node read it.
+    if (const std::optional<ClusterTime> told = view.WritersTime(batch.closed.ts, followed_at_)) {
+      batch.read_at =
+          std::min(batch.read_at, followed_at_ - (told->steady() - batch.closed.steady()));
+    }
+  }
+  if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
+    listing_.Spawn(Inherit(std::move(batches)));
   }
 }
 
-// After every node was down, only the store knows how soon the last commits followed their
-// timestamps.
-Task<> ClusterClock::DateLastRecord(Epoch epoch, Slot slot) {
-  const std::string name = RecordName({epoch, slot});
-  const Result<std::vector<ObjectInfo>> listed =
-      co_await store_
-          .List(name.substr(0, name.rfind('/') + 1), name.substr(0, name.size() - 1), Lane::kClient)
-          .OrAt(Now() + kListingPatience, TimedOut());
-  std::optional<Timestamp> made;
-  for (const ObjectInfo& object : listed.ok() ? *listed : std::vector<ObjectInfo>()) {
-    if (object.name == name) made = object.modified;
+// If this node read these batches late, as after every node was down, only the store knows when
+// they were written.
+Task<> ClusterClock::Inherit(UndatedBatches batches) {
+  const std::string after = RecordName({batches.front().epoch, batches.front().slot});
+  const Instant deadline = Now() + kListingPatience;
+  std::map<std::string, std::optional<Timestamp>> dates;
+  for (Backoff backoff(20ms, 200ms); Now() < deadline; co_await backoff.Wait()) {
+    const Result<std::vector<ObjectInfo>> listed =
+        co_await store_
+            .List(std::string(kLogPrefix), after.substr(0, after.size() - 1), Lane::kClient)
+            .OrAt(deadline, TimedOut());
+    if (!listed.ok()) continue;
+    for (const ObjectInfo& object : *listed) dates[object.name] = object.modified;
+    break;
   }
-  dater_.OnLastRecord(made);
+  for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
+  dater_.Inherit(std::move(batches));
 }
 
 ClusterTime ClusterClock::Read() const {
@@ -116,10 +129,11 @@ void ClusterClock::Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, 
       std::min(Elapsed(std::exchange(followed_at_, Now()), Now()) / kSlewDivisor, kClockGrain);
   if (may_step && most.least > kClockTolerance) {
     REACHED("clock.majority_step");
-    Adjust(most.least, /*leap=*/most.least);
+    Step(most.least, /*leap=*/most.least - std::clamp(began_behind_, {}, most.least));
   } else {
     Adjust(std::clamp(std::clamp({}, most.least, most.most), -most_slew, most_slew));
   }
+  if (may_step) began_behind_ = {};
 }
 
 Lead ClusterClock::StoreLead() const {
@@ -154,14 +168,14 @@ void ClusterClock::OnConfirmed(ClusterTime closed) {
 
 void ClusterClock::OnFrozen() {
   REACHED("clock.stood_still");
-  Adjust({}, /*leap=*/kMaxLag);
+  Step({}, /*leap=*/kMaxLag);
   frozen_ts_ = span_from_.ts;
 }
 
 bool ClusterClock::Settle(bool last, Timeline& timeline) {
   const bool stepped = std::exchange(timeline.stepped, stepped_).ts != stepped_.ts;
   if (stepped) REACHED("clock.stepped");
-  if (!dater_.Settle(Read(), !last, timeline)) return stepped;
+  if (!listing_.empty() || !dater_.Settle(Read(), !last, timeline)) return stepped;
   const Timeline::Span& span = timeline.spans.back();
   if ((span.date.least < -kClockTolerance || span.date.most > kClockTolerance) &&
       span.from >= origin_.ts && Now() >= warned_at_ + kWarningInterval) {
@@ -179,7 +193,11 @@ void ClusterClock::Adjust(Duration change, Duration leap) {
   origin_.ts = origin_.ts + change;
   origin_.gained += std::max(change, Duration{});
   span_from_ = Next();
-  if (leap > 0s) stepped_ = span_from_;
+}
+
+void ClusterClock::Step(Duration change, Duration leap) {
+  Adjust(change, leap);
+  stepped_ = span_from_;
 }
 
 }  // namespace varve

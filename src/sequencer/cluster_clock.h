@@ -36,11 +36,12 @@ class ClusterClock {
   bool HasLoggedFreezes(Timestamp dated_ts) const { return dated_ts >= frozen_ts_; }
 
  private:
-  Task<> DateLastRecord(Epoch epoch, Slot slot);
+  Task<> Inherit(UndatedBatches batches);
   Lead StoreLead() const;
   void HearNodes(const std::vector<NodeClock>& nodes);
   // Ends a span of the timeline, moves the clock, and begins the next.
   void Adjust(Duration change, Duration leap = {});
+  void Step(Duration change, Duration leap);
 
   Store& store_;
   ClusterTime origin_;
@@ -50,9 +51,11 @@ class ClusterClock {
   Dater dater_;
   ClusterTime span_from_;
   ClusterTime stepped_;
+  // How far it began behind this node's wall clock. To make that up at once is no leap.
+  Duration began_behind_{};
   Timestamp frozen_ts_;
   Instant warned_at_ = kLongAgo;
-  TaskScope tasks_;
+  TaskScope listing_;
 };
 
 }  // namespace varve

@@ -20,40 +20,13 @@ constexpr int kGainDivisor = 100;
 
 bool Overlap(Lead a, Lead b) { return a.least <= b.most && b.least <= a.most; }
 
+// As much of `known` as `more` allows, or its nearer end.
+Lead Narrowed(Lead known, Lead more) {
+  return {std::clamp(more.least, known.least, known.most),
+          std::clamp(more.most, known.least, known.most)};
+}
+
 }  // namespace
-
-Dater::Dater(const View& view, ClusterTime now, Instant now_at, Duration resolution)
-    : resolution_(resolution), inherited_(view.applied) {
-  const Timeline::Span& last = view.state->timeline.spans.back();
-  const Lead steady{-view.applied.gained, std::max(last.steady.most, -view.applied.gained)};
-  const Lead to_steady{-steady.most, -steady.most};
-  // Where the two were far apart, only the lower of their bounds is sure.
-  const Lead date = last.HasDates() ? last.date : Hull(last.date, last.store);
-  Timestamp dated = std::max(view.dated_ts, last.until);
-  const auto inherit = [&](Timestamp until, Duration missed) {
-    if (until <= dated) return;
-    wants_last_record_ = true;
-    const Duration timed = missed + (now.steady() - inherited_.steady());
-    open_.push_back({.span = {.from = dated + 1us, .until = until, .steady = steady},
-                     .due = {now.ts},
-                     .before = {date + to_steady, last.store + to_steady},
-                     .missed = missed - timed / kGainDivisor});
-    dated = until;
-  };
-  const Timestamp heard =
-      std::min(view.freshness.clock.value_or(ClusterTime{}).ts - kClockGrain, view.last_commit_ts);
-  if (const std::optional<ClusterTime> told = view.WritersTime(heard, now_at)) {
-    inherit(heard, std::max(told->steady() - now.steady(), {}));
-  }
-  inherit(view.last_commit_ts, {});
-}
-
-void Dater::OnLastRecord(std::optional<Timestamp> made) {
-  wants_last_record_ = false;
-  if (!made) return;
-  const Duration cut_off = made->value % (1s / 1us) == 0 ? 1s : kClockGrain;
-  last_record_lead_ = *made + cut_off - inherited_.steady();
-}
 
 void Dater::HearStore(Timestamp date, ClusterTime after, ClusterTime now) {
   store_heard_after_ = after.ts;
@@ -68,14 +41,8 @@ void Dater::Hear(Witness witness, Lead lead, Timestamp after) {
   for (Open& open : open_) {
     if (open.span.until > after) break;
     std::optional<Lead>& known = open.after[witness];
-    // For an inherited span, `missed` allows for the time with no leader.
-    const Duration passed = after - open.span.from;
-    const bool timed = witness == kNodes && open.span.until > inherited_.ts;
-    const Lead bounds =
-        lead + Lead{{}, (timed ? passed : std::min(passed, kSettling)) / kGainDivisor};
-    known = known && Overlap(*known, bounds)
-                ? Lead{std::max(known->least, bounds.least), std::min(known->most, bounds.most)}
-                : bounds;
+    const Lead bounds = lead + Lead{{}, (after - open.span.from) / kGainDivisor};
+    known = known && Overlap(*known, bounds) ? Narrowed(*known, bounds) : bounds;
   }
 }
 
@@ -88,50 +55,98 @@ void Dater::Close(ClusterTime from, ClusterTime until, Duration leap) {
   const Each<Lead> known = {Known(kNodes), Known(kStore)};
   const Timeline::Span span{
       .from = from.ts, .until = until.ts, .steady = {-until.gained, -from.gained}, .leap = leap};
-  const Due due =
-      before_ ? Due{until.ts + kSecondOpinion, until.steady() + kSettling} : Due{until.ts};
-  open_.push_back({span, due, std::exchange(before_, known).value_or(known)});
+  open_.push_back({span, until.ts + (before_ ? kSecondOpinion : 0s),
+                   until.steady() + (before_ ? kSettling : 0s), before_.value_or(known)});
+  before_ = known;
 }
 
 bool Dater::Settle(ClusterTime now, bool more, Timeline& timeline) {
   bool changed = false;
-  for (; !open_.empty() && !wants_last_record_; open_.pop_front()) {
-    const Open& open = open_.front();
-    const auto [nodes, store] = open.after;
-    const bool due =
-        now.steady() >= open.due.steady && store_heard_after_ >= open.due.store_heard_after;
+  const auto add = [&](const Timeline::Span& span) {
+    spdlog::trace("from {} to {}, the date led by {} to {} ms, and the store's clock by {} to {}",
+                  span.from, span.until, span.date.least / 1ms, span.date.most / 1ms,
+                  span.store.least / 1ms, span.store.most / 1ms);
+    changed |= timeline.Add(span);
+  };
+  for (; !open_.empty(); open_.pop_front()) {
+    auto& [span, due_reading, due_steady, before, after] = open_.front();
+    const auto [nodes, store] = after;
+    const bool due = store_heard_after_ >= due_reading && now.steady() >= due_steady;
     if (!nodes || !store || (more && !due)) break;
-    changed |= timeline.Add(Dated(open, *nodes, *store));
+    if (!inherited_.empty()) {
+      std::ranges::for_each(Inherited(timeline.spans.back(), {*nodes, *store}), add);
+      inherited_.clear();
+    }
+    const Duration slowest = std::min({nodes->most, store->most, -span.steady.least});
+    const Duration fastest = std::max({nodes->least, store->least, -span.steady.most});
+    if (fastest > slowest + kClockTolerance) REACHED("clock.at_odds");
+    const auto [date, by_store] = Between(before, {*nodes, *store});
+    span.date = date + span.steady;
+    span.store = by_store + span.steady;
+    add(span);
   }
   return changed;
 }
 
-// `nodes` and `store` are from the readings after the span.
-Timeline::Span Dater::Dated(const Open& open, Lead nodes, Lead store) const {
-  Timeline::Span span = open.span;
-  const bool inherited = span.until <= inherited_.ts;
-  const Duration slowest = std::min({nodes.most, store.most, -span.steady.least});
-  const Duration fastest = std::max({nodes.least, store.least, -span.steady.most});
-  if (!inherited && fastest > slowest + kClockTolerance) REACHED("clock.at_odds");
-
-  Duration missed = open.missed;
-  if (inherited && last_record_lead_) missed = std::max(missed, store.least - *last_record_lead_);
-  const auto between = [&](Duration before, Duration after) {
-    const Duration least = std::min(before, after);
-    return Lead{least, std::max(least, after - missed)} + span.steady;
-  };
-  span.store = between(open.before[kStore].least, store.most);
-
+// The leads of the date and of the store's clock, at any time between these readings.
+Dater::Each<Lead> Dater::Between(Each<Lead> before, Each<Lead> after) const {
+  const auto [nodes, store] = after;
   // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
   // where they came too slowly to bear the nodes out. To call the nodes fast takes a whole second.
   const bool store_is_later = store.least > nodes.most + kClockGrain;
-  const Duration earlier = std::min(open.before[kStore].most, store.most) + 1s - resolution_;
-  const Duration later = store.most - (store_is_later ? 0s : 2 * kClockTolerance);
-  span.date = between(std::min(open.before[kNodes].least, earlier), std::max(nodes.most, later));
-  spdlog::trace("from {} to {}, the date led by {} to {} ms, and the store's clock by {} to {}",
-                span.from, span.until, span.date.least / 1ms, span.date.most / 1ms,
-                span.store.least / 1ms, span.store.most / 1ms);
-  return span;
+  const Duration earlier = std::min(before[kStore].most, store.most) + 1s - resolution_;
+  const Duration latest =
+      std::max(nodes.most, store.most - (store_is_later ? 0s : 2 * kClockTolerance));
+  return {{{std::min({before[kNodes].least, earlier, latest}), latest},
+           {std::min(before[kStore].least, store.most), store.most}}};
+}
+
+// Each batch lies between the `last` span and this leader's first readings. It was closed before
+// this node read it and before its record landed, and it took effect only after that. A bound on
+// one batch holds for the earlier ones too, so they are taken newest first.
+std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lead> after) const {
+  const Lead to_steady{-last.steady.most, -last.steady.most};
+  // Where the two were far apart, only the lower of their bounds is sure.
+  const Each<Lead> before{(last.HasDates() ? last.date : Hull(last.date, last.store)) + to_steady,
+                          last.store + to_steady};
+  const auto [date, store] = Between(before, after);
+  // The date's lead over the store's clock, which may have been set since.
+  const Lead apart{std::min(last.date.least - last.store.most, after[kNodes].least - store.most),
+                   std::max(last.date.most - last.store.least, date.most - after[kStore].least)};
+  // A copy of the store has the dates of the copying, so none of its records seems on time.
+  const bool is_original = std::ranges::any_of(inherited_, [&](const UndatedBatch& batch) {
+    return batch.landed && *batch.landed < batch.closed.steady() + before[kStore].most + 1s;
+  });
+
+  std::deque<Timeline::Span> spans;
+  Duration missed = kUnknownLead.least;  // By the steady clock, between the batch and this leader.
+  Lead landed{kUnknownLead.most, kUnknownLead.most};  // The store's lead then.
+  for (size_t i = inherited_.size(); i-- > 0 && inherited_[i].closed.ts > last.until;) {
+    const auto& [closed, has_commits, read_at, epoch, slot, made] = inherited_[i];
+    const ClusterTime opened =
+        i > 0 ? inherited_[i - 1].closed
+              : ClusterTime{last.until, std::min(-last.steady.most, closed.gained)};
+    const Duration since = Elapsed(read_at, began_at_);
+    missed = std::max(missed, since - since / kGainDivisor - (began_.steady() - closed.steady()));
+    if (made) {
+      const Duration lead = *made - closed.steady();
+      const Duration cut_off = made->value % (1s / 1us) == 0 ? 1s : kClockGrain;
+      landed = {std::min(landed.least, lead), std::min(landed.most, lead + cut_off)};
+    }
+    if (!made || i == 0 || !is_original) landed.least = kUnknownLead.least;
+    const Duration gain = std::max(closed.steady() - opened.steady(), {}) / kGainDivisor;
+    missed -= gain;
+    landed.most += gain;
+    if (!has_commits) continue;
+    const Lead steady{-closed.gained, -opened.gained};
+    const auto bounds = [&](Lead wide, Lead listed) {
+      wide.least -= std::max(closed.steady() - (last.until + last.steady.most), {}) / kGainDivisor;
+      return Narrowed({wide.least, std::max(wide.least, wide.most - missed)}, listed) + steady;
+    };
+    spans.push_front({std::max(opened.ts, last.until) + 1us, closed.ts,
+                      bounds(date, landed + apart), bounds(store, landed), steady});
+  }
+  return spans;
 }
 
 }  // namespace varve

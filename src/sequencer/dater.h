@@ -13,13 +13,13 @@ namespace varve {
 // in it. All leads here are over the steady clock. It does no I/O.
 class Dater {
  public:
-  // Takes over the commits that the last leader left undated. The new leader's clock says `now` at
-  // `now_at`, and the store's dates may be early by `resolution`.
-  Dater(const View& view, ClusterTime now, Instant now_at, Duration resolution);
+  // The new leader's clock says `now` at `now_at`, and the store's dates may be early by
+  // `resolution`.
+  Dater(ClusterTime now, Instant now_at, Duration resolution)
+      : began_(now), began_at_(now_at), resolution_(resolution) {}
 
-  // Whether it waits to hear when the store says that the last leader's last record was made.
-  bool wants_last_record() const { return wants_last_record_; }
-  void OnLastRecord(std::optional<Timestamp> made);
+  // Takes over what earlier leaders left undated. Call it before Settle.
+  void Inherit(UndatedBatches batches) { inherited_ = std::move(batches); }
 
   // These readings were taken after the cluster's clock had said `after`.
   void HearNodes(Lead lead, Timestamp after) { Hear(kNodes, lead, after); }
@@ -39,30 +39,24 @@ class Dater {
   template <typename T>
   using Each = std::array<T, 2>;
 
-  // When a span has had all the readings that it waits for.
-  struct Due {
-    Timestamp store_heard_after;
-    Timestamp steady;
-  };
   struct Open {
     Timeline::Span span;  // Without `date` and `store`.
-    Due due;
+    // It waits for a reading of the store's clock from after the one, and until the other.
+    Timestamp due_reading;
+    Timestamp due_steady;
     Each<Lead> before;
     Each<std::optional<Lead>> after;
-    // Time since its end that the steady clock is known to have missed, less what it may have
-    // gained.
-    Duration missed{};
   };
 
   void Hear(Witness witness, Lead lead, Timestamp after);
   Lead Known(Witness witness) const;
-  Timeline::Span Dated(const Open& open, Lead nodes, Lead store) const;
+  Each<Lead> Between(Each<Lead> before, Each<Lead> after) const;
+  std::deque<Timeline::Span> Inherited(const Timeline::Span& last, Each<Lead> after) const;
 
+  const ClusterTime began_;
+  const Instant began_at_;
   const Duration resolution_;
-  const ClusterTime inherited_;
-  bool wants_last_record_ = false;
-  // The most by which the store's clock led when the last leader closed its last batch.
-  std::optional<Duration> last_record_lead_;
+  UndatedBatches inherited_;
   std::deque<Open> open_;
   Each<std::optional<Lead>> last_reading_;
   // What was known when the last span was closed.

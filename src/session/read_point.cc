@@ -9,6 +9,9 @@
 namespace varve {
 namespace {
 
+// An age that the clocks leave in doubt waits this long for a leader's next readings of them.
+constexpr Duration kDoubtPatience = 2500ms;
+
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
   if (view.damage) return *view.damage;
@@ -47,19 +50,29 @@ bool LeaderHasWritten(const View& view) { return view.last_batch.epoch == view.l
 
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
-Result<Timestamp> AtAge(const ReadRequest& request, const View& view) {
+Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
   if (!LeaderHasWritten(view)) return NotYet();
+  const Instant moment = std::max(request.arrived, view.applied_by);
   ClusterTime time = view.applied;
-  time.ts = time.ts + Elapsed(view.applied_by, std::max(request.arrived, view.applied_by));
+  time.ts = time.ts + Elapsed(view.applied_by, moment);
   // The leader's clock may have stood still after a word that is older than that batch.
   if (const auto told = view.WritersTime(view.applied_ts(), request.arrived)) {
     // Without what it has gained since, which may be a step that the timeline lacks.
     time.ts = std::max(time.ts, told->steady() + time.gained);
   }
-  Result<Timestamp> ts = view.state->timeline.AtAge(
-      request.when.ago, time, view.freshness.StoreDateAt(request.arrived), view.dated_ts);
+  const ClusterState& state = *view.state;
+  Result<Timestamp> ts = state.timeline.AtAge(request.when.ago, time,
+                                              view.freshness.StoreDateAt(moment), view.dated_ts);
+  // A new leader first logs the time with no leader, and then what the other nodes' clocks say.
   const Timestamp plain = time.ts - request.when.ago;
-  return ts.Is(ErrorCode::kInvalid) && plain < view.horizon() ? plain : ts;
+  const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
+  if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
+  if (!ts.Is(ErrorCode::kInvalid)) return ts;
+  if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
+      now < request.arrived + kDoubtPatience) {
+    return NotYet();
+  }
+  return plain < view.horizon() ? plain : ts;
 }
 
 }  // namespace
@@ -77,7 +90,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       if (currency.recent || PLANTED_BUG("lag_ignored")) return view.applied_ts();
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     case When::Kind::kAgo: {
-      Result<Timestamp> aged = currency.timed ? AtAge(request, view) : NotYet();
+      Result<Timestamp> aged = currency.timed ? AtAge(request, view, now) : NotYet();
       if (aged.ok() ? *aged <= view.applied_ts() : !aged.Is(ErrorCode::kNotYet)) return aged;
       return WaitOrRefuse(request, view, freshness.fresh_at, now);
     }
@@ -93,7 +106,11 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
   // clock.
   if (const Timestamp clock = view.EstimateTime(now).ts;
       currency.latest && LeaderHasWritten(view) && ts > clock + kMaxFuture) {
-    return is_date && !view.state->timeline.spans.back().HasDates() ? Undated() : TooNew(ts, clock);
+    if (is_date && !view.state->timeline.spans.back().HasDates()) return Undated();
+    // After a freeze that the log lacks, only the store's clock shows that a date has passed.
+    const bool may_have_passed =
+        freshness.store_date == Timestamp{} || request.when.ts < freshness.StoreDateAt(now) + 1s;
+    if (!is_date || !may_have_passed) return TooNew(ts, clock);
   }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);
 }

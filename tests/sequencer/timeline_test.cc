@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 
 #include <gtest/gtest.h>
 
@@ -27,18 +28,20 @@ class Story {
   }
 
   void Reign() {
-    const Timestamp last_record = StoreDate();
+    std::erase_if(batches_, [&](const auto& b) { return b.closed.ts <= timeline_.dated_ts(); });
+    if (Chance(4)) HoldLastRecords();
     Pass(Draw(Chance(2) ? 2s : 1h), /*counted=*/false);
-    const View view{.state = std::make_shared<ClusterState>(ClusterState{.timeline = timeline_}),
-                    .applied = clock_,
-                    .last_commit_ts = made_.rbegin()->first,
-                    .dated_ts = timeline_.dated_ts()};
+    const bool copied = Chance(10);
+    if (copied) Pass(1min, /*counted=*/false);
+    for (UndatedBatch& batch : batches_) batch.landed = copied ? StoreDate() : batch.landed;
+    // One change of the store's clock can be told from a freeze, and two cannot.
+    if (wrong_ == Wrong::kStore && set_at_ <= timeline_.dated_ts() && Chance(5)) SetClocks();
     // Nothing may rest on how far a leader steps.
     Gain(Chance(4) ? Draw(2h) : std::max(now_ - clock_.ts, {}));
     Pass(1us);
     timeline_.stepped = clock_;
-    Dater dater(view, clock_, {}, whole_seconds_ ? 1s : kClockGrain);
-    dater.OnLastRecord(last_record);
+    Dater dater(clock_, {}, whole_seconds_ ? 1s : kClockGrain);
+    dater.Inherit(std::exchange(batches_, {}));
     for (int64_t left = Draw(60us).count(), round = 0; round <= left; ++round) {
       Round(dater, /*first=*/round == 0);
     }
@@ -61,15 +64,28 @@ class Story {
     return whole_seconds_ ? date - Duration(date.value) % 1s : date;
   }
 
+  void SetClocks() {
+    error_ = Chance(2) ? 0s : Draw(Chance(2) ? 2s : 1h) * (Chance(2) ? 1 : -1);
+    set_at_ = clock_.ts;
+  }
+  // The store takes them long after their leader has died.
+  void HoldLastRecords() {
+    Pass(Draw(20s), /*counted=*/false);
+    for (UndatedBatch& batch : batches_ | std::views::reverse | std::views::take(random_() % 4)) {
+      batch.landed = StoreDate();
+      held_until_[batch.closed.ts] = now_;
+    }
+  }
+
   void Round(Dater& dater, bool first) {
     const ClusterTime from = clock_;
     for (int i = 0; i < 4 && !first; ++i) {
       if (Chance(150)) Pass(Draw(Chance(2) ? 1s : 1min), /*counted=*/Chance(2));
       Pass(Draw(120ms) + 1us);
       made_[clock_.ts] = now_;
+      batches_.push_back({.closed = clock_, .landed = StoreDate()});
     }
-    if (!first && Chance(100))
-      error_ = Chance(2) ? 0s : Draw(Chance(2) ? 2s : 1h) * (Chance(2) ? 1 : -1);
+    if (!first && Chance(100)) SetClocks();
     const auto listen = [&](Duration delay) {
       const ClusterTime asked_at = clock_;
       Pass(delay);
@@ -83,6 +99,7 @@ class Story {
     dater.Close(from, clock_, {});
     listen(Draw(20ms) + 1us);
     dater.Settle(clock_, /*more=*/true, timeline_);
+    batches_.push_back({.closed = clock_, .has_commits = false, .landed = StoreDate()});
     ASSERT_TRUE(IsSound(ClusterState{.timeline = timeline_}));
     for (int i = 0; i < 10; ++i, ++asked) {
       const Timestamp near =
@@ -94,11 +111,13 @@ class Story {
     }
   }
 
-  // When the newest commit that a read at `ts` sees was made, and the oldest that it does not.
+  // When the newest commit that a read at `ts` sees was made, and when the oldest that it does not
+  // see took effect.
   Timestamp Seen(Timestamp ts) const { return std::prev(made_.upper_bound(ts))->second; }
   Timestamp Missed(Timestamp ts) const {
     const auto next = made_.upper_bound(ts);
-    return next == made_.end() ? Timestamp::Max() : next->second;
+    if (next == made_.end()) return Timestamp::Max();
+    return held_until_.contains(next->first) ? held_until_.at(next->first) : next->second;
   }
 
   void CheckDate(Timestamp date) {
@@ -129,6 +148,9 @@ class Story {
   Duration error_{};
   ClusterTime clock_{kStart};
   std::map<Timestamp, Timestamp> made_ = {{Timestamp{INT64_MIN}, Timestamp{}}, {kStart, kStart}};
+  std::map<Timestamp, Timestamp> held_until_;
+  Timestamp set_at_;
+  UndatedBatches batches_;
   Timeline timeline_;
 };
 
@@ -174,6 +196,20 @@ TEST(Timeline, KeepsRefusingDatesThatDriftTookPastTheLimit) {
   timeline.Add({kStart + 51s, kStart + 60s});
   EXPECT_TRUE(timeline.AtDate(kStart + 5s, timeline.dated_ts()).ok());
   EXPECT_TRUE(timeline.AtDate(kStart + 40s, timeline.dated_ts()).Is(ErrorCode::kInvalid));
+}
+
+// The commit follows a pause of 20 s, in which its leader's clock may have gained 1%.
+TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
+  Timeline timeline{.spans = {{.until = kStart}}};
+  const ClusterTime closed{kStart + 20s};
+  const ClusterTime now{closed.ts + 1us};
+  Dater dater(now, {}, kClockGrain);
+  dater.Inherit({{.closed = closed}});
+  dater.Close(now, now, {});
+  dater.HearStore(now.ts + 650ms, now, now);
+  dater.HearNodes({650ms, 650ms}, now.ts);
+  ASSERT_TRUE(dater.Settle(now, /*more=*/true, timeline));
+  EXPECT_TRUE(timeline.AtDate(closed.ts + 850ms, now.ts + 1s).Is(ErrorCode::kInvalid));
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {

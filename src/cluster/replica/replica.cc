@@ -161,6 +161,10 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     ApplyBatch(*batch);
     view_.applied_by = read_at;
     view_.last_batch = {record.position.epoch, record.position.slot};
+    UndatedBatches& undated = *view_.undated;
+    undated.push_back(
+        {batch->closed, !batch->verdicts.empty(), read_at, record.position.epoch, applied_slot_});
+    while (!undated.empty() && undated.front().closed.ts <= batch->dated_ts) undated.pop_front();
     Publish();
     handlers_.on_verdicts(batch->verdicts);
     if (batch->cut) handlers_.on_layers_changed();
@@ -178,7 +182,6 @@ void Replica::ApplyBatch(Batch& batch) {
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
   view_.dated_ts = batch.dated_ts;
-  if (!batch.verdicts.empty()) view_.last_commit_ts = batch.closed.ts;
   view_.leader_has_written = true;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
   if (batch.cut) {
@@ -330,7 +333,7 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   view_.applied = cut.time;
   view_.applied_by = Now();
   view_.last_batch = {cut.leadership.epoch, cut.slot};
-  view_.last_commit_ts = cut.time.ts;
+  *view_.undated = {{cut.time, true, view_.applied_by, cut.leadership.epoch, cut.slot}};
   view_.dated_ts = cut.state.timeline.dated_ts();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
     view_.state = std::make_shared<const ClusterState>(cut.state);

@@ -1,7 +1,5 @@
 // Reads by age, when the cluster's clock could lose time or step (F7, F9).
 
-#include <gtest/gtest-spi.h>
-
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -334,8 +332,7 @@ TEST(SimulationFindings, AgeOnAnIdleLeaderWaitsForNoRecord) {
   }
 }
 
-// See journal/bugs/ages-wait-for-evidence.md.
-TEST(AgeAfterAStall, OpenBugIsRefusedIfItEndsWhileTheLastRecordWasHeld) {
+TEST(AgeAfterAStall, IsServedIfItEndsWhileTheLastRecordWasHeld) {
   TestCluster cluster({.nodes = 1});
   TestNode& node = cluster.leader();
   cluster.RunFor(20s);
@@ -349,8 +346,106 @@ TEST(AgeAfterAStall, OpenBugIsRefusedIfItEndsWhileTheLastRecordWasHeld) {
   }
   node.Restart();
   cluster.RunFor(5s);
-  EXPECT_EQ(node.Get("k", When::Ago(1s)), "v");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("k", When::Ago(7s)), "v"), "ERR");
+  for (Duration age = 1s; age < 14s; age += 500ms) EXPECT_EQ(node.Get("k", When::Ago(age)), "v");
+  EXPECT_EQ(node.Get("other", When::Ago(1s)), "v");
+  EXPECT_NE(node.Get("other", When::Ago(16s)), "v");
+}
+
+TEST(AgeAfterAStall, IsServedByTheSameLeaderThoughTheListingLacksTheRecord) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(20s);
+  cluster.Put("k", "v");
+  SimStore::Trap record(cluster.store(), Creates("log/", node, 1), Fate::kHold);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+  WaitUntilCaught(cluster, record);
+  const std::string name = record.caught().front();
+  const SimStore::Trap later(cluster.store(), Creates(name.substr(0, name.rfind('/')), node),
+                             Fate::kFail);
+  cluster.WaitUntil([&] { return !node.view()->leading; }, "it gives up");
+  const Timestamp applied = node.view()->applied_ts();
+  record.Release();
+  cluster.WaitUntil([&] { return node.view()->applied_ts() > applied; }, "it reads the record");
+  cluster.store().SetUnreadable(name, true);
+  cluster.RunFor(5s);
+  for (Duration age = 1s; age < 10s; age += 500ms) EXPECT_EQ(node.Get("k", When::Ago(age)), "v");
+}
+
+// The second logs its step, and dies before it has dated the first one's last commits.
+TEST(AgeAfterTwoLeaders, IsServedIfTheSecondDatedNothing) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(20s);
+  cluster.Put("k", "v");
+  const int64_t epoch = EpochOf(node);
+  node.Kill();
+  cluster.RunFor(15s);
+  node.Start();
+  cluster.WaitUntil([&] { return node.serving() && node.view()->last_batch.epoch.number > epoch; },
+                    "its first batch");
+  node.Restart();
+  cluster.RunFor(2s);
+  for (Duration age = 1s; age < 14s; age += 500ms) EXPECT_EQ(node.Get("k", When::Ago(age)), "v");
+}
+
+// The only leader's clock is fast. It is lost before it logs the other nodes' clocks.
+TEST(AgeWhileClocksDisagree, DoesNotWaitOutItsTimeForEvidence) {
+  TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  TestNode& follower = cluster.AddNode({.may_lead = false, .trust_clock = false});
+  cluster.Put("k", "v");
+  cluster.RunFor(20s);
+  leader.StepWallClock(1h);
+  leader.Restart();
+  leader.Put("other", "v");
+  cluster.RunFor(300ms);
+  auto read = follower.GetAsync("k", When::Ago(10s));
+  cluster.RunFor(400ms);
+  leader.Kill();
+  EXPECT_THAT(read.get(), AnyOf("v", "ERR"));
+}
+
+TEST(AgeOnAThawedFollower, DoesNotWaitIfTheStoresClockShowsTheFreeze) {
+  TestCluster cluster({.node = {.host_clock = true, .trust_clock = false}});
+  TestNode& follower = cluster.follower();
+  cluster.Put("k", "v");
+  cluster.RunFor(3s);
+  follower.FreezeWithClock();
+  cluster.RunFor(6s);
+  follower.Thaw();
+  cluster.RunFor(500ms);
+  const WorldTime began = cluster.world().now();
+  EXPECT_EQ(follower.Get("k", When::Ago(1s)), "v");
+  EXPECT_LT((cluster.world().now() - began) / 1ms, 100);
+}
+
+TEST_F(Ages, AreServedOnceANewLeaderWithAFastClockHasHeardTheOthers) {
+  cluster_.Put("k", "v");
+  cluster_.RunFor(20s);
+  TestNode& fast = cluster_.follower();
+  fast.StepWallClock(1h);
+  cluster_.Promote(fast);
+  EXPECT_EQ(fast.Get("k", When::Ago(10s)), "v");
+}
+
+TEST_F(Ages, AreNotAllowedForSlewsFromBeforeThem) {
+  for (int i = 0; i < 8; ++i, cluster_.RunFor(200s)) StepAllClocks(900ms);
+  cluster_.Put("k", "old");
+  cluster_.RunFor(1s);
+  cluster_.Put("k", "new");
+  cluster_.RunFor(20min + 500ms);
+  EXPECT_EQ(cluster_.follower().Get("k", When::Ago(20min)), "new");
+}
+
+// So an age cannot also be counted on the timestamps, from those that its connection has seen.
+TEST_F(Ages, LeaveOutWhatTheClockHasGainedBySlewing) {
+  cluster_.Put("k", "old");
+  StepAllClocks(900ms);
+  const Timestamp written = cluster_.Put("k", "new");
+  cluster_.RunFor(20s - 50ms);
+  TestClient client = cluster_.leader().Connect();
+  ASSERT_GT(client.Submit(Write(OpKind::kPut, "other", "v"))->ts - 20s, written);
+  EXPECT_EQ(client.Get("k", When::Ago(20s)), "old");
 }
 
 }  // namespace

@@ -40,6 +40,26 @@ TEST_P(Restarts, ShowNoWriteOfALeaderThatDiedAsItThawedAtAnEarlierDate) {
   EXPECT_EQ(heir.Get("k", When::Date(frozen.ts + 33s)), "new");
 }
 
+// The listing of the last record then shows as much time since as there would be with no freeze.
+TEST_P(Restarts, ShowNoWriteFromAfterAFreezeIfASlowStoreIsSetRightMeanwhile) {
+  cluster_.store().StepWallClock(-30s);
+  TestNode& leader = AddNodes(1);
+  cluster_.RunFor(5s);
+  const When frozen = TrueDate();
+  leader.FreezeWithClock();
+  cluster_.RunFor(20s);
+  leader.Thaw();
+  leader.Put("k", "new");
+  leader.Kill();
+  cluster_.store().StepWallClock(30s);
+  leader.Restart();
+  cluster_.RunFor(5s);
+  for (Duration since = 0s; since < 20s; since += 500ms) {
+    ASSERT_THAT(leader.Get("k", When::Date(frozen.ts + since)), AnyOf("old", "ERR"));
+    ASSERT_THAT(leader.Get("k", AgeOf(When::Date(frozen.ts + since))), AnyOf("old", "ERR"));
+  }
+}
+
 TEST_P(Restarts, LeaveTheTimeWithNoLeaderReadableHoweverSoonEachDies) {
   TestNode& node = AddNodes(1);
   std::vector<When> dates;
@@ -103,6 +123,26 @@ TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoDateOrAge) {
       if (GetParam() == StoreDates::kExact)
         EXPECT_EQ(cluster_.follower().Get("k", date), "old") << since / 1ms;
       EXPECT_EQ(cluster_.follower().Get("k", AgeOf(date)), "old") << since / 1ms;
+    }
+  }
+}
+
+TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoAgeAtAnyPhaseOfItsSeconds) {
+  AddNodes(3);
+  cluster_.store().StepWallClock(-1200ms);
+  for (Duration down = 10s; down < 12s; down += 70ms) {
+    cluster_.RunFor(down - 5s);
+    cluster_.Put("other", "v");
+    const When before = TrueDate();
+    cluster_.CutPower();
+    cluster_.RunFor(down);
+    RestartAll(cluster_);
+    for (int i = 0; i < 30; ++i, cluster_.RunFor(100ms)) {
+      cluster_.Put("other", "v");
+      for (Duration since = 0s; since < down; since += 500ms) {
+        ASSERT_EQ(cluster_.follower().Get("k", AgeOf(When::Date(before.ts + since))), "old")
+            << down / 1ms << " " << i << " " << since / 1ms;
+      }
     }
   }
 }

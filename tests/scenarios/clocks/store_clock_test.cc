@@ -154,6 +154,24 @@ TEST_P(FreezeWithNoTakeover, IsLeftOutOfNoAge) {
   }
 }
 
+TEST_P(FreezeWithNoTakeover, MakesNoPastDateSeemFuture) {
+  for (Duration phase = 0ms; phase < 300ms; phase += 100ms) {
+    WriteAndFreeze(phase);
+    const When date = When::Date(cluster_.outside().WallTime() - 1s);
+    std::vector<Pending<std::string>> reads;
+    for (int i = 0; i < 100; ++i, cluster_.RunFor(10ms)) {
+      for (TestNode& node : cluster_.nodes()) {
+        if (i == 0 && node.options().may_lead) node.StepWallClock(kFreeze);
+        node.Thaw();
+        reads.push_back(node.GetAsync("k", date));
+      }
+    }
+    for (auto& read : reads) ASSERT_THAT(read.get(), AnyOf("new", "ERR", "LAGGING"));
+    cluster_.RunFor(5s);
+    EXPECT_EQ(cluster_.leader().Get("k", When::Date(cluster_.outside().WallTime() + 4s)), "FUTURE");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(All, FreezeWithNoTakeover,
                          testing::Combine(testing::Values(Frozen::kOnlyNode, Frozen::kEveryNode,
                                                           Frozen::kOnlyNodeThatMayLead),
@@ -267,6 +285,21 @@ TEST(FollowerThatWasCutOffBeforeAFreeze, GivesNoAgeTooYoungIfTheFreezeWasShort) 
   }
 }
 
+TEST(FreezeJustAfterAWrongStep, IsLeftOutOfNoAge) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  TestNode& leader = cluster.leader();
+  cluster.RunFor(5s);
+  for (TestNode& node : cluster.nodes()) node.StepWallClock(1h);
+  cluster.WaitUntil([&] { return cluster.times_reached("clock.majority_step") > 0; }, "a step");
+  leader.Put("k", "old");
+  cluster.RunFor(300ms);
+  leader.Put("k", "new");
+  for (TestNode& node : cluster.nodes()) node.FreezeWithClock();
+  cluster.RunFor(10s);
+  for (TestNode& node : cluster.nodes()) node.Thaw();
+  EXPECT_THAT(leader.Get("k", When::Ago(200ms)), AnyOf("new", "ERR", "LAGGING"));
+}
+
 TEST(TakeoverWhileClocksDisagree, LeavesAFreezeOutOfNoAge) {
   TestCluster cluster({.node = {.trust_clock = false}});
   cluster.store().StepWallClock(4s);
@@ -357,6 +390,7 @@ class DateAtTheEndOfTheLog : public testing::Test {
   // Puts "old" before a freeze of the leader and "new" after it. Gives the date that is likeliest
   // to show "new", of those that are too early for it by over the tolerance.
   When WriteAtAThaw(Duration wall_loss) {
+    follower_.Put("k", "old");  // The date may miss the next, which the freeze follows at once.
     cluster_.RunFor(3s);
     // The leader compares clocks with a heartbeat, and so not again for a while.
     const Timestamp before = leader_.view()->applied_ts();
