@@ -41,7 +41,6 @@ class Varve(Cluster):
                 "threads": CORES_PER_NODE,
                 "cache-memory": f"{CACHE_GIB}GiB",
                 "cache-disk": 0,
-                "trust-clock": True,
             }
             self.spawn(node, *serve_command(self.setup.varve, **settings))
         wait_until("the nodes", lambda: all(ask(port, "NOW") for port in self.ports))
