@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -23,6 +24,14 @@ constexpr Duration kPostedSlice = 50us;
 Descriptor Opened(int number) {
   INVARIANT(number >= 0, SystemMessage());
   return Descriptor(number);
+}
+
+// Says whether `target` had an event, which is then no longer to be served.
+bool Remove(std::span<epoll_event> events, const void* target) {
+  const auto found =
+      std::ranges::find(events, target, [](const epoll_event& event) { return event.data.ptr; });
+  if (found != events.end()) found->data.ptr = nullptr;
+  return found != events.end();
 }
 
 std::mt19937_64 SeededFromSystem() {
@@ -67,8 +76,8 @@ EventLoop::EventLoop()
       waker_(Opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       alarm_(Opened(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK))),
       random_(SeededFromSystem()) {
-  // Edge-triggered, so that neither ever needs to be read.
-  Control(EPOLL_CTL_ADD, waker_, EPOLLIN | EPOLLET, nullptr);
+  Control(EPOLL_CTL_ADD, waker_, EPOLLIN, &waker_);
+  // Edge-triggered, so that it never needs to be read.
   Control(EPOLL_CTL_ADD, alarm_, EPOLLIN | EPOLLET, nullptr);
 }
 
@@ -126,15 +135,10 @@ void EventLoop::Post(Callback callback) {
   std::unique_lock lock(mutex_);
   if (stopped_) return;
   posted_.push_back(std::move(callback));
-  const Rest rest = std::exchange(rest_, Rest::kNone);
-  if (rest == Rest::kNone) return;
+  if (!std::exchange(asleep_, false)) return;
   const std::shared_lock waking(waking_);
   lock.unlock();
-  if (rest == Rest::kSleep) {
-    eventfd_write(waker_.number(), 1);
-  } else {
-    pause_ended_.notify_one();
-  }
+  eventfd_write(waker_.number(), 1);
 }
 
 void EventLoop::PostAt(Instant when, Callback callback) {
@@ -159,29 +163,35 @@ void EventLoop::Turn() {
   if (PauseUntilPoll()) Poll();
   if (spare_time_) spare_time_->GiveWay();
   FinishTurn();
-  if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
   if (slow_turns_) slow_turns_->End(Now());
 }
 
 void EventLoop::FinishTurn() {
   RunTimers();
   RunPosted();
+  // What the rider asks of other nodes is then answered while this loop sends its replies.
+  if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
   EndTurn();
 }
 
-// Only sockets wait for the pacer. False if there is other work to do first.
+// Only this loop's own sockets wait for the pacer. False if there is other work to do first.
 bool EventLoop::PauseUntilPoll() {
   const Instant now = Now();
   Instant end = pacer_.next_poll();
   if (end <= now) return true;
   if (!deferred_.empty()) return false;
   if (!timers_.empty()) end = std::min(end, timers_.front().when);
-  std::unique_lock lock(mutex_);
-  rest_ = Rest::kPause;
-  const bool posted = pause_ended_.wait_for(lock, end - now, [this] { return !posted_.empty(); });
-  rest_ = Rest::kNone;
+  if ((ride_given_ != nullptr && !ride_given_->PrepareToSleep()) || !NoteAsleep()) return false;
+  std::array<pollfd, 2> watched{{{waker_.number(), POLLIN}, {-1, POLLIN}}};
+  auto& [posts, rider] = watched;
+  if (ride_given_ != nullptr) rider.fd = ride_given_->descriptor();
+  const timespec length = absl::ToTimespec(absl::FromChrono(end - now));
+  const int ready = ppoll(watched.data(), watched.size(), &length, nullptr);
+  NoteAwake();
   if (slow_turns_) slow_turns_->OnSlept(std::min(end, Now()));
-  return !posted;
+  if (posts.revents != 0) ClearWaker();
+  if (rider.revents != 0) ride_given_->Carry(/*ready=*/true);
+  return ready == 0;
 }
 
 void EventLoop::Poll() {
@@ -194,11 +204,14 @@ void EventLoop::Poll() {
   }
   if (events.size() < events_.size()) pacer_.OnPoll(Now());
   if (ride_given_ != nullptr) {
-    // The rider goes first, so that this turn's requests find what it has learned.
-    const auto rider = std::ranges::find(events, ride_given_,
-                                         [](const epoll_event& event) { return event.data.ptr; });
-    if (rider != events.end()) rider->data.ptr = nullptr;
-    ride_given_->Carry(/*ready=*/rider != events.end());
+    // The rider goes first, and the requests that waited for its news go before new ones.
+    const bool ready = Remove(events, ride_given_);
+    unserved_ = events;
+    ride_given_->Carry(ready);
+    if (ready) {
+      RunPosted();
+      EndTurn();
+    }
   }
   Serve(events);
 }
@@ -208,12 +221,25 @@ std::span<epoll_event> EventLoop::Wait(bool sleep) {
   const int count = epoll_wait(poller_.number(), events_.data(), static_cast<int>(events_.size()),
                                sleep ? -1 : 0);
   if (sleep && slow_turns_) slow_turns_->OnSlept(Now());
-  return std::span(events_).first(std::max(count, 0));
+  const auto events = std::span(events_).first(std::max(count, 0));
+  if (Remove(events, &waker_)) ClearWaker();
+  return events;
+}
+
+void EventLoop::ClearWaker() const {
+  eventfd_t posts = 0;
+  eventfd_read(waker_.number(), &posts);
+}
+
+bool EventLoop::NoteAsleep() {
+  const std::scoped_lock lock(mutex_);
+  asleep_ = posted_.empty();
+  return asleep_;
 }
 
 void EventLoop::NoteAwake() {
   const std::scoped_lock lock(mutex_);
-  rest_ = Rest::kNone;
+  asleep_ = false;
 }
 
 void EventLoop::Serve(std::span<epoll_event> events) {
@@ -242,9 +268,7 @@ bool EventLoop::PrepareToSleep() {
       timerfd_settime(alarm_.number(), TFD_TIMER_ABSTIME, &setting, nullptr);
     }
   }
-  const std::scoped_lock lock(mutex_);
-  if (posted_.empty()) rest_ = Rest::kSleep;
-  return posted_.empty();
+  return NoteAsleep();
 }
 
 void EventLoop::RunTimers() {

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include <array>
-#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -118,8 +117,6 @@ class EventLoop final : public Executor {
   using PollableList =
       boost::intrusive::list<Pollable, boost::intrusive::constant_time_size<false>>;
 
-  enum class Rest : uint8_t { kNone, kPause, kSleep };
-
   struct Timer {
     Instant when;
     uint64_t order;
@@ -145,7 +142,10 @@ class EventLoop final : public Executor {
   bool PauseUntilPoll();
   void Poll();
   bool PrepareToSleep();
+  // False if something has been posted.
+  bool NoteAsleep();
   void NoteAwake();
+  void ClearWaker() const;
   std::span<epoll_event> Wait(bool sleep);
   void Serve(std::span<epoll_event> events);
   void FinishTurn();
@@ -179,8 +179,7 @@ class EventLoop final : public Executor {
   std::shared_mutex waking_;
   std::mutex mutex_;  // Guards the members below.
   std::vector<Callback> posted_;
-  std::condition_variable pause_ended_;
-  Rest rest_ = Rest::kNone;
+  bool asleep_ = false;  // A post must write to `waker_`.
   bool stopped_ = false;
 };
 

@@ -64,6 +64,7 @@ void SetUpForPeer(SSL* ssl) {
   SSL_set_min_proto_version(ssl, TLS1_3_VERSION);
   SSL_set_ciphersuites(ssl, "TLS_AES_128_GCM_SHA256");
   SSL_set_num_tickets(ssl, 0);
+  SSL_clear_mode(ssl, SSL_MODE_RELEASE_BUFFERS);  // Peers are few, and their links never idle.
 }
 
 // As much of the front of `plain` as a record holds. Short pieces are gathered in `room`, since
