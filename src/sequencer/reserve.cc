@@ -28,10 +28,14 @@ constexpr Duration kHurriedTime = 500ms;
 
 // A file system may run out of inodes first, and each record takes one. So once the log is this
 // long, crumbs hold room for a minute of heartbeats.
-constexpr Slot kCrumbsFromSlot{512};
+constexpr Slot kCrumbsFromSlot{448};
 constexpr size_t kCrumbs = 256;
-// Commits wait for a crumb after every so many records, or a quick log could take the last inodes.
+// After a head start, commits wait for a crumb after every so many records, or a quick log could
+// take the last inodes.
+constexpr Slot kCrumbsDueFromSlot{512};
 constexpr size_t kRecordsForACrumb = 4;
+// So they are made several at a time, to be well ahead of a log that has four records in flight.
+constexpr size_t kCrumbsAtOnce = 8;
 constexpr size_t kCrumbsForARecord = 4;
 constexpr size_t kCrumbsForAJob = 16;
 
@@ -96,7 +100,7 @@ size_t Reserve::WantedCrumbs() const { return last_slot_ < kCrumbsFromSlot ? 0 :
 
 void Reserve::SetLastSlot(Slot slot) {
   last_slot_ = slot;
-  if (WantedCrumbs() > 0) ++records_with_crumbs_;
+  if (slot >= kCrumbsDueFromSlot) ++records_with_crumbs_;
 }
 
 double Reserve::LogShareUsed(int64_t records) const {
@@ -223,7 +227,7 @@ Task<> Reserve::KeepWhole() {
     } else if (filler_.bytes() < wanted && (hurried_ || filler_.crumbs() >= WantedCrumbs())) {
       done = co_await Grow(wanted - filler_.bytes());
     } else if (filler_.crumbs() < WantedCrumbs()) {
-      done = co_await filler_.AddCrumb();
+      done = co_await filler_.AddCrumbs(std::min(kCrumbsAtOnce, WantedCrumbs() - filler_.crumbs()));
     } else if (filler_.bytes() < wanted + sought_bytes_) {
       done = co_await filler_.Add(PieceBytes(), Lane::kBulk, background_);
       if (done.Is(ErrorCode::kFull)) {
@@ -334,7 +338,7 @@ Task<Result<bool>> Reserve::TakeRoom() {
     if (shortages != shortages_) co_return false;
     const Status added =
         co_await (filler_.crumbs() < WantedCrumbs()
-                      ? filler_.AddCrumb()
+                      ? filler_.AddCrumbs(1)
                       : filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_));
     if (added.Is(ErrorCode::kFull)) co_return false;
     CO_RETURN_IF_ERROR(added);

@@ -60,12 +60,20 @@ Task<Status> Filler::Add(uint64_t bytes, Lane lane, Executor& background) {
   co_return kOk;
 }
 
-Task<Status> Filler::AddCrumb() {
-  std::string name = FillerName(Executor::Current().Random());
-  CO_RETURN_IF_ERROR(
-      co_await store_.Create(name, Bytes(std::string(kCrumbBytes, '.')), Lane::kClient));
-  crumbs_.push_back(std::move(name));
-  co_return kOk;
+Task<Status> Filler::AddCrumbs(size_t count) {
+  std::vector<std::pair<std::string, Future<Status>>> creates;
+  while (creates.size() < count) {
+    const std::string name = FillerName(Executor::Current().Random());
+    creates.emplace_back(name,
+                         store_.Create(name, Bytes(std::string(kCrumbBytes, '.')), Lane::kClient));
+  }
+  Status all = kOk;
+  for (auto& [name, create] : creates) {
+    const Status created = co_await create;
+    if (created.ok()) crumbs_.push_back(std::move(name));
+    if (all.ok()) all = created;
+  }
+  co_return all;
 }
 
 // Here and below, what a failed delete leaves is found by the next listing.

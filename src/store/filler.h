@@ -27,7 +27,7 @@ class Filler {
   Task<Status> List();
   // Creates one piece, whose bytes are drawn on `background`.
   Task<Status> Add(uint64_t bytes, Lane lane, Executor& background);
-  Task<Status> AddCrumb();
+  Task<Status> AddCrumbs(size_t count);
   // Deletes at least one piece, and `bytes` if there are so many.
   Task<> Release(uint64_t bytes);
   // Deletes up to `count` crumbs, but not the last `spared`.
