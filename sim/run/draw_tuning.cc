@@ -43,7 +43,6 @@ void ShakeFollower(Random& random, Tuning& tuning) {
   Shake(random, tuning.probes.earliness, 1us, 20ms);
   Shake(random, tuning.probes.most_unanswered, 1, 64);
   Shake(random, tuning.probes.most_uncredited, 1, 64);
-  Shake(random, tuning.upstream.most_held_bytes, 1, 16 * kKiB);
   Shake(random, tuning.upstream.silence_limit, 1s, 5s);
   Shake(random, tuning.upstream.longest_redial_pause, 10ms, 400ms);
   Shake(random, tuning.relays.trial_patience, 10ms, 5s);
@@ -53,7 +52,6 @@ void ShakeFollower(Random& random, Tuning& tuning) {
 }
 
 void ShakeLeader(Random& random, Tuning& tuning) {
-  Shake(random, tuning.probes.spacing_per_follower, 1us, 500us);
   Shake(random, tuning.proofs.spacing_per_follower, 1us, 500us);
   Shake(random, tuning.proofs.most_open, 1, 64);
   Shake(random, tuning.proofs.overlapping_looks, 1, 32);

@@ -13,8 +13,6 @@ struct ProbeTuning {
   Duration verdict_interval = 15ms;
   // For how long after a command was sent its verdict counts as due.
   Duration verdict_time = 100ms;
-  // The leader asks each follower to leave this, times their number, between its packets.
-  Duration spacing_per_follower = 50us;
   // A probe that is due this soon goes early, if a packet is leaving anyway.
   Duration earliness = 1ms;
   // With a probe this old, records that a proof names are taken from the store. With a failover's
@@ -42,8 +40,6 @@ struct ProofTuning {
 
 // A follower's end of its link to the leader.
 struct UpstreamTuning {
-  // Commands wait to share a packet with others, unless there are this many bytes of them.
-  size_t most_held_bytes = 64 * kKiB;
   // Records and replies come several times a second, so a link that is quiet this long is dead.
   Duration silence_limit = 2s;
   // The longest pause before a broken link is dialled again.

@@ -283,8 +283,7 @@ Inputs ToFollowerSeeds() {
   const Inputs log = SampleLog();
   const Record compressed = CompressedRecord();
   const std::string push = Text(ToFollower(Push{compressed.position, Encode(compressed)}));
-  const std::string reply =
-      Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, 25us, {kPeersEpoch, 1s}}));
+  const std::string reply = Text(ToFollower(ProbeReply{1, Slot{2}, {kStart}, {kPeersEpoch, 1s}}));
   const std::string use_relay = Text(ToFollower(UseRelay{"outside"}));
   const Inputs messages = {Text(ToFollower(Roster{{{"peer", "host:1", "host:2"}}})), reply,
                            Text(ToFollower(UseRelay{"host:3"}))};

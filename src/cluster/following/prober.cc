@@ -58,7 +58,6 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
   const Instant sent_at = unanswered_.front().at;
   const uint64_t forwarded = unanswered_.front().forwarded;
   unanswered_.pop_front();
-  spacing_ = reply.spacing;
   node_.forwarder.gate().SetLeaderBackedUp(reply.backed_up);
   Freezes& freezes = node_.shared.freezes;
   CheckForFreeze(reply.sent_at);

@@ -32,8 +32,6 @@ class Prober {
 
   // How long ago the oldest probe left that waits for its reply, or for the pushes before that.
   Duration Waited() const;
-  // The least time between packets that the leader last asked for.
-  Duration spacing() const { return spacing_; }
 
  private:
   struct SentProbe {
@@ -60,7 +58,6 @@ class Prober {
   uint64_t forwarded_ = 0;  // The link window's count when the last probe left.
   Duration round_trip_{};
   QueueGauge round_trips_;
-  Duration spacing_{};
   std::deque<SentProbe> unanswered_;
   std::deque<Mark> marks_;
   LeaderClock leader_clock_;

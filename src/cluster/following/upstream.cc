@@ -68,11 +68,9 @@ Task<> Upstream::SendUntilBroken() {
       // That is more than all undecided writes can take, so the link is clogged with expired ones
       // (W7).
       Break();
-    } else if (const Instant due = std::min(NextProbeTime(), NextForwardTime()); now < due) {
+    } else if (const Instant due = NextProbeTime(); now < due && held_forwards_.empty()) {
       co_await wake_.WaitUntil(std::min(due, heard_at_ + silence_limit));
     } else {
-      // What is waiting shares one packet, and one wake-up of the leader.
-      sent_at_ = now;
       SendForwards();
       if (NextProbeTime() <= now + tuning_.probes.earliness) Send(prober_.Next());
     }
@@ -100,22 +98,15 @@ Instant Upstream::NextProbeTime() const {
                      (feed_->relayed() && Now() < forwarded_at_ + tuning_.probes.verdict_time));
 }
 
-Instant Upstream::NextForwardTime() const {
-  if (held_forwards_.empty()) return Instant::max();
-  return held_bytes_ >= tuning_.upstream.most_held_bytes ? kLongAgo : sent_at_ + prober_.spacing();
-}
-
 void Upstream::SendForwards() {
-  if (!held_forwards_.empty()) forwarded_at_ = sent_at_;
+  if (!held_forwards_.empty()) forwarded_at_ = Now();
   for (Bytes& message : held_forwards_) link_->Send(std::move(message));
   held_forwards_.clear();
-  held_bytes_ = 0;
 }
 
 void Upstream::Hold(Forward forward) {
-  const Instant due = NextForwardTime();
-  held_bytes_ += held_forwards_.emplace_back(Encode(ToLeader(std::move(forward)))).size();
-  if (NextForwardTime() < due) wake_.Notify();
+  held_forwards_.push_back(Encode(ToLeader(std::move(forward))));
+  wake_.Notify();
 }
 
 void Upstream::Send(const ToLeader& message) { link_->Send(Encode(message)); }
@@ -124,7 +115,6 @@ void Upstream::Break() {
   link_.reset();
   feed_.reset();
   held_forwards_.clear();
-  held_bytes_ = 0;
   prober_.OnLinkBroken();
   node_.forwarder.Disconnect();
   wake_.Notify();

@@ -42,7 +42,6 @@ class Upstream {
   Task<> DialLoop(std::string address);
   Task<> SendUntilBroken();
   Instant NextProbeTime() const;
-  Instant NextForwardTime() const;
   void SendForwards();
   void Hold(Forward forward);
   void Send(const ToLeader& message);
@@ -73,10 +72,8 @@ class Upstream {
   Instant pushed_at_ = kLongAgo;
   Instant pushed_since_ = kLongAgo;
 
-  Instant sent_at_ = kLongAgo;
   Instant forwarded_at_ = kLongAgo;
-  std::vector<Bytes> held_forwards_;
-  size_t held_bytes_ = 0;
+  std::vector<Bytes> held_forwards_;  // Only until SendUntilBroken has checked the link.
   Signal wake_;
   TaskScope tasks_;
 };

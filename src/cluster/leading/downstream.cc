@@ -201,10 +201,8 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_store");
     return;
   }
-  Send(peer,
-       Encode(ToFollower(ProbeReply{
-           peer.report->id, node_.replica.applied_slot(), view->EstimateTime(now),
-           tuning_.probes.spacing_per_follower * std::ssize(peers_), TimeAt(now), BackedUp()})));
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
+                                          view->EstimateTime(now), TimeAt(now), BackedUp()})));
 }
 
 void Downstream::LookAtLinks() {

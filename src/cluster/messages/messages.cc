@@ -24,7 +24,7 @@ bool IsSound(LeaderTime time) {
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
 bool IsSpacing(Duration spacing) { return spacing >= 0s && spacing <= 1min; }
 bool IsSound(const ProbeReply& reply) {
-  return varve::IsSound(reply.clock) && IsSpacing(reply.spacing) && IsSound(reply.sent_at);
+  return varve::IsSound(reply.clock) && IsSound(reply.sent_at);
 }
 bool IsSound(const ProofAnswer& answer) {
   return answer.tag.value_or(0) >= 0 && varve::IsSound(answer.store_date) &&

@@ -96,8 +96,6 @@ struct ProbeReply {
   uint64_t id = 0;
   Slot confirmed;
   ClusterTime clock;
-  // The least time to leave between packets, so that many followers cannot swamp the leader.
-  Duration spacing{};
   LeaderTime sent_at;
   // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
   bool backed_up = false;
