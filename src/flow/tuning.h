@@ -18,8 +18,8 @@ struct PatienceTuning {
 
 // How the leader paces its records and its commits. See also Tuning::record_spacing.
 struct SequencerTuning {
-  // Each record costs every node a wake-up, so the spacing grows with each this many nodes.
-  int64_t nodes_per_spacing = 2;
+  // Each record costs every node a wake-up, so beyond this many the spacing grows with them.
+  int64_t nodes_per_spacing = 8;
   // The most that it is multiplied by.
   int64_t most_spacings = 8;
   // The longest that commits pause while ingest is nearly full. It is well within their deadline.

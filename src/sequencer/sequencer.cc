@@ -240,9 +240,9 @@ Instant Sequencer::SealTime() const {
                              (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
       reserve_.full() != state_.store_full) {
-    const int64_t spacings = std::clamp<int64_t>(nodes_ / tuning_.sequencer.nodes_per_spacing, 1,
-                                                 tuning_.sequencer.most_spacings);
-    const Duration spacing = std::min(heartbeat, tuning_.record_spacing * spacings);
+    const int64_t few = tuning_.sequencer.nodes_per_spacing;
+    const int64_t nodes = std::clamp(nodes_, few, few * tuning_.sequencer.most_spacings);
+    const Duration spacing = std::min(heartbeat, tuning_.record_spacing * nodes / few);
     // Spread the creates in flight evenly, so that a write never waits long for the next one.
     const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
     return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
