@@ -86,7 +86,7 @@ Tuning DrawTuning(Random& random) {
   Shake(random, tuning.generation_bytes, 2 * kKiB, 1 * kMiB);
   tuning.ingest_bytes = tuning.generation_bytes * random.Between(2, 8);
   Shake(random, tuning.hurry_bytes_per_second, 1, 1 * kMiB);
-  tuning.compress_records = random.Chance(0.5);
+  tuning.compress_from_nodes = random.Chance(0.5) ? 1 : 4;
   Shake(random, tuning.queue_bytes, 1, 1 * kMiB);
   Shake(random, tuning.queue_time, 10us, 50ms);
   Shake(random, tuning.window_spare_bytes, 1, 4 * kKiB);

@@ -14,6 +14,9 @@
 namespace varve {
 namespace {
 
+// With this many, compressing a record costs the leader less than sending it whole over loopback.
+constexpr int64_t kManyLocalNodes = 8;
+
 // Checkpoints and compactions take the CPU time that clients leave.
 constexpr int kFlushNiceness = 5;
 constexpr int kCompactionNiceness = 10;
@@ -141,8 +144,9 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                       co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
   owned_store_.emplace(*store_, kIdentityName, identity.id);
   watches_.Spawn(WatchIdentity(*owned_store_, failure_));
-  const Tuning tuning{.fan_out = options_.fan_out,
-                      .compress_records = !ports.peer->endpoint().IsLoopback()};
+  const Tuning tuning{
+      .fan_out = options_.fan_out,
+      .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(
         std::move(ports.peer), PeerSecurity{identity.secret, options_.server.tls},

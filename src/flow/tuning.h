@@ -64,9 +64,10 @@ struct Tuning {
   size_t backlog_bytes = 32 * kMiB;
   // The most followers that the leader pushes records to. They relay them to the rest.
   size_t fan_out = 15;
-  // Whether to spend the leader's time to spare its network, which carries every record to the
-  // store and to followers.
-  bool compress_records = false;
+  // Records are compressed in a cluster of this many nodes. That spares a network at any size, and
+  // the leader's time once it would encrypt several copies. A node's process sets it. The default
+  // is for tests, whose rows would shrink to nothing. See journal/a-writes-wait.md.
+  int64_t compress_from_nodes = INT64_MAX;
   // A commit with more inline bytes than this sends its values by way of a blob.
   size_t inline_commit_bytes = 1 * kMiB;
 

@@ -91,7 +91,7 @@ void LogWriter::SendWaiting() {
 // is copying their bytes.
 Task<Bytes> LogWriter::Seal(const Record& record) const {
   if (options_.background == nullptr || record.bytes() < options_.record_bytes / 2) {
-    co_return SealRecord(cluster_, options_.compress ? Compressed(record) : record);
+    co_return SealRecord(cluster_, options_.compresses() ? Compressed(record) : record);
   }
   REACHED("log.sealed_in_background");
   co_return co_await RunOn(*options_.background, [cluster = cluster_, record] {

@@ -27,10 +27,10 @@ class LogWriter {
   struct Options {
     size_t record_bytes = 0;
     size_t records_in_flight = 0;
-    bool compress = false;
+    std::function<bool()> compresses = [] { return false; };
     // As the election found it.
     StorePace pace;
-    // If set, large records are sealed there, and compressed whatever `compress` says.
+    // If set, large records are sealed there, and compressed whatever `compresses` says.
     Executor* background = nullptr;
     // As LookAtGate.
     std::function<Task<Status>()> look_at_gate;

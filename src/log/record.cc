@@ -18,6 +18,14 @@ constexpr size_t kLeastCompressedBytes = 1 * kKiB;
 // Bounds what a frame can make its reader allocate.
 constexpr size_t kMostCompressedBytes = 4 * kMiB;
 
+// Kept, so that a record does not wait for one to be made.
+template <auto kMake, auto kFree>
+auto* ThreadContext() {
+  using Context = std::remove_pointer_t<decltype(kMake())>;
+  thread_local const std::unique_ptr<Context, decltype(kFree)> context(kMake(), kFree);
+  return context.get();
+}
+
 std::string EpochObjectName(ClusterId cluster, int64_t number, std::string_view kind) {
   return fmt::format("{}{:016x}-{:016x}.{}", kEpochPrefix, number, cluster.value, kind);
 }
@@ -101,7 +109,8 @@ Record Compressed(Record record) {
   const size_t room = size * 7 / 8;
   size_t used = 0;
   const Bytes frame = Bytes::Fill(room, [&](char* out) {
-    used = ZSTD_compress(out, room, part.bytes.data(), size, kZstdLevel);
+    used = ZSTD_compressCCtx(ThreadContext<ZSTD_createCCtx, ZSTD_freeCCtx>(), out, room,
+                             part.bytes.data(), size, kZstdLevel);
   });
   if (ZSTD_isError(used) != 0) return record;
   REACHED("log.record_compressed");
@@ -115,8 +124,10 @@ std::optional<BatchPart> Expanded(const CompressedPart& compressed) {
   const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > kMostCompressedBytes) return std::nullopt;
   size_t expanded = 0;
-  Bytes bytes = Bytes::Fill(
-      size, [&](char* out) { expanded = ZSTD_decompress(out, size, frame.data(), frame.size()); });
+  Bytes bytes = Bytes::Fill(size, [&](char* out) {
+    expanded = ZSTD_decompressDCtx(ThreadContext<ZSTD_createDCtx, ZSTD_freeDCtx>(), out, size,
+                                   frame.data(), frame.size());
+  });
   if (expanded != size) return std::nullopt;
   return BatchPart{std::move(bytes), compressed.part.last};
 }

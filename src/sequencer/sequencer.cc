@@ -55,7 +55,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
           *storage.store, storage.cluster, first,
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
-           .compress = tuning.compress_records,
+           .compresses = [this] { return nodes_ >= tuning_.compress_from_nodes; },
            .pace = pace,
            .background = &background,
            .look_at_gate = handlers_.look_at_gate,
