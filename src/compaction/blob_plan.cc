@@ -23,8 +23,8 @@ constexpr uint64_t kLeastDeadPercentOfTables = 10;
 // A bulk load leaves blobs of a few MiB. Copying those gains little, so far more of them may stay.
 constexpr uint64_t kTinyBlobBytes = 1 * kMiB;
 constexpr size_t kSmallBlobsForATiny = 20;
-// Small blobs pile up until a pass ends. So it moves this many steps' worth of values, or this many
-// times the tables that it rewrites.
+// Small blobs pile up until a pass ends. So it moves this many steps' worth of values, but if it
+// can, at least this many times the tables that it rewrites.
 constexpr uint64_t kStepsInARepack = 4;
 constexpr uint64_t kRepackedForTables = 8;
 
@@ -92,19 +92,16 @@ class DueTables {
 };
 
 // Keeps only the newest candidates, whose pointers are still in the small tables of young runs.
-// One older blob may cost a rewrite of every table of pointers, which grows with the data. Gives
-// the bytes of the tables that the rest may cost.
-uint64_t KeepWhatFewTablesPointTo(Blobs& candidates, size_t wanted, const Tree& tree,
-                                  const StorageTuning& tuning) {
+// One older blob may cost a rewrite of every table of pointers, which grows with the data.
+void KeepWhatFewTablesPointTo(Blobs& candidates, size_t wanted, const DueTables& due,
+                              const StorageTuning& tuning) {
   auto oldest = candidates.end();
   uint64_t values = 0;
   for (; wanted > 0 && values < kStepsInARepack * tuning.step_bytes; --wanted) {
     values += (*--oldest)->live_bytes;
   }
-  const DueTables due(tree);
   const uint64_t tables = std::max(due.BytesFor(*oldest), values / kRepackedForTables);
   std::erase_if(candidates, [&](const BlobInfo* blob) { return due.BytesFor(blob) > tables; });
-  return tables;
 }
 
 // If over `most` blobs are under `size`, chooses enough to leave three quarters of that, or a
@@ -117,7 +114,8 @@ bool ChooseCheapestUnder(uint64_t size, size_t most, Blobs candidates, const Tre
   });
   if (candidates.size() <= most) return false;
   const size_t wanted = candidates.size() - (most * 3 / 4);
-  const uint64_t tables = KeepWhatFewTablesPointTo(candidates, wanted, tree, tuning);
+  const DueTables due(tree);
+  KeepWhatFewTablesPointTo(candidates, wanted, due, tuning);
   std::vector<std::pair<double, const BlobInfo*>> by_cost;
   by_cost.reserve(candidates.size());
   for (const BlobInfo* blob : candidates) {
@@ -128,9 +126,13 @@ bool ChooseCheapestUnder(uint64_t size, size_t most, Blobs candidates, const Tre
     return std::tie(a.first, a.second->id) < std::tie(b.first, b.second->id);
   });
   uint64_t values = 0;
-  for (const auto& [cost, blob] : by_cost | std::views::take(wanted)) {
-    if (values >= std::max(kStepsInARepack * tuning.step_bytes, kRepackedForTables * tables)) break;
+  uint64_t tables = 0;
+  for (size_t taken = 0; const auto& [cost, blob] : by_cost) {
+    const bool enough = taken++ >= wanted || values >= kStepsInARepack * tuning.step_bytes;
+    // Where a merge has taken young pointers into large tables, one pass deals with them all.
+    if (enough && values >= kRepackedForTables * tables) break;
     values += blob->live_bytes;
+    tables = std::max(tables, due.BytesFor(blob));
     chosen.push_back(blob);
   }
   return true;

@@ -14,6 +14,9 @@ namespace {
 Counter rewritten_bytes("blob_rewritten_bytes", "Bytes of blobs that compaction wrote");
 
 constexpr size_t kTurnRows = 1024;
+// Merges wait for a step to end, and soon flushes and writes do too. Small values cost a request
+// each, so their bytes do not say how long they take.
+constexpr Duration kFetchingInAStep = 3s;
 // A value that is left behind keeps all of its draining blob, so a passing outage is waited out.
 constexpr Duration kDrainPatience = 1min;
 
@@ -37,7 +40,7 @@ Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
       move = Move::kIntoRow;
     } else if (!draining_.contains(pointer.blob)) {
       return Move::kNone;
-    } else if (repacked_bytes_ >= tuning_.step_bytes) {
+    } else if (repacked_bytes_ >= tuning_.step_bytes || fetched_for_ >= kFetchingInAStep) {
       return Move::kInLaterStep;
     }
   } else if (!tuning_.IsLarge(size)) {
@@ -63,7 +66,9 @@ bool ValueMover::full() const {
 }
 
 Task<Status> ValueMover::Release(RunWriter& writer) {
+  const Instant began = Now();
   co_await Fetch();
+  fetched_for_ += Elapsed(began, Now());
   CO_RETURN_IF_ERROR(co_await Repack());
   size_t written = 0;
   for (const HeldRow& row : std::exchange(held_, {})) {

@@ -51,6 +51,7 @@ class ValueMover {
   const StorageTuning& tuning_;
   absl::flat_hash_set<ObjectId> draining_;
   uint64_t repacked_bytes_ = 0;
+  Duration fetched_for_{};
 
   std::vector<HeldRow> held_;
   uint64_t held_bytes_ = 0;

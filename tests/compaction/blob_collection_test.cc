@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "table/blob_format.h"
 #include "tests/compaction/test_tree.h"
 
 namespace varve {
@@ -175,6 +176,20 @@ TEST(BlobCollection, RepackingNewBlobsLeavesOldTablesOfPointersAlone) {
     EXPECT_TRUE(tree.objects().Read(ObjectName(ObjectKind::kTable, table.id)));
   }
   tree.ExpectReadsMatch();
+}
+
+TEST(BlobCollection, StepEndsSoonThoughEachValueTakesARequestToASlowStore) {
+  TestTree tree(
+      {.large_value_bytes = 1, .blob_bytes = 2000 * StoredValueSize(100), .small_blobs = 1});
+  for (int i = 0; i < 5000; ++i) tree.Put(Key(i), tree.Noise(100));
+  ASSERT_TRUE(tree.Commit(tree.RunFlush()).ok());
+  tree.objects().conditions().least_latency = tree.objects().conditions().most_latency = 200ms;
+  ASSERT_TRUE(tree.Commit(tree.RunCompaction()).ok());
+  EXPECT_EQ(tree.tree().blobs.Draining().size(), 5000 - 2000);
+
+  tree.Cycle();
+  EXPECT_EQ(tree.tree().blobs.size(), 3);
+  tree.ExpectBlobsCounted();
 }
 
 TEST(BlobCollection, LoadInBlobsOfAFewMiBIsNotCopiedAgain) {
