@@ -4,12 +4,13 @@ State: fixed before its release, but for what no server can tell
 
 Cost: after a long freeze of the leader, short ages wait about 1 s
 
-[A review](../dates-and-ages.md#a-review) found both. Each needs a freeze of the leader's machine in the second that the log has not dated yet.
+[A review](../dates-and-ages.md#a-review) found the first two, and a plain seed the third. Each needs a freeze of the leader's machine in the second that the log has not dated yet.
 
 | Faults | Answer | Fix | Test |
 | --- | --- | --- | --- |
 | Most wall clocks leap ahead, the cluster's clock follows, and the leader freezes. | An age was too old by the freeze. The step hid it from the store's date. | A step that the timeline lacks counts for nothing against the store's clock. | `FreezeJustAfterAWrongStep` |
 | The store's clock is slow. The leader thaws, writes and dies, and the store's clock is set right. | A date or an age was too new by the freeze, since the correction passed for time with no leader. | A record's date is converted by how far apart the clocks were both before and after. | `Restarts.ShowNoWriteFromAfterAFreezeIfASlowStoreIsSetRightMeanwhile` |
+| A new leader's wall clock is far ahead, and it freezes before it has heard the others. | A date was 3 s too old. Its first reading of the store's clock was 1.5 s wide, and the later end capped the lower bound. | The earlier end caps it too. | `Dater.TakesNoLowerBoundFromAFastNodeThatTheStoreCannotBearOut` |
 
 ## What no server can tell
 

@@ -94,7 +94,9 @@ Dater::Each<Lead> Dater::Between(Each<Lead> before, Each<Lead> after) const {
   // The store's readings are coarse, so they widen the nodes' only where the two are at odds, or
   // where they came too slowly to bear the nodes out. To call the nodes fast takes a whole second.
   const bool store_is_later = store.least > nodes.most + kClockGrain;
-  const Duration earlier = std::min(before[kStore].most, store.most) + 1s - resolution_;
+  const Duration fast = std::min(before[kStore].most, store.most) + 1s - resolution_;
+  const Duration earlier = std::min(
+      fast, before[kStore].least + (before[kNodes].least > fast ? 1 : 2) * kClockTolerance);
   const Duration latest =
       std::max(nodes.most, store.most - (store_is_later ? 0s : 2 * kClockTolerance));
   return {{{std::min({before[kNodes].least, earlier, latest}), latest},

@@ -212,6 +212,23 @@ TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
   EXPECT_TRUE(timeline.AtDate(closed.ts + 850ms, now.ts + 1s).Is(ErrorCode::kInvalid));
 }
 
+// The only reading of the store's clock before the freeze was slow, so it bounds it loosely.
+TEST(Dater, TakesNoLowerBoundFromAFastNodeThatTheStoreCannotBearOut) {
+  Timeline timeline{.spans = {{.until = kStart - 1us}}};
+  const ClusterTime from{kStart};
+  const ClusterTime now{kStart + 250ms};
+  Dater dater(from, {}, kClockGrain);
+  dater.HearStore(from.ts, {from.ts - 1500ms}, from);
+  dater.HearNodes({1h, 1h}, from.ts);
+  dater.Close(from, now, {});
+  for (int i = 0; i < 2; ++i) {
+    dater.HearStore(now.ts + 3s, now, now);
+    dater.HearNodes({3s, 3s}, now.ts);
+  }
+  ASSERT_TRUE(dater.Settle(now, /*more=*/false, timeline));
+  EXPECT_TRUE(timeline.AtDate(kStart + 3100ms, now.ts + 1h).Is(ErrorCode::kInvalid));
+}
+
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
   View view;
   view.freshness.clock = ClusterTime{kStart};
