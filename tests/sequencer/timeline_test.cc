@@ -205,11 +205,13 @@ TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
   const ClusterTime now{closed.ts + 1us};
   Dater dater(now, {}, kClockGrain);
   dater.Inherit({{.closed = closed}});
-  dater.Close(now, now, {});
-  dater.HearStore(now.ts + 650ms, now, now);
-  dater.HearNodes({650ms, 650ms}, now.ts);
+  for (const bool before : {true, false}) {
+    dater.HearStore(now.ts + 300ms, now, now);
+    dater.HearNodes({300ms, 300ms}, now.ts);
+    if (before) dater.Close(now, now, {});
+  }
   ASSERT_TRUE(dater.Settle(now, /*more=*/true, timeline));
-  EXPECT_TRUE(timeline.AtDate(closed.ts + 850ms, now.ts + 1s).Is(ErrorCode::kInvalid));
+  EXPECT_EQ(timeline.spans.at(1).date.least / 1ms, -200);
 }
 
 // The only reading of the store's clock before the freeze was slow, so it bounds it loosely.
