@@ -351,9 +351,7 @@ Status Validate(const Scenario& scenario, bool own_cluster) {
        "--scan-rows must be from 1 to --rows"},
       {scenario.length < 1s, "--length must be at least 1s"},
       {scenario.fault_at >= scenario.length, "--fault-at must be within --length"},
-      {scenario.floor &&
-           (scenario.fault == Fault::kKillLeader || scenario.fault == Fault::kStepDown),
-       "--floor has no leader for that --fault"},
+      {scenario.floor && StrikesLeader(scenario.fault), "--floor has no leader for that --fault"},
       {scenario.fault != Fault::kNone && scenario.fault != Fault::kStepDown && !own_cluster,
        "only a cluster that the benchmark starts can be killed or paused: leave out --node"},
   };

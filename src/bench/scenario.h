@@ -11,7 +11,18 @@
 
 namespace varve::bench {
 
-enum class Fault : uint8_t { kNone, kKillLeader, kKillFollower, kPauseFollower, kStepDown };
+enum class Fault : uint8_t {
+  kNone,
+  kKillLeader,
+  kPauseLeader,
+  kKillFollower,
+  kPauseFollower,
+  kStepDown
+};
+
+inline bool StrikesLeader(Fault fault) {
+  return fault == Fault::kKillLeader || fault == Fault::kPauseLeader || fault == Fault::kStepDown;
+}
 
 // The load to offer. The defaults are Harrowgate's peak hour. Rates and counts are those of all
 // drivers together.

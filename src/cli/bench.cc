@@ -178,6 +178,7 @@ void AddUnevenOptions(CLI::App& group, Scenario& scenario) {
 
 void AddFaultOptions(CLI::App& group, Scenario& scenario) {
   const std::map<std::string, Fault> faults = {{"kill-leader", Fault::kKillLeader},
+                                               {"pause-leader", Fault::kPauseLeader},
                                                {"kill-follower", Fault::kKillFollower},
                                                {"pause-follower", Fault::kPauseFollower},
                                                {"stepdown", Fault::kStepDown}};

@@ -128,13 +128,15 @@ def test_the_floor_and_a_real_cluster_are_not_taken_for_each_other(floor_servers
     assert "the benchmark's floor" in refused.stderr
 
 
-@pytest.mark.parametrize("fault", ["kill-leader", "kill-follower", "pause-follower", "stepdown"])
+@pytest.mark.parametrize(
+    "fault", ["kill-leader", "kill-follower", "pause-leader", "pause-follower", "stepdown"]
+)
 def test_no_answer_is_wrong_through_a_fault(tmp_path, fault):
     summary = bench(dir=tmp_path, fault=fault, fault_at="1s", pause_length="2s", **OWN_CLUSTER)
     struck = next(node for node in summary["nodes"] if node["name"] == summary["struck_node"])
     if fault.startswith("kill"):
         assert struck["role"] == "down"
-    elif fault == "stepdown":
+    elif fault in ("stepdown", "pause-leader"):
         assert summary["leader_changes"] > 0
     else:
         assert struck["longest_wait_ms"] > 1000
