@@ -24,7 +24,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
-| [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | open | none |
+| [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | fixed | a follower that hears nothing for 200 ms reads the store, where it waited for up to 3/8 of a lease |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
@@ -40,7 +40,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that lost a claim let a paused leader lead beside its successor](lost-claim-opens-the-gate.md) | fixed before its release | two more looks a second |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed, unless the backup held no rows | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
-| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed, for a link that can read one record in 10 s | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
+| [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
 | [An unmounted mount point was taken for a new store](unmounted-store-taken-for-new.md) | fixed wherever the machine holds any sign of the store. The rest [cannot be](../first-init-on-an-unmounted-volume.md) | A small file in the user's state directory for each store on a volume. |
 | [A tool died when its progress could not be written](abort-on-full-log-disk.md) | fixed | none |
 | [A huge `--cache-memory` aborted the node](absurd-cache-size-aborts.md) | fixed | a cache of over 8 times the machine's memory is refused |

@@ -31,4 +31,7 @@ What remains:
 
 With [sealed epochs](../sealed-epochs.md), a node that may not lead runs an ordinary campaign instead, and leaves the epoch vacant. That cures the last of the three.
 
+With [ballots](../quick-failover.md) the wait is short if the leader's process has ended, whatever the lease. One that only falls silent still costs a quarter of a lease, or all of
+it if most nodes cannot be asked.
+
 Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong`.

@@ -1,8 +1,8 @@
 # A node that was frozen with its clock waits for a push from a leader that is long gone
 
-State: open
+State: fixed
 
-Cost: none
+Cost: a follower that hears nothing for 200 ms reads the store, where it waited for up to 3/8 of a lease
 
 **Found by** a sweep of the simulator: seed 50073976 at fba1dee and 64de7b3. No data is lost, and no answer is wrong.
 
@@ -18,7 +18,7 @@ requests time out, and the wait leaves a gap between the two troubles that would
 
 **Cause.** By the node's clock its last push has only just come, so `Follower::PollTime` waits for the next, as it does when any leader falls silent.
 
-**Why it is open.** Until it hears from the store or a peer, such a node has no sign that time has passed. Only a shorter wait would help, and then the followers of
-every idle leader would poll the store between its pushes. No fix was tried, and the checker is unchanged, so a long sweep may fail such a seed again.
+**Fix.** It was left open at first, since a shorter wait for a push would make the followers of every idle leader poll the store. But an idle leader
+also answers a probe every 100 ms. A follower now reads the store when it has had neither for two such intervals.
 
-**Test.** `WriteAfterAFreeze.OpenBugWaitsForAPushFromADeposedLeader` is expected to fail. In its control the node's clock runs on.
+**Test.** `WriteAfterAFreeze.DoesNotWaitForAPushFromADeposedLeader`.

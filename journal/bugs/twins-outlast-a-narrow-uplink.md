@@ -1,6 +1,6 @@
 # On a narrow link to the store, a candidate never finished its twins
 
-State: fixed, for a link that can read one record in 10 s
+State: fixed
 
 Cost: A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s.
 
@@ -26,7 +26,7 @@ at once. Now the next reads one.
 
 Both directions shared that link, and each figure is from one run.
 
-**What is left.** A poll still has 10 s, so a node that cannot read a record of 1 MiB in that time gets no further. That is not the twins' doing, and no fix has been tried.
+Twins have [since gone](../sealed-epochs.md). A poll still had 10 s, so a node that could not read a record of 1 MiB in that time got no further. Now a poll that runs out of time
+gives the next twice as long, up to 160 s. That was tested only in the simulator.
 
-**Tests.** `LargeTwin.IsCompressedAsItsRecordIs`, `LargeTwin.IsGivenTimeIfItDoesNotCompress` and `LogTest.PollThatWasGivenUpIsFollowedByOneThatReadsASingleRecord`.
-`LargeTwin.OpenBugIsNeverBegunIfOneRecordTakesTenSecondsToRead` is expected to fail.
+**Tests.** `LargeLastRecord.*`, and `LogTest.PollThatWasGivenUpIsFollowedByOneThatReadsASingleRecord`.

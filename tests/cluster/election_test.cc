@@ -8,6 +8,7 @@ namespace varve {
 namespace {
 
 using enum Election::Step;
+using enum Election::Contact;
 
 constexpr Instant kBegin{1h};
 
@@ -57,7 +58,7 @@ TEST_F(ElectionTest, GivesTheLeaderTimeAfterAStoreThatHeldUpTheKnock) {
 TEST_F(ElectionTest, StartsOverWithEachRecord) {
   Knock(1s);
   Read({.lease = 1s}, 1010ms);
-  election_.Watch(tail_, /*linked=*/true, kBegin + 1011ms, kBegin + 1011ms);
+  election_.Watch(tail_, kLinked, kBegin + 1011ms, kBegin + 1011ms);
   EXPECT_EQ(LookAt(2s), kWait);
   EXPECT_EQ(LookAt(3s), kKnock);
 }
@@ -134,8 +135,8 @@ class BallotTest : public ElectionTest {
     Watch(0s);
   }
 
-  void Watch(Duration at, bool linked = true) {
-    election_.Watch(tail_, linked, kBegin + replied_at_, kBegin + at);
+  void Watch(Duration at, Election::Contact contact = kLinked) {
+    election_.Watch(tail_, contact, kBegin + replied_at_, kBegin + at);
   }
   Duration AskTime(Duration at = 0s) const {
     while (LookAt(at) == kWait) at += 1ms;
@@ -160,7 +161,7 @@ class BallotTest : public ElectionTest {
 };
 
 TEST_F(BallotTest, ReplacesADeadLeaderAtOnce) {
-  Watch(5ms, /*linked=*/false);
+  Watch(5ms, kLost);
   EXPECT_EQ(AskTime(), 5ms);
   Ask(5ms, {{"leader", kRefuses}, {"a", agrees_}, {"b", agrees_}});
   Read({}, 6ms);
@@ -204,7 +205,7 @@ TEST_F(BallotTest, TakesNoRecordThatWasInFlightForASignOfLife) {
 }
 
 TEST_F(BallotTest, CountsRefusalsOnlyOnceTheLogHasMissedTwoHeartbeats) {
-  Watch(5ms, /*linked=*/false);
+  Watch(5ms, kLost);
   for (const Duration at : {5ms, 250ms, 500ms}) {
     ASSERT_EQ(AskTime(at), at);
     Ask(at, {{"leader", kRefuses}, {"a", kRefuses}, {"b", kRefuses}, {"c", kRefuses}});
@@ -214,7 +215,7 @@ TEST_F(BallotTest, CountsRefusalsOnlyOnceTheLogHasMissedTwoHeartbeats) {
 
 TEST_F(BallotTest, WaitsOutALease) {
   Read({.lease = 1s}, 0s);
-  Watch(5ms, /*linked=*/false);
+  Watch(5ms, kLost);
   EXPECT_GE(election_.Due(tail_, given_), kBegin + 1s);
 }
 

@@ -30,8 +30,9 @@ Candidate::Candidate(NodeContext& node, std::function<void()> wake)
       place_(1.0 * Jitter(kLongestStagger) / kLongestStagger) {}
 
 void Candidate::Watch(bool linked, Instant replied_at) {
-  election_.Watch(tailer_.tail(), linked, replied_at, Now());
-  if (linked) met_ = node_.replica.view().leadership->epoch.number;
+  using enum Election::Contact;
+  const Election::Contact contact = linked ? kLinked : HasMetLastLeader() ? kLost : kNone;
+  election_.Watch(tailer_.tail(), contact, replied_at, Now());
   members_ = std::ssize(node_.shared.members());
 }
 
@@ -54,6 +55,11 @@ bool Candidate::elected() const {
   return won_ == view.leadership->epoch && HasTimeLeft(view.applied);
 }
 
+bool Candidate::HasMetLastLeader() const {
+  const Freshness& freshness = node_.replica.view().freshness;
+  return freshness.clock && freshness.clock_epoch.number >= tailer_.tail().last_writer;
+}
+
 bool Candidate::Stands() const {
   if (node_.retiring) return false;
   return node_.shared.self.may_lead || tailer_.last_batch() > node_.replica.applied_slot();
@@ -66,8 +72,8 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
   const bool led = view.leadership->name == self.name;
   const bool comes_last = !self.may_lead || (led && tail.handover && !tail.handover->name.empty());
   // Only the last leader can have told it who the members are.
-  const bool knows_members = members_ > 1 && std::max(met_, node_.last_led) >= tail.last_writer;
-  const bool asks = knows_members && !comes_last && !node_.starvation.held_up();
+  const bool knows_members = members_ > 1 && HasMetLastLeader();
+  const bool asks = knows_members && !node_.starvation.held_up();
   const auto stagger = [this](Duration most) {
     return std::chrono::round<Duration>(place_ * most);
   };
@@ -143,7 +149,7 @@ void Candidate::AskPeers() {
 }
 
 Task<> Candidate::Ask(Member peer, Ballot& ballot) {
-  const std::optional<Stance> stance = co_await node_.scout.Greet(peer, /*stands=*/true);
+  const std::optional<Stance> stance = co_await node_.scout.Greet(peer, node_.shared.self.may_lead);
   spdlog::debug(
       "{} answers the ballot on epoch {}: {}", peer.name, ballot.number(),
       stance ? fmt::format("it holds {}, and hears {}", stance->holds, stance->hears) : "no link");

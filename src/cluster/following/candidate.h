@@ -32,6 +32,8 @@ class Candidate {
   bool elected() const;
 
  private:
+  // Whether the log's last writer has told this node the time, or was this node.
+  bool HasMetLastLeader() const;
   bool Stands() const;
   Election::Circumstances Circumstances(Duration request) const;
   void AskPeers();
@@ -46,7 +48,6 @@ class Candidate {
   Salvage salvage_;
   std::function<void()> wake_;
   const double place_;  // Among the candidates, from 0 to 1.
-  int64_t met_ = 0;     // The newest epoch whose leader has replied.
   int64_t members_ = 0;
   std::optional<Campaign> campaign_;
   Instant campaign_began_;

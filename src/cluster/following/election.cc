@@ -15,9 +15,12 @@ constexpr int kSilenceMemory = 50;
 // A leader may have been silent over some huge command, which its successor is then sent. So a
 // silence that begins this soon afterwards is allowed a whole lease.
 constexpr Duration kTimeForResends = 1s;
-// For a rival to count its answers.
-constexpr Duration kTimeForBallot = 100ms;
 constexpr Duration kLongestWaitAfterOverwrite = 1s;
+
+// For a rival that has asked its peers to count their answers, and claim.
+Duration TimeToClaim(const Election::Circumstances& given) {
+  return 100ms + kRequestsToTakeOver * given.request;
+}
 
 // Nobody leads or stands, so a claim deposes nobody.
 bool IsVacant(const Tail& tail, const Election::Circumstances& given) {
@@ -33,12 +36,16 @@ bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given, Ins
 
 }  // namespace
 
-void Election::Watch(const Tail& tail, bool linked, Instant replied_at, Instant now) {
+void Election::Watch(const Tail& tail, Contact contact, Instant replied_at, Instant now) {
   const Duration passed = Elapsed(std::exchange(watched_at_, now), now);
   const bool same_leader =
       std::exchange(watched_number_, tail.last_claim) == tail.last_claim && tail.has_leader();
-  if (std::exchange(linked_, linked) && !linked) link_lost_at_ = now;
-  if (linked || !same_leader) link_lost_at_ = kLongAgo;
+  linked_ = contact == Contact::kLinked;
+  if (contact != Contact::kLost || !tail.has_leader()) {
+    link_lost_at_ = kLongAgo;
+  } else if (link_lost_at_ == kLongAgo) {
+    link_lost_at_ = now;
+  }
   replied_at_ = replied_at;
 
   const Duration before = std::exchange(silence_, same_leader ? Elapsed(LastSign(tail), now) : 0s);
@@ -52,8 +59,8 @@ bool Election::Hears(const Tail& tail, const Circumstances& given, Instant now) 
 }
 
 void Election::OnAskedBy(const std::string& rival, const Circumstances& given, Instant now) {
-  const Duration time = kTimeForBallot + kRequestsToTakeOver * given.request;
-  if (ballot_ && now < ballot_->began() + time && name_ < rival) return;
+  const Duration time = TimeToClaim(given);
+  if (ballot_ && now < ballot_->began() + time && name_ < rival && !given.comes_last) return;
   awaits_rival_until_ = now + time;
 }
 
@@ -105,8 +112,15 @@ Instant Election::LastSign(const Tail& tail) const {
   return std::max(tail.moved_at, tail.lease.over_at());
 }
 
+bool Election::Died(const Tail& tail) const {
+  return tail.has_leader() && !linked_ && ballot_ && ballot_->number() == tail.last_claim &&
+         ballot_->holder_gone();
+}
+
 Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) const {
   Duration lease = std::max(given.lease_setting / 4, kLeastSilence);
+  // A long lease is for a leader that may come back.
+  if (Died(tail)) lease = std::max(Heartbeat(given.lease_setting), kLeastSilence);
   if (tail.has_leader()) {
     const bool resent = LastSign(tail) < outwaited_at_ + kTimeForResends;
     lease = std::max({lease, 2 * longest_silence_, resent ? given.lease_setting : 0s});
@@ -123,15 +137,16 @@ Instant Election::AskTime(const Tail& tail, const Circumstances& given) const {
   Instant due = sign + patience;
   if (asked_at >= due) due = asked_at + Elapsed(sign, asked_at);
   if (link_lost_at_ > asked_at) due = std::min(due, link_lost_at_);
-  return std::max({due, tail.lease.over_at(), awaits_rival_until_}) + *given.ask_stagger;
+  const Duration deference = given.comes_last ? TimeToClaim(given) : 0s;
+  return std::max({due, tail.lease.over_at(), awaits_rival_until_}) + deference +
+         *given.ask_stagger;
 }
 
 Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const {
   if (!ballot_ || ballot_->number() != tail.last_claim) return Instant::max();
   const Duration patience = ShortPatience(tail, given);
   const Duration silence = Elapsed(LastSign(tail), ballot_->began());
-  const bool died = tail.has_leader() && ballot_->holder_gone() && !linked_;
-  if (silence < patience && !died) return Instant::max();
+  if (silence < patience && !Died(tail)) return Instant::max();
   // There is no good leader to spare, or it has clearly missed a heartbeat.
   const bool with_refusals =
       !tail.has_leader() ||

@@ -36,11 +36,12 @@ class Election {
   };
 
   enum class Step : uint8_t { kWait, kAsk, kKnock, kClaim };
+  enum class Contact : uint8_t { kNone, kLinked, kLost };
 
   explicit Election(std::string name) : name_(std::move(name)) {}
 
   // Call often, with the state of the link to the leader.
-  void Watch(const Tail& tail, bool linked, Instant replied_at, Instant now);
+  void Watch(const Tail& tail, Contact contact, Instant replied_at, Instant now);
   // Whether this node would object to the leader's being replaced.
   bool Hears(const Tail& tail, const Circumstances& given, Instant now) const;
 
@@ -66,6 +67,8 @@ class Election {
   Duration Patience(const Tail& tail, const Circumstances& given, Duration lease) const;
   Instant LastSign(const Tail& tail) const;
 
+  // The last ballot found the leader gone.
+  bool Died(const Tail& tail) const;
   Duration ShortPatience(const Tail& tail, const Circumstances& given) const;
   Instant AskTime(const Tail& tail, const Circumstances& given) const;
   Instant CarriedAt(const Tail& tail, const Circumstances& given) const;

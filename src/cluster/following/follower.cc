@@ -13,6 +13,9 @@ namespace varve {
 namespace {
 
 constexpr Duration kStoreTimeout = 10s;
+// A reading of the log that ran out of time may have needed more, for a large record on a narrow
+// link. The next gets twice as long, up to this.
+constexpr Duration kLongestRead = 160s;
 // Between tries that fail, such as at a damaged log or to take over.
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kHandoverPollInterval = 2ms;
@@ -60,6 +63,7 @@ Task<> Follower::Run() {
   tasks_.Spawn(WatchReplies());
   tasks_.Spawn(KeepUpWithRoots());
   const Backoff first_pauses(10ms, kLongestPause);
+  Duration read_time = kStoreTimeout;
   for (Backoff backoff = first_pauses; !candidate_.elected();) {
     NoteLeadership();
     WatchLeader();
@@ -72,7 +76,10 @@ Task<> Follower::Run() {
 
     on_light_work(false);
     const Instant asked_at = Now();
-    Result<bool> at_tail = co_await Within(asked_at + kStoreTimeout, ReadStore());
+    Result<bool> at_tail = co_await Within(asked_at + read_time, ReadStore());
+    if (const Duration took = Elapsed(asked_at, Now()); at_tail.ok() || took >= read_time) {
+      read_time = std::clamp<Duration>(2 * took, kStoreTimeout, kLongestRead);
+    }
     // A look takes several requests, and any may fail. So it is tried again as often as a poll.
     const bool unanswered = at_tail.Is(ErrorCode::kUnavailable) && !node_.replica.full();
     const Duration longest_pause = unanswered ? kLongestPollInterval : kLongestPause;
@@ -136,10 +143,14 @@ Instant Follower::PollTime() const {
   // it never pushed, and the wait before an election starts only when those have been read.
   const Tailer::Pushes& pushes = tailer_.pushes();
   const Duration patience = std::clamp(kLateGaps * pushes.usual_gap, lease / 16, lease * 3 / 8);
-  const Instant pushed_until =
-      upstream_ && upstream_->established() && !upstream_->withheld() && !changing && !handing_over
-          ? std::min(pushes.last_at + patience, upstream_->replied_at() + kComplaintInterval)
-          : kLongAgo;
+  Instant pushed_until = kLongAgo;
+  if (upstream_ && upstream_->established() && !upstream_->withheld() && !changing &&
+      !handing_over) {
+    const Instant replied_at = upstream_->replied_at();
+    const Instant heard_at = std::max(pushes.last_at, replied_at);
+    pushed_until = std::min({pushes.last_at + patience, replied_at + kComplaintInterval,
+                             heard_at + 2 * node_.shared.tuning.probes.idle_interval});
+  }
   return std::min(std::max(due, pushed_until), candidate_.Due(request_time()));
 }
 

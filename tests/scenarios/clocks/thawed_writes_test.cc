@@ -1,6 +1,4 @@
 // A write that comes just after a freeze has all its time, though the node's clock stood still.
-#include <gtest/gtest-spi.h>
-
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -47,10 +45,8 @@ TEST(WriteAfterAFreeze, IsAnsweredAtOnceByANodeWhoseClockRanOn) {
   EXPECT_LT(WaitAfterMissingAFailover(/*clock_stops=*/false), 300ms);
 }
 
-TEST(WriteAfterAFreeze, OpenBugWaitsForAPushFromADeposedLeader) {
-  const WorldTime wait = WaitAfterMissingAFailover(/*clock_stops=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 300ms), "wait");
-  EXPECT_LT(wait, 1500ms);
+TEST(WriteAfterAFreeze, DoesNotWaitForAPushFromADeposedLeader) {
+  EXPECT_LT(WaitAfterMissingAFailover(/*clock_stops=*/true), 300ms);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 // A candidate takes on a dead leader's last records, though its link to the store is narrow
 // or the store is full.
-#include <gtest/gtest-spi.h>
-
 #include "sim/world/random.h"
 #include "tests/scenarios/stories.h"
 
@@ -48,12 +46,11 @@ TEST(LargeLastRecord, IsGivenTimeIfItDoesNotCompress) {
   EXPECT_TRUE(led);
 }
 
-TEST(LargeLastRecord, OpenBugIsNeverReadIfThatTakesTenSeconds) {
+TEST(LargeLastRecord, IsReadThoughThatTakesOverTenSeconds) {
   Random random(1);
   const auto noise = [&] { return static_cast<char>(random.Between(0, 255)); };
   EXPECT_TRUE(FailsOverBehindALargeRecord(120'000, noise, /*has_read=*/false));
-  const bool led = FailsOverBehindALargeRecord(80'000, noise, /*has_read=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(led), "led");
+  EXPECT_TRUE(FailsOverBehindALargeRecord(80'000, noise, /*has_read=*/false));
 }
 
 // The leader dies behind 3.8 MB that do not compress, and others take all the store's free room.

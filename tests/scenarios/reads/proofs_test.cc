@@ -179,6 +179,9 @@ TEST(UntrustedClock, RecentGoesOnBehindADeadLeadersLastRecord) {
 // The leader has written "new" to the store, and has not heard back.
 class UnconfirmedWrite : public testing::Test {
  protected:
+  explicit UnconfirmedWrite(bool leases = false)
+      : cluster_({.nodes = 1, .node = {.tuning = {.fan_out = 1}, .trust_clock = leases}}) {}
+
   void Write(Duration lease = 1s) {
     cluster_.Set("lease", lease);
     cluster_.Put("k", "old");
@@ -188,18 +191,37 @@ class UnconfirmedWrite : public testing::Test {
     cluster_.RunFor(20ms);
   }
 
-  TestCluster cluster_{{.nodes = 1, .node = {.tuning = {.fan_out = 1}, .trust_clock = false}}};
+  TestCluster cluster_;
   TestNode& leader_ = cluster_.leader();
   TestNode& follower_ = cluster_.AddNode({.may_lead = false, .trust_clock = false});
   std::optional<SimStore::Trap> unanswered_;
 };
 
-TEST_F(UnconfirmedWrite, IsShownOnlyOnceItsLeaseIsOver) {
+class UnconfirmedWriteUnderALease : public UnconfirmedWrite {
+ protected:
+  UnconfirmedWriteUnderALease() : UnconfirmedWrite(/*leases=*/true) {}
+};
+
+TEST_F(UnconfirmedWriteUnderALease, IsShownOnlyOnceThatIsOver) {
   Write();
   leader_.Kill();
   auto read = follower_.GetAsync("k", When::Recent());
   cluster_.RunFor(1s);
   EXPECT_FALSE(read.ready());
+  EXPECT_EQ(read.get(), "new");
+  cluster_.RunFor(5s);
+  EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
+}
+
+TEST_F(UnconfirmedWrite, IsShownOnlyOnceItsLeadersGateIsClosed) {
+  Write();
+  const std::string claim = ClaimName(cluster_.cluster_id(), EpochOf(leader_) + 1);
+  SimStore::Trap held(cluster_.store(), Creates(claim, follower_), Fate::kHold);
+  leader_.Kill();
+  auto read = follower_.GetAsync("k", When::Recent());
+  cluster_.RunFor(2s);
+  EXPECT_FALSE(read.ready());
+  held.Release();
   EXPECT_EQ(read.get(), "new");
   cluster_.RunFor(5s);
   EXPECT_EQ(follower_.Get("k", When::Recent()), "LAGGING");
@@ -244,9 +266,15 @@ TEST_F(UnconfirmedWrite, OnceShownIsMissedByNoLatestRead) {
   EXPECT_EQ(read.get(), "new");
 }
 
+TEST_F(UnconfirmedWrite, OfAKilledLeaderLetsRecentBeServedHoweverLongTheLease) {
+  Write(1min);
+  leader_.Kill();
+  EXPECT_THAT(follower_.Get("k", When::Recent()), AnyOf("old", "new"));
+}
+
 TEST_F(UnconfirmedWrite, OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong) {
   Write(5s);
-  leader_.Kill();
+  leader_.Freeze();
   const std::string answer = follower_.Get("k", When::Recent());
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, AnyOf("old", "new")), "LAGGING");
 }
