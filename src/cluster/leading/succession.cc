@@ -18,6 +18,8 @@ constexpr Duration kCalmListInterval = 1500ms;
 constexpr Duration kAlertListInterval = 100ms;
 constexpr Duration kAlertLength = 2 * kComplaintInterval;
 constexpr Duration kListPatience = 10s;
+// Each wrong guess at a successor costs nearly 2 s, and the promise is 10 s.
+constexpr Duration kFreshTurn = 5s;
 
 struct Candidate {
   std::string name;
@@ -37,7 +39,8 @@ struct Candidate {
 
   // One that has just had a turn comes last, so that no two nodes pass the lead back and forth.
   auto rank() const {
-    return std::tuple(last_turn.has_value(), !reached_by_most, last_turn, -reached_by);
+    const bool just_led = last_turn && Now() < *last_turn + kFreshTurn;
+    return std::tuple(just_led, !reached_by_most, last_turn, -reached_by);
   }
 };
 

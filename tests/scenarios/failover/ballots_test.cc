@@ -122,6 +122,8 @@ TEST_P(Ballots, SpareALeaderFromOneFollowerThatIsCutOffWhileItsCreatesStall) {
 }
 
 TEST_P(Ballots, SpareALeaderWhoseLinksAllBreak) {
+  // So that every follower's turn to ask comes before its new link is open.
+  cluster_.network().conditions() = {.least_latency = 15ms, .most_latency = 15ms};
   for (int i = 0; i < 10; ++i, cluster_.RunFor(300ms)) {
     cluster_.network().BreakLinks(leader_.name());
   }

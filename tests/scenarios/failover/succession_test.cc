@@ -145,6 +145,20 @@ TEST(Succession, GoesBackToAContentFollowerThatHasJustLed) {
   partition.ExpectSoundNodeLeadsAndStays();
 }
 
+// Only n0 is reached by most. Each other node might be, for all that the first surveys show.
+TEST(Succession, GoesBackToANodeThatHasLedBeforeItHasGuessedAtEveryOther) {
+  Partition partition(7);
+  TestCluster& cluster = partition.cluster();
+  cluster.Promote(cluster.node("n5"));
+  cluster.RunFor(20s);
+  for (const size_t node : {0, 1, 2, 3, 4}) partition.Block(node, 5);
+  for (const size_t node : {0, 1, 3, 4}) partition.Block(node, 6);
+  for (const size_t node : {0, 2}) partition.Block(node, 1);
+  for (const size_t node : {3, 4}) partition.Block(node, 2);
+  partition.Block(4, 3);
+  partition.ExpectSoundNodeLeadsAndStays(7s);
+}
+
 TEST(Succession, ComesToRestIfNoNodeIsReachedByMost) {
   Partition partition(6);
   for (size_t from = 0; from < 6; ++from) {
