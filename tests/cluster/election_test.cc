@@ -58,7 +58,7 @@ TEST_F(ElectionTest, GivesTheLeaderTimeAfterAStoreThatHeldUpTheKnock) {
 TEST_F(ElectionTest, StartsOverWithEachRecord) {
   Knock(1s);
   Read({.lease = 1s}, 1010ms);
-  election_.Watch(tail_, kLinked, kBegin + 1011ms, kBegin + 1011ms);
+  election_.Watch(tail_, given_.lease_setting, kLinked, kBegin + 1011ms, kBegin + 1011ms);
   EXPECT_EQ(LookAt(2s), kWait);
   EXPECT_EQ(LookAt(3s), kKnock);
 }
@@ -136,7 +136,7 @@ class BallotTest : public ElectionTest {
   }
 
   void Watch(Duration at, Election::Contact contact = kLinked) {
-    election_.Watch(tail_, contact, kBegin + replied_at_, kBegin + at);
+    election_.Watch(tail_, given_.lease_setting, contact, kBegin + replied_at_, kBegin + at);
   }
   Duration AskTime(Duration at = 0s) const {
     while (LookAt(at) == kWait) at += 1ms;
@@ -228,6 +228,16 @@ TEST_F(BallotTest, IsMorePatientForAWhileAfterALongSilence) {
   Read({}, 4900ms);
   Watch(5s);
   EXPECT_EQ(AskTime(5s), 5250ms);
+}
+
+TEST_F(BallotTest, SoonForgetsEvenAVeryLongSilence) {
+  Watch(1min);
+  for (const Duration at : {61s, 81s}) {
+    Read({}, at);
+    replied_at_ = at;
+    Watch(at);
+  }
+  EXPECT_EQ(AskTime(81s), 81250ms);
 }
 
 TEST_F(BallotTest, LeavesTheClaimToARivalThatHasAsked) {

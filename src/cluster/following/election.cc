@@ -36,7 +36,8 @@ bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given, Ins
 
 }  // namespace
 
-void Election::Watch(const Tail& tail, Contact contact, Instant replied_at, Instant now) {
+void Election::Watch(const Tail& tail, Duration lease_setting, Contact contact, Instant replied_at,
+                     Instant now) {
   const Duration passed = Elapsed(std::exchange(watched_at_, now), now);
   const bool same_leader =
       std::exchange(watched_number_, tail.last_claim) == tail.last_claim && tail.has_leader();
@@ -50,8 +51,9 @@ void Election::Watch(const Tail& tail, Contact contact, Instant replied_at, Inst
 
   const Duration before = std::exchange(silence_, same_leader ? Elapsed(LastSign(tail), now) : 0s);
   if (!same_leader && before > kLeastSilence / 2) outwaited_at_ = now;
-  longest_silence_ = std::max(
-      {longest_silence_ - passed / kSilenceMemory, same_leader && silence_ < before ? before : 0s});
+  const Duration ended =
+      same_leader && silence_ < before ? std::min(before, lease_setting / 2) : 0s;
+  longest_silence_ = std::max(longest_silence_ - passed / kSilenceMemory, ended);
 }
 
 bool Election::Hears(const Tail& tail, const Circumstances& given, Instant now) const {

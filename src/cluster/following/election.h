@@ -41,7 +41,8 @@ class Election {
   explicit Election(std::string name) : name_(std::move(name)) {}
 
   // Call often, with the state of the link to the leader.
-  void Watch(const Tail& tail, Contact contact, Instant replied_at, Instant now);
+  void Watch(const Tail& tail, Duration lease_setting, Contact contact, Instant replied_at,
+             Instant now);
   // Whether this node would object to the leader's being replaced.
   bool Hears(const Tail& tail, const Circumstances& given, Instant now) const;
 
