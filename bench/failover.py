@@ -166,7 +166,7 @@ def main() -> None:
     parser.add_argument("--delay-ms", type=float, default=20, help="the store's median, in tail")
     options = parser.parse_args()
     if options.fault == "tail":
-        tail = {"tail": 3, "stall_share": 0.01, "error_share": 0.01}
+        tail = {"tail": 3, "stall_share": 0.01, "longest_stall_s": 3, "error_share": 0.01}
         count_changes(options.nodes, options.seconds, {"delay_ms": options.delay_ms, **tail})
     elif options.fault == "starve":
         for period in (0.1, 0.2, 0.5):

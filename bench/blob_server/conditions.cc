@@ -12,7 +12,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr double kDeviationsTo99thPercentile = 2.326;
-constexpr Duration kStall = 1s;
 constexpr Duration kBurst = 100ms;
 
 }  // namespace
@@ -53,7 +52,10 @@ Conditions::Fate Conditions::Undergo(bool is_get) {
   if (is_get && Throttles()) fate = Fate::kThrottled;
   const double spread = std::log(std::max(settings_.tail, 1.0)) / kDeviationsTo99thPercentile;
   Seconds wait(settings_.delay_ms / 1e3 * std::exp(spread * std::normal_distribution()(random_)));
-  if (Chance(settings_.stall_share)) wait += kStall;
+  if (Chance(settings_.stall_share)) {
+    wait += Seconds(
+        std::lerp(1.0, settings_.longest_stall_s, std::uniform_real_distribution()(random_)));
+  }
   if (is_get) {
     get_ended_.wait(lock, [this] {
       const double most = settings_.most_gets_at_once;

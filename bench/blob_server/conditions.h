@@ -17,8 +17,9 @@ struct Settings {
   double delay_ms = 0;
   // The 99th percentile of that wait, over the median. Waits are log-normal, or constant up to 1.
   double tail = 0;
-  // The part of requests that are held up for a second more.
+  // The part of requests that are held up for longer: from 1 s to `longest_stall_s`.
   double stall_share = 0;
+  double longest_stall_s = 1;
   // The part of requests that get a 500. Half of those that change something have done so.
   double error_share = 0;
   // What one connection carries, in MB a second.
@@ -28,8 +29,8 @@ struct Settings {
   // Gets that are served at once. The rest queue, as on a store with few drives.
   double most_gets_at_once = 0;
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Settings, delay_ms, tail, stall_share, error_share,
-                                 connection_mb_s, most_gets_s, most_gets_at_once)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Settings, delay_ms, tail, stall_share, longest_stall_s,
+                                 error_share, connection_mb_s, most_gets_s, most_gets_at_once)
 };
 
 // Draws each request's wait and fate. Any thread may use it.

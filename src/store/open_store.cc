@@ -1,13 +1,12 @@
 #include "store/open_store.h"
 
-#include <cmath>
 #include <optional>
-#include <random>
 
 #include <absl/strings/match.h>
 
 #include "base/counter.h"
 #include "store/backend.h"
+#include "store/delays.h"
 #include "store/directory/directory_backend.h"
 #include "store/s3/s3_backend.h"
 #include "store/workers.h"
@@ -25,32 +24,36 @@ Counter written_bytes("store_written_bytes", "Bytes sent to the store.");
 // Counts, times and delays a back end's requests.
 class BackedStore : public Store {
  public:
-  BackedStore(std::unique_ptr<Backend> backend, Duration delay, Duration tail)
-      : backend_(std::move(backend)), delay_(delay), tail_(tail) {
-    if (delay > 0s) timer_.emplace(1);
+  BackedStore(std::unique_ptr<Backend> backend, const StoreOptions& options)
+      : backend_(std::move(backend)),
+        delays_(options.delay, options.tail, options.tuning.hedge),
+        hedged_bytes_(options.tuning.hedged_bytes) {
+    if (options.delay > 0s) timer_.emplace(1);
   }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override {
     creates.Add();
     written_bytes.Add(bytes.size());
     const auto timed_as = lane == Lane::kLog ? kLogCreate : kCreate;
-    return Send<Done>(timed_as, &Backend::Create, std::move(name), std::move(bytes), lane);
+    const bool hedged = IsHedged(lane, bytes.size());
+    return Send<Done>(timed_as, hedged, &Backend::Create, std::move(name), std::move(bytes), lane);
   }
 
   Future<Status> CreateOnce(std::string name, Bytes bytes) override {
     creates.Add();
     written_bytes.Add(bytes.size());
-    return Send<Done>(kLogCreate, &Backend::CreateOnce, std::move(name), std::move(bytes));
+    return Send<Done>(kLogCreate, /*hedged=*/false, &Backend::CreateOnce, std::move(name),
+                      std::move(bytes));
   }
 
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     looks.Add();
-    return Send<bool>(kLook, &Backend::Exists, std::move(name), lane);
+    return Send<bool>(kLook, IsHedged(lane), &Backend::Exists, std::move(name), lane);
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
     gets.Add();
-    return Send<Bytes>(kGet, &Backend::Get, std::move(name), options);
+    return Send<Bytes>(kGet, IsHedged(options.lane), &Backend::Get, std::move(name), options);
   }
 
   bool GetResident(std::string_view name, uint64_t offset, std::span<char> out) override {
@@ -63,13 +66,13 @@ class BackedStore : public Store {
   Future<Result<std::vector<ObjectInfo>>> List(std::string prefix, NameRange range,
                                                Lane lane) override {
     lists.Add();
-    return Send<std::vector<ObjectInfo>>(kList, &Backend::List, std::move(prefix), std::move(range),
-                                         lane);
+    return Send<std::vector<ObjectInfo>>(kList, IsHedged(lane), &Backend::List, std::move(prefix),
+                                         std::move(range), lane);
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {
     deletes.Add(names.size());
-    return Send<Done>(kDelete, &Backend::Delete, std::move(names));
+    return Send<Done>(kDelete, /*hedged=*/false, &Backend::Delete, std::move(names));
   }
 
   bool outage() const override { return backend_->outage(); }
@@ -79,23 +82,20 @@ class BackedStore : public Store {
   bool has_exact_date() const override { return backend_->has_exact_date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
   Task<Status> CheckServer() override {
-    co_return co_await Send<Done>(std::nullopt, &Backend::CheckServer);
+    co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckServer);
   }
   void PaceBulk(double bytes_per_second) override { backend_->PaceBulk(bytes_per_second); }
 
  private:
   using enum StoreOperation;
 
-  Duration DrawDelay() const {
-    if (tail_ <= delay_) return delay_;
-    constexpr double kDeviationsToP99 = 2.326;
-    thread_local std::mt19937_64 random(std::random_device{}());
-    std::lognormal_distribution factor(0.0, std::log(1.0 * tail_ / delay_) / kDeviationsToP99);
-    return std::chrono::duration_cast<Duration>(factor(random) * delay_);
+  // As the S3 client does.
+  bool IsHedged(Lane lane, size_t bytes = 0) const {
+    return (lane == Lane::kLog || lane == Lane::kClient) && bytes <= hedged_bytes_;
   }
 
   template <typename T, typename Operation, typename... Args>
-  Future<Result<T>> Send(std::optional<StoreOperation> timed_as, Operation operation,
+  Future<Result<T>> Send(std::optional<StoreOperation> timed_as, bool hedged, Operation operation,
                          Args... args) {
     Promise<Result<T>> promise;
     Future<Result<T>> future = promise.future();
@@ -104,7 +104,7 @@ class BackedStore : public Store {
       (*backend_.*operation)(std::move(args)..., std::move(reply));
     };
     if (timer_) {
-      timer_->PostAfter(DrawDelay(), std::move(send));
+      timer_->PostAfter(delays_.Next(hedged), std::move(send));
     } else {
       send();
     }
@@ -112,8 +112,8 @@ class BackedStore : public Store {
   }
 
   const std::unique_ptr<Backend> backend_;
-  const Duration delay_;
-  const Duration tail_;
+  Delays delays_;
+  const size_t hedged_bytes_;
   std::optional<Workers> timer_;
 };
 
@@ -149,7 +149,7 @@ Status CheckDelays(Duration delay, Duration tail) {
 Result<std::unique_ptr<Store>> OpenStore(const StoreOptions& options) {
   RETURN_IF_ERROR(CheckDelays(options.delay, options.tail));
   ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, OpenBackend(options));
-  return std::make_unique<BackedStore>(std::move(backend), options.delay, options.tail);
+  return std::make_unique<BackedStore>(std::move(backend), options);
 }
 
 }  // namespace varve
