@@ -15,7 +15,7 @@ struct HedgeTuning {
   int answers_per_hedge = 20;
   // How many unused hedges may be saved up.
   int most_saved = 10;
-  // How many more are kept for requests that are long overdue.
+  // How many more are kept for requests that have waited twice their patience.
   int reserved = 10;
 };
 
@@ -47,7 +47,7 @@ class HedgeTimer {
   }
 
  private:
-  static constexpr int64_t kLongOverdue = 4;
+  static constexpr int64_t kLongOverdue = 2;
 
   int most_credit() const {
     return (tuning_.most_saved + tuning_.reserved) * tuning_.answers_per_hedge;

@@ -25,8 +25,8 @@ TEST(HedgeTimer, OneStallDoesNotKeepTheNextFromBeingHedged) {
 TEST(HedgeTimer, KeepsSomeHedgesForRequestsThatAreLongOverdue) {
   HedgeTimer timer({.most_saved = 1, .reserved = 1});
   EXPECT_TRUE(timer.Spend(1));
-  EXPECT_FALSE(timer.Spend(2));
-  EXPECT_TRUE(timer.Spend(4));
+  EXPECT_FALSE(timer.Spend(1));
+  EXPECT_TRUE(timer.Spend(2));
   EXPECT_FALSE(timer.Spend(8));
 }
 
