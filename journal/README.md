@@ -22,6 +22,7 @@ describes it as it is now.
 - [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)
+- [A failover with no lease to wait out, and hedging](quick-failover.md)
 - [Who judges a write's conditions](judging-writes.md)
 - [The speed of conditional writes and bulk loads](write-path.md)
 - [How old roots are deleted safely](deleting-roots.md)

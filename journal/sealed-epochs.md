@@ -105,4 +105,4 @@ candidate was killed, and the others waited a lease for it. The first two were n
 - A full MinIO answers no create, so a candidate there deletes by a root that it could not make durable.
 - Claims, doors and starts stay for good: three small objects for each epoch, where one fence stayed before. A full store of 64 MiB had no leader after 1,281 handovers, where
   0.2.0 passed 2,500. Out of inodes, it lasted 41 failovers against 84. Doors of started epochs could be collected, if the model allows it.
-- A failover still waits for `lease` of silence. No safety rests on that wait any more unless the leader took a lease, so it can be shortened.
+- A failover still waited for `lease` of silence, until [ballots](quick-failover.md), which also deal with the slow elections above.
