@@ -25,6 +25,7 @@ describes it as it is now.
 - [A failover with no lease to wait out, and hedging](quick-failover.md)
 - [Who judges a write's conditions](judging-writes.md)
 - [The speed of conditional writes and bulk loads](write-path.md)
+- [Where a write's time goes](a-writes-wait.md)
 - [How old roots are deleted safely](deleting-roots.md)
 
 ## Clocks
@@ -89,6 +90,7 @@ describes it as it is now.
 - [How RESP and Redis's transactions are served](wire-protocol.md)
 - [Late writes: a deadline in the request, and what no server can fix](late-writes.md)
 - [Letting pipelined transactions overlap](pipelined-transactions.md)
+- [Histograms and the slow log](seeing-waits.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
 
 ## Speed and scale

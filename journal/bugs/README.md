@@ -34,6 +34,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
+| [Commits stalled while the reserve took its inodes](commits-wait-for-inodes.md) | fixed before its release | the reserve takes its inodes 64 records sooner |
 | [A fast clock on a successor made a date too new](drift-hides-a-short-freeze.md) | fixed before its release | a date in the second before a pause or a failover reads earlier by 1% of its length |
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | fixed for a connection whose name ends in `require-watch`; no server can fix the rest | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
@@ -85,6 +86,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With one slow clock, a late answer from the store ended all reads by date](early-date-ends-all-dates.md) | fixed | none |
 | [A write just after a freeze is refused at once](early-deadline-after-a-freeze.md) | fixed | a follower dials its leader again after a freeze of 0.25 s or more |
 | [Once an empty `blobs/` was removed, running nodes refused large values](empty-folder-removed.md) | fixed | none |
+| [Empty generations filled ingest, so no commit was admitted](empty-generations-fill-ingest.md) | fixed | none |
 | [An empty option took the next argument](empty-option-eats-next.md) | fixed | an empty value is now an error for every option but `--prefix` |
 | [An empty certificate option turned TLS off](empty-tls-cert-turns-tls-off.md) | fixed | an empty `VARVE_TLS_CERT`, `VARVE_TLS_KEY`, `VARVE_TLS_CA` or `VARVE_NODE` is now an error |
 | [An empty value turned a flag on](empty-value-sets-flag.md) | fixed | none |

@@ -15,6 +15,13 @@ Counter throttled_time(
 
 }  // namespace
 
+// Empty generations take memory too, and cuts may make them as fast as pickups free them.
+bool Throttle::IsFull(const View& view) const {
+  const auto has_rows = [](const auto& generation) { return generation->sizes().flushed > 0; };
+  return view.generations.size() > 1 && view.ingest_bytes() >= limit_bytes_ &&
+         std::ranges::any_of(view.generations, has_rows);
+}
+
 void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
   const size_t room = limit_bytes_ - std::min(view.ingest_bytes(), limit_bytes_ - 1);
   if (bytes == 0 || view.generations.size() == 1 || room >= slow_room_bytes_) return;

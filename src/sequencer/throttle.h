@@ -16,9 +16,7 @@ class Throttle {
         longest_pause_(tuning.sequencer.longest_pause) {}
 
   // Whether ingest has no room at all, until a pickup.
-  bool IsFull(const View& view) const {
-    return view.generations.size() > 1 && view.ingest_bytes() >= limit_bytes_;
-  }
+  bool IsFull(const View& view) const;
 
   // No commit should be admitted before this.
   Instant open_at() const { return open_at_; }

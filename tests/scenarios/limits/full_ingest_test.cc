@@ -17,5 +17,15 @@ TEST(FullIngest, IsPrunedAtOnceThoughWarmingIsSlow) {
   }
 }
 
+TEST(FullIngest, OfEmptyGenerationsHoldsUpNoCommit) {
+  TestCluster cluster({.nodes = 1,
+                       .settings = kConstantCycles,
+                       .node = {.tuning = {.generation_bytes = 1, .ingest_bytes = 2}}});
+  const SimStore::Trap held(cluster.store(), {StoreOp::kCreate, "manifests/"}, Fate::kHold);
+  cluster.WaitUntil([&] { return cluster.leader().view()->generations.size() > 2; }, "two cuts");
+  EXPECT_EQ(Outcome(cluster.leader().Submit(Write(OpKind::kPut, "k", "first"))), "OK");
+  EXPECT_EQ(Outcome(cluster.leader().Submit(Write(OpKind::kPut, "k", "second"))), "OVERLOADED");
+}
+
 }  // namespace
 }  // namespace varve::sim
