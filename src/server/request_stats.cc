@@ -2,7 +2,7 @@
 
 namespace varve {
 
-void RequestStats::AddCall(const char* command, RequestKind kind, Duration wait,
+void RequestStats::AddCall(const std::string_view* command, RequestKind kind, Duration wait,
                            std::span<const std::string> errors) {
   tallies_.Update([&](Tally& own) {
     Calls& calls = own.calls[{command, kind}];
@@ -12,7 +12,8 @@ void RequestStats::AddCall(const char* command, RequestKind kind, Duration wait,
   });
 }
 
-void RequestStats::AddRejection(const char* command, std::span<const std::string> errors) {
+void RequestStats::AddRejection(const std::string_view* command,
+                                std::span<const std::string> errors) {
   tallies_.Update([&](Tally& own) {
     if (command != nullptr) ++own.calls[{command, RequestKind::kOther}].rejected;
     for (const std::string& word : errors) ++own.errors[word];
@@ -23,7 +24,7 @@ std::map<std::string_view, RequestStats::Calls> RequestStats::ByCommand() const 
   std::map<std::string_view, Calls> all;
   tallies_.ForEach([&](const Tally& some) {
     for (const auto& [key, calls] : some.calls) {
-      Calls& sum = all[static_cast<const char*>(key.first)];
+      Calls& sum = all[*key.first];
       sum.waits.Merge(calls.waits);
       sum.failed += calls.failed;
       sum.rejected += calls.rejected;

@@ -30,12 +30,12 @@ class RequestStats {
   };
   using ErrorCounts = std::map<std::string, uint64_t>;
 
-  // `command` is a name from the table of commands, and `errors` has the first word of each error
-  // in the reply.
-  void AddCall(const char* command, RequestKind kind, Duration wait,
+  // `command` points to a name in the table of commands, and `errors` has the first word of each
+  // error in the reply.
+  void AddCall(const std::string_view* command, RequestKind kind, Duration wait,
                std::span<const std::string> errors);
   // `command` is null if there is none of that name.
-  void AddRejection(const char* command, std::span<const std::string> errors);
+  void AddRejection(const std::string_view* command, std::span<const std::string> errors);
 
   std::map<std::string_view, Calls> ByCommand() const;
   std::array<Histogram, kRequestKindNames.size()> ByKind() const;
@@ -44,7 +44,7 @@ class RequestStats {
  private:
   struct Tally {
     // By the name's address, which is quicker to find than its text.
-    absl::flat_hash_map<std::pair<const void*, RequestKind>, Calls> calls;
+    absl::flat_hash_map<std::pair<const std::string_view*, RequestKind>, Calls> calls;
     ErrorCounts errors;
   };
 

@@ -128,8 +128,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   }
 
   const auto answer = turn.Awaited(submission.answer.future());
-  turn.prepared = true;
-  if (prepared_at != nullptr) *prepared_at = Now();
+  turn.MarkPrepared(prepared_at);
   if (!prepared.ok()) {
     Release();
     // A write that has already committed needs no room.

@@ -68,6 +68,10 @@ class WritePipeline {
       if (awaited_until >= latest) return verdict;
       return std::move(verdict).OrAt(awaited_until, NoVerdictInTime());
     }
+    void MarkPrepared(Instant* prepared_at) {
+      prepared = true;
+      if (prepared_at != nullptr) *prepared_at = Now();
+    }
 
     Instant latest;
     Instant awaited_until;  // Then its client is told UNKNOWN, and the next read must not wait.

@@ -40,7 +40,7 @@ void RequestMeter::CountCall(const Begun& begun, const Request* request) {
   const Instant now = Now();
   const Duration took = Elapsed(begun.arrived, now);
   Service& service = client_.service;
-  service.stats.AddCall(begun.spec->name.data(), begun.kind, took, client_.reply.TakeErrors());
+  service.stats.AddCall(&begun.spec->name, begun.kind, took, client_.reply.TakeErrors());
   client_.last_command = begun.spec->name;
   if (request == nullptr) return;
   if (service.slow_log.IsSlow(took)) LogSlow(begun, *request, now);
@@ -48,7 +48,7 @@ void RequestMeter::CountCall(const Begun& begun, const Request* request) {
 }
 
 void RequestMeter::CountRejection(const CommandSpec* spec) {
-  client_.service.stats.AddRejection(spec != nullptr ? spec->name.data() : nullptr,
+  client_.service.stats.AddRejection(spec != nullptr ? &spec->name : nullptr,
                                      client_.reply.TakeErrors());
 }
 

@@ -16,9 +16,9 @@ class InfoText {
   bool Begin(std::string_view section, bool is_default = true) {
     bool wanted = is_default && request_.size() == 1;
     for (size_t i = 1; i < request_.size(); ++i) {
-      const std::string_view word = request_[i];
-      wanted |= IsWord(word, section) || IsWord(word, "all") || IsWord(word, "everything") ||
-                (is_default && IsWord(word, "default"));
+      const std::string_view argument = request_[i];
+      wanted |= IsWord(argument, section) || IsWord(argument, "all") ||
+                IsWord(argument, "everything") || (is_default && IsWord(argument, "default"));
     }
     if (wanted) Line("{}# {}", text_.empty() ? "" : "\r\n", section);
     return wanted;
