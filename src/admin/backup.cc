@@ -113,34 +113,63 @@ Task<Result<Backups>> OpenBackups(Storage storage) {
   co_return newest.ok() && newest->root.number > backups.root.number ? Overtaken() : whole.error();
 }
 
+// How far an unfinished backup has come. Empty if the tree is.
+std::string LastKey(const Tree& tree) {
+  std::string key;
+  for (const Run& run : tree.row_runs) key = std::max(key, run.tables.back().last_key);
+  return key;
+}
+
+// A store's first backup goes in stages, each of which saves its rows under a manifest that has no
+// pin. The next goes on from there, in this process or in a later one at a later timestamp.
+struct Stage {
+  bool is_first = true;  // In this process.
+  Duration length{};
+};
+
+// False if there is more to copy.
+Task<Result<bool>> CopyStage(ChangeCopier& copier, const Manifest& last, Stage stage) {
+  const bool has_rows = !last.tree.row_runs.empty();
+  if (!last.cut.state.pins.empty()) {
+    if (!has_rows) co_return co_await copier.CopyAllAfter("", Instant::max());
+    CO_RETURN_IF_ERROR(co_await copier.CopyChangesUpTo(""));
+    co_return true;
+  }
+  const std::string key = LastKey(last.tree);
+  if (has_rows && stage.is_first) CO_RETURN_IF_ERROR(co_await copier.CopyChangesUpTo(key));
+  co_return co_await copier.CopyAllAfter(key, Now() + stage.length);
+}
+
 // Saves the manifest too, but writes no root.
-Task<Result<CopyCounts>> Upload(client::Client& client, const Checkpoint& last, Timestamp ticket,
-                                Manifest& next) {
+Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ticket, Stage stage,
+                    CopyTally& tally, Manifest& next) {
   Manifest uploading = next;
   uploading.closed_job_ticket = ticket;
   TreeWriter writer(last.storage(), std::move(uploading));
-  ChangeCopier copier(client, next.cut.time.ts, last, writer);
-  CO_ASSIGN_OR_RETURN(const CopyCounts counts, co_await copier.Copy());
+  ChangeCopier copier(client, next.cut.time.ts, last, writer, tally);
+  CO_ASSIGN_OR_RETURN(const bool finished, co_await CopyStage(copier, last.manifest(), stage));
+  if (!finished) next.cut.state.pins.clear();
   CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish());
   CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
   next.tree = written->manifest().tree;
-  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
-  co_return counts;
+  co_return co_await SaveManifest(last.storage(), next);
 }
 
 // One that fails before its root takes its uploads with it.
-Task<Result<CopyCounts>> Attempt(client::Client& client, Request request, Backups before) {
+Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups before, Stage stage,
+                              CopyTally& tally) {
   const Checkpoint& last = *before.checkpoint;
   Manifest next = WithBackup(Successor(last.manifest()), request);
   const Timestamp ticket =
       next.closed_job_ticket - Duration(Executor::Current().Random() % kTicketsToARoot.count());
-  const Result<CopyCounts> counts = co_await Upload(client, last, ticket, next);
-  if (counts.ok()) {
-    CO_RETURN_IF_ERROR(co_await Commit(before, std::move(next)));
-  } else if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
+  const CopyCounts earlier = tally.counts;
+  const Status uploaded = co_await Upload(client, last, ticket, stage, tally, next);
+  if (uploaded.ok()) co_return co_await Commit(before, std::move(next));
+  tally.counts = earlier;
+  if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
     std::ignore = co_await last.storage().store->Delete(*own);
   }
-  co_return counts;
+  co_return uploaded.error();
 }
 
 // Deletes what killed backups have left, if anything. One of them may only be slow, so a root first
@@ -157,12 +186,44 @@ Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
   co_return cleared;
 }
 
+// Keeps what an unfinished first backup has saved only if the cluster's history passes through it.
+Task<Result<Backups>> ResumeOrStartOver(client::Client& client, Timestamp ts, Backups before) {
+  const Manifest& last = before.checkpoint->manifest();
+  if (!last.cut.state.pins.empty() || last.tree.row_runs.empty()) co_return before;
+  const Timestamp saved_at = last.cut.time.ts;
+  const Epoch& leader = last.cut.leadership.epoch;
+  if (saved_at <= ts && leader != Epoch{} && !LastKey(last.tree).empty()) {
+    CO_ASSIGN_OR_RETURN(const Epoch own, co_await ReignMarkOf(client, saved_at));
+    if (own == leader) co_return before;
+  }
+  spdlog::warn("the store's unfinished backup is not of this cluster's past, so it is deleted");
+  Manifest next = Successor(last);
+  next.tree = {};
+  CO_RETURN_IF_ERROR(co_await SaveManifest(before.checkpoint->storage(), next));
+  co_return co_await Commit(before, std::move(next));
+}
+
+Task<Result<Backups>> RunStage(client::Client& client, Request request, Backups before, Stage stage,
+                               CopyTally& tally) {
+  Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
+  if (after.Is(ErrorCode::kFull)) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Backups> cleared, co_await ClearLeftovers(before));
+    if (cleared) after = co_await Attempt(client, request, *cleared, stage, tally);
+  }
+  if (!after.Is(ErrorCode::kFull)) co_return after;
+  co_return MakeError(ErrorCode::kFull,
+                      "{}. A backup store frees space only after a new backup is whole, and may "
+                      "need twice what it holds. Give it more room, or back up to an empty store",
+                      after.error().message);
+}
+
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
                                         Backups before, BackupOptions options) {
   const Checkpoint& last = *before.checkpoint;
   // Another cluster's clock may be behind the last backup, but that is not the cause to give.
   const Status descends = co_await CheckLineage(client, lineage, last, options.not_a_copy);
-  if (ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
+  const bool has_backups = !last.manifest().cut.state.pins.empty();
+  if (has_backups && ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
     co_return MakeError(ErrorCode::kInvalid,
                         "timestamp {} is not after this store's last backup, which is at {}", ts,
                         last.cut_ts());
@@ -182,19 +243,13 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   }
   const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
 
-  Result<CopyCounts> counts = co_await Attempt(client, request, before);
-  if (counts.Is(ErrorCode::kFull)) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Backups> cleared, co_await ClearLeftovers(before));
-    if (cleared) counts = co_await Attempt(client, request, *cleared);
+  CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
+  CopyTally tally;
+  for (Stage stage{.length = options.save_every};; stage.is_first = false) {
+    CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
+    if (!backups.checkpoint->manifest().cut.state.pins.empty()) break;
   }
-  if (counts.Is(ErrorCode::kFull)) {
-    co_return MakeError(ErrorCode::kFull,
-                        "{}. A backup store frees space only after a new backup is whole, and may "
-                        "need twice what it holds. Give it more room, or back up to an empty store",
-                        counts.error().message);
-  }
-  CO_RETURN_IF_ERROR(counts);
-  co_return BackupReport{ts, *counts};
+  co_return BackupReport{ts, tally.counts};
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ struct BackupOptions {
   size_t keep = 7;
   // The operator's word, for a cluster that has forgotten who led it at the last backup.
   bool not_a_copy = false;
+  // How often a store's first backup saves its progress, for a later one to go on from.
+  Duration save_every = 1min;
 };
 
 struct BackupReport {

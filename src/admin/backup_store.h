@@ -1,7 +1,8 @@
 // A backup store holds roots, manifests, tables and blobs as a cluster's store does, but no log and
 // no `cluster` object, so it cannot be served. Its tree has each key's version as of each backup,
 // and the manifest's pins are the timestamps of the backups that it keeps, oldest first. A
-// pin's id is that of the cluster that was backed up.
+// pin's id is that of the cluster that was backed up. A tree with no pins is an unfinished first
+// backup: the rows at the manifest's timestamp, up to the tree's last key.
 #pragma once
 
 #include <memory>

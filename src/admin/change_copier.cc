@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "admin/offline_tree.h"
-#include "client/progress_bar.h"
 
 namespace varve {
 namespace {
@@ -17,37 +16,53 @@ constexpr size_t kFetchesAtOnce = 8;
 }  // namespace
 
 ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last,
-                           TreeWriter& writer)
+                           TreeWriter& writer, CopyTally& tally)
     : client_(client),
       ts_(ts),
       last_ts_(last.cut_ts()),
       writer_(writer),
-      keys_only_(!last.manifest().tree.row_runs.empty()),
+      last_is_finished_(!last.manifest().cut.state.pins.empty()),
+      counts_(tally.counts),
+      progress_(tally.progress),
       old_rows_(NewStateCursor(last, last_ts_, /*keys_only=*/true)),
       fetches_(kFetchesAtOnce) {
   while (fetchers_.size() < kFetchesAtOnce) fetchers_.push_back(client.Another());
 }
 
-Task<Result<CopyCounts>> ChangeCopier::Copy() {
-  client::ProgressBar progress("backup", "rows", 0);
-  client::Scan scan(client_, ts_, {.keys_only = keys_only_, .page_rows = kPageRows});
+Task<Status> ChangeCopier::CopyChangesUpTo(std::string key) {
+  client::Scan scan(client_, ts_,
+                    {.to = std::move(key), .keys_only = true, .page_rows = kPageRows});
   while (!scan.done()) {
-    CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
-    counts_.rows += page.rows.size();
-    progress.Add(page.rows.size());
-    CO_RETURN_IF_ERROR(
-        co_await (keys_only_ ? CopyChanges(std::move(page)) : CopyWhole(std::move(page))));
+    CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
+    CO_RETURN_IF_ERROR(co_await CopyChanges(std::move(page)));
   }
   CO_RETURN_IF_ERROR(co_await Reach(std::nullopt));
-  CO_RETURN_IF_ERROR(co_await WriteChanges(/*all=*/true));
-  co_return counts_;
+  co_return co_await WriteChanges(/*all=*/true);
+}
+
+Task<Result<bool>> ChangeCopier::CopyAllAfter(std::string key, Instant pause_at) {
+  client::Scan scan(client_, ts_, {.after = std::move(key), .page_rows = kPageRows});
+  for (bool pauses = false; !scan.done() && !pauses;) {
+    CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
+    // The last key that was copied says where to go on.
+    pauses = Now() >= pause_at && !page.rows.empty() && !page.rows.back().key.empty();
+    CO_RETURN_IF_ERROR(co_await CopyWhole(std::move(page)));
+  }
+  co_return scan.done();
+}
+
+Task<Result<client::Page>> ChangeCopier::NextPage(client::Scan& scan) {
+  CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
+  counts_.rows += page.rows.size();
+  progress_.Add(page.rows.size());
+  co_return page;
 }
 
 Task<Status> ChangeCopier::CopyWhole(client::Page page) {
   RowBatch batch{.kept = {page.reply}};
   batch.rows.reserve(page.rows.size());
   for (const client::Row& row : page.rows) {
-    CO_RETURN_IF_ERROR(CheckIsNew(row));
+    if (last_is_finished_) CO_RETURN_IF_ERROR(CheckIsNew(row));
     Add(row, batch);
   }
   co_return co_await writer_.Add(std::move(batch));

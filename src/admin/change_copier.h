@@ -8,6 +8,7 @@
 
 #include "admin/overlap.h"
 #include "admin/tree_writer.h"
+#include "client/progress_bar.h"
 #include "client/scan.h"
 #include "table/row_cursor.h"
 
@@ -20,15 +21,24 @@ struct CopyCounts {
   uint64_t deleted_rows = 0;
 };
 
+struct CopyTally {
+  CopyCounts counts;
+  client::ProgressBar progress{"backup", "rows", 0};
+};
+
 // Writes how a cluster's rows at `ts` differ from those of the last backup. It walks both sets of
 // keys and versions side by side, and fetches only the values that changed.
 class ChangeCopier {
  public:
-  // `last` must outlive it.
-  ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last, TreeWriter& writer);
+  // The arguments must outlive it. It adds to `tally`.
+  ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last, TreeWriter& writer,
+               CopyTally& tally);
 
-  // Fails with kInvalid if the rows cannot have come about since the last backup.
-  Task<Result<CopyCounts>> Copy();
+  // Both fail with kInvalid if the rows cannot have come about since the last backup. An empty key
+  // is no bound.
+  Task<Status> CopyChangesUpTo(std::string key);
+  // For keys that `last` has none of. It gives false if it stopped early, at about `pause_at`.
+  Task<Result<bool>> CopyAllAfter(std::string key, Instant pause_at);
 
  private:
   struct Change {
@@ -42,6 +52,7 @@ class ChangeCopier {
     Result<Bytes> reply;
   };
 
+  Task<Result<client::Page>> NextPage(client::Scan& scan);
   Task<Status> CopyWhole(client::Page page);
   Task<Status> CopyChanges(client::Page page);
   // Whether the backed-up rows have been passed up to `key`, or all of them if there is none.
@@ -61,13 +72,13 @@ class ChangeCopier {
   Timestamp ts_;
   Timestamp last_ts_;
   TreeWriter& writer_;
-  // With nothing to compare against, values come with their keys.
-  bool keys_only_;
+  bool last_is_finished_;
+  CopyCounts& counts_;
+  client::ProgressBar& progress_;
 
   std::unique_ptr<RowCursor> old_rows_;
   std::deque<Change> changes_;  // In key order.
   size_t keys_per_fetch_ = 1;
-  CopyCounts counts_;
   // A node works only so far ahead on one connection, so each fetch under way has its own.
   std::deque<client::Client> fetchers_;
   size_t turn_ = 0;

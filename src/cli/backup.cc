@@ -50,6 +50,8 @@ Action DefineBackup(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--not-a-copy", options->backup.not_a_copy,
                    "Go on if the cluster can no longer show that it made the last backup");
+  AddDuration(command, "--save-every", options->backup.save_every,
+              "How often a store's first backup saves its progress");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import uuid
@@ -93,6 +94,43 @@ def test_an_overtaken_backup_does_not_blame_the_store(serve, proxy, part):
             back_up_a_change()
     assert slow.returncode == 0 or "finished first" in slow.output, slow.output
     varve("verify", "--store", BACKUPS)
+
+
+def kill_part_way(proxy, node):
+    """Leaves BACKUPS with two pages of the node's rows, each saved by itself."""
+    for first in range(0, 6000, 1000):
+        node.call("MSET", *(word for n in range(first, first + 1000) for word in (f"{n:04}", n)))
+    node.call("PUT", "0000-large", os.urandom(100_000))
+    command = ("backup", "--node", node.address, "--to", BACKUPS, "--save-every", "0s")
+    with held(proxy, "PUT", "/manifests/0000000000000003", *command) as killed:
+        killed.kill()
+    assert "no finished backup" in varve("verify", "--store", BACKUPS, check=False).stderr
+
+
+def expect_restores(serve, node, store):
+    varve("verify", "--store", BACKUPS)
+    varve("restore", "--from", BACKUPS, "--store", store)
+    assert serve(store).digest() == node.digest()
+
+
+def test_a_killed_first_backup_goes_on_with_what_has_changed_since(serve, proxy, tmp_path):
+    node = serve()
+    kill_part_way(proxy, node)
+    node.call("MSET", "0001", "changed", "0001-new", "new", "5998", "changed")
+    node.call("DEL", "0002", "1998", "1999", "5999")
+    report = back_up_directly(proxy, node).stdout
+    copied = int(re.search(r"Backed up 5,998 rows .*: ([\d,]+) copied", report)[1].replace(",", ""))
+    assert copied < 4010
+    expect_restores(serve, node, tmp_path / "restored")
+
+
+def test_another_cluster_takes_nothing_from_a_killed_first_backup(serve, proxy, folder, tmp_path):
+    other = serve()
+    other.call("PUT", "0001", "older")
+    kill_part_way(proxy, serve())
+    assert "is deleted" in back_up_directly(proxy, other).stderr
+    assert not any((folder / "blobs").rglob("xl.meta"))
+    expect_restores(serve, other, tmp_path / "restored")
 
 
 def test_first_backups_share_the_store_that_one_of_them_makes(serve, proxy):
