@@ -1,5 +1,5 @@
 // Loads one node with scans, or with reads that its caches cannot answer, and checks every answer.
-// docs/performance.md has the commands.
+// `run`, beside it, sets up the node.
 #include <algorithm>
 #include <deque>
 #include <future>
@@ -78,6 +78,11 @@ class Clients {
       }
       CO_RETURN_IF_ERROR(co_await client.Commit(std::move(ops)));
     }
+    co_return kOk;
+  }
+
+  Task<Status> Checkpoint(client::Client& client, size_t /*number*/) {  // NOLINT(*-to-static)
+    CO_RETURN_IF_ERROR(co_await client.Call({"CHECKPOINT"}, kPatience));
     co_return kOk;
   }
 
@@ -170,7 +175,7 @@ Status Measure(const Options& options, Clients::Job job) {
   for (auto& thread : running) {
     ASSIGN_OR_RETURN(threads.emplace_back(), thread.get());
   }
-  if (job == &Clients::Load) return kOk;
+  if (job == &Clients::Load || job == &Clients::Checkpoint) return kOk;
   const auto print = [&](std::string_view name, auto field, auto join, double unit) {
     fmt::print("{:<10}", name);
     for (size_t second = 0; second < threads.front().size(); ++second) {
@@ -198,15 +203,19 @@ int Main(int count, char** arguments) {
   app.add_option("--threads", options.threads);
   app.add_option("--connections", options.connections);
   app.add_option("--seconds", options.seconds);
-  CLI::App* load = app.add_subcommand("load");
-  CLI::App* scan = app.add_subcommand("scan", "One scan on each connection");
-  CLI::App* read = app.add_subcommand("read", "Reads of keys that are drawn evenly");
+  Clients::Job job = nullptr;
+  const auto add = [&](const char* name, Clients::Job chosen, const char* help) {
+    return app.add_subcommand(name, help)->callback([&job, chosen] { job = chosen; });
+  };
+  add("load", &Clients::Load, "Writes the keys");
+  add("checkpoint", &Clients::Checkpoint, "Moves them out of the node's memory");
+  add("scan", &Clients::Scan, "One scan on each connection");
+  CLI::App* read = add("read", &Clients::Read, "Reads of keys that are drawn evenly");
   read->add_option("--depth", options.depth, "Unanswered reads on each connection");
   read->add_option("--rate", options.rate, "In place of a depth: reads a second, in all");
   read->add_option("--surge", options.surge, "What the rate is multiplied by for --seconds");
   read->add_option("--seconds-after", options.seconds_after, "At the plain rate");
   CLI11_PARSE(app, count, arguments);
-  const Clients::Job job = *load ? &Clients::Load : *scan ? &Clients::Scan : &Clients::Read;
   const Status done = Measure(options, job);
   if (!done.ok()) fmt::print(stderr, "{}\n", done.error());
   return done.ok() ? 0 : 1;
