@@ -8,7 +8,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
-| [The first `LATEST` read of uncached data fails on a very slow store](cold-read-on-a-slow-store.md) | open | none yet |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
@@ -240,6 +239,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
 | [A node that never leads showed a record that a late fence then replaced](reader-shows-record-that-fence-replaces.md) | fixed | such a node copies a dead leader's unconfirmed records before it shows them, which takes one more round trip and needs room in the store |
+| [The first `LATEST` read of uncached data fails on a very slow store](cold-read-on-a-slow-store.md) | fixed | up to 4 MiB of index blocks are loaded after each pickup, and a starting node passes /readyz later |
+| [A starting node took connections that it did not serve](starting-node-holds-clients.md) | fixed | a client that connects during a start must try again |
+| [S3's long tail closed the window of gets](long-tail-closes-the-window.md) | fixed | the log's requests may queue 20 ms longer at a store that is near and overloaded |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
 | [After a refused DISCARD, a GET answered QUEUED](refused-discard-leaves-multi.md) | fixed | none |

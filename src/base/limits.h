@@ -37,7 +37,8 @@ inline constexpr Duration kResendWindow = 60s;
 inline constexpr Duration kDeliveryTime = 45s;
 // For clients that do not, a node takes no more writes from a machine that is silent this long.
 inline constexpr Duration kLongSilence = 6s;
-// A connection waits at the port while its node starts, and then for two threads in turn.
+// A connection waits at the port for two threads in turn, and up to release 0.2.0 also while its
+// node starts.
 inline constexpr Duration kPortTime = kRequestTimeout + 2 * kLongPause;
 // A write waits for its turn behind earlier requests and unread replies.
 inline constexpr Duration kBacklogTime = 40s;

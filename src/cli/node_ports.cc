@@ -24,13 +24,14 @@ Result<Address> OrBeside(const Address& given, const Address& clients, int offse
 }
 
 Result<std::unique_ptr<Listener>> Listen(std::string_view flag, const Address& address,
-                                         bool has_password) {
+                                         bool has_password,
+                                         decltype(&Listener::Open) open = Listener::Open) {
   ASSIGN_OR_RETURN(const Endpoint endpoint, Resolve(address));
   if (!has_password && !endpoint.IsLoopback()) {
     return MakeError(ErrorCode::kInvalid, "{} {} is not loopback, so it needs --password-file",
                      flag, address.ToString());
   }
-  auto listener = Listener::Open(endpoint.ToAddress());
+  auto listener = open(endpoint.ToAddress());
   if (!listener.Is(ErrorCode::kInvalid)) return listener;
   return MakeError(ErrorCode::kInvalid, "{}. Choose another with {}", listener.error().message,
                    flag);
@@ -80,7 +81,7 @@ Result<NodePorts> NodePorts::Open(const ServeOptions& options) {
                    OrBeside(options.http_listen, options.listen, kHttpPortOffset));
   const bool has_password = !options.server.password.empty();
   NodePorts ports{.self = {.name = options.name, .may_lead = !options.never_lead}};
-  ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, has_password));
+  ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, has_password, Listener::Bind));
   ASSIGN_OR_RETURN(ports.peer, Listen("--peer-listen", peer, has_password));
   ASSIGN_OR_RETURN(ports.http, Listen("--http-listen", http, has_password));
   ASSIGN_OR_RETURN(ports.self.client_address,

@@ -25,7 +25,6 @@ constexpr size_t kCompressors = 4;
 
 constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
-constexpr Duration kTurnAwayInterval = 50ms;
 constexpr Duration kCaughtUpLag = 1s;
 constexpr Duration kReplayStall = 1s;
 constexpr Duration kLongestReplay = 30s;
@@ -43,12 +42,6 @@ Task<> WatchIdentity(OwnedStore& store, Promise<Error> failure) {
 Task<> NoteIn(OwnedStore& store, LogPosition position) {
   store.Note(position);
   co_return;
-}
-
-// Clients of a node that is slow to start are better off elsewhere. And a write that had waited at
-// the port for minutes could outlast its token (W6).
-Task<> TurnAwayClients(Listener& listener) {
-  for (co_await Sleep(kRequestTimeout);; co_await Sleep(kTurnAwayInterval)) listener.DropBacklog();
 }
 
 // A node that took clients while it replayed the log would keep them all waiting. But one that is
@@ -136,9 +129,6 @@ Task<Status> NodeProcess::KeepTryingStore() {
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
-  const Instant began = Now();
-  TaskScope until_serving;
-  until_serving.Spawn(TurnAwayClients(*ports.client));
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   CO_ASSIGN_OR_RETURN(const Identity identity,
                       co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
@@ -192,9 +182,9 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
   co_await AwaitReplay(*node_);
 
-  until_serving.Cancel();
-  // After a pause, this may come before that task's next turn.
-  if (Now() >= began + kRequestTimeout) ports.client->DropBacklog();
+  // Until now clients were refused, and so went elsewhere. A write that had waited at the port for
+  // minutes could outlast its token (W6).
+  CO_RETURN_IF_ERROR(ports.client->Listen());
   server_ = std::make_unique<Server>(*node_, *cache_, AddressesOf<EventLoop>(serving_),
                                      std::move(ports.client), std::move(server));
   spdlog::info("{} serves cluster {:016x} to clients at {} and to peers at {}", ports.self.name,
@@ -240,7 +230,8 @@ Status NodeProcess::CheckReady() const {
   if (draining_) return Error{ErrorCode::kUnavailable, "draining"};
   if (!server_) return Error{ErrorCode::kUnavailable, "starting"};
   if (node_->view()->Unvouched(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
-  if (!cache_->stocked()) return Error{ErrorCode::kUnavailable, "warming"};
+  has_indexes_ = has_indexes_ || node_->view()->checkpoint->indexed();
+  if (!has_indexes_ || !cache_->stocked()) return Error{ErrorCode::kUnavailable, "warming"};
   return kOk;
 }
 

@@ -73,6 +73,7 @@ class NodeProcess {
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;
+  mutable bool has_indexes_ = false;  // Those of later checkpoints load as they are picked up.
   bool draining_ = false;
   Promise<Error> failure_;
   TaskScope watches_;

@@ -30,6 +30,10 @@ class Checkpoint {
   // It stops at a failure, or once a later checkpoint has been warmed. Lookups use the trees
   // meanwhile. Call it and Warm on one executor.
   Task<Status> LoadHashIndexes() const;
+  // That, and a few MiB of the trees that lookups still need.
+  Task<> LoadIndexes() const;
+  // Whether that has ended, other than for a later checkpoint. A lookup then takes about one get.
+  bool indexed() const { return indexed_; }
   std::vector<Piece> WholeTables() const;
 
   const Storage& storage() const { return storage_; }
@@ -45,6 +49,7 @@ class Checkpoint {
   Manifest manifest_;
   std::array<std::vector<OpenRun>, 2> runs_;  // By space.
   mutable std::atomic<bool> succeeded_ = false;
+  mutable std::atomic<bool> indexed_ = false;
 };
 
 using CheckpointPtr = std::shared_ptr<const Checkpoint>;

@@ -90,12 +90,8 @@ Task<Status> IndexAll(const Storage& storage, std::vector<const OpenTable*> tabl
 
 class Warmer {
  public:
-  // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
-  // does little.
-  Warmer(Cache& cache, std::span<const TableInfo* const> tables)
-      : cache_(cache),
-        tables_(tables),
-        budget_bytes_(std::max<uint64_t>(cache.memory_bytes() / 4, kLeastBudgetBytes)) {}
+  Warmer(Cache& cache, std::span<const TableInfo* const> tables, uint64_t budget_bytes)
+      : cache_(cache), tables_(tables), budget_bytes_(budget_bytes) {}
 
   // Roots and index blocks go to memory, for ranges, long histories, and tables whose hash index is
   // not loaded.
@@ -169,6 +165,21 @@ Task<Status> Checkpoint::LoadHashIndexes() const {
   return IndexAll(storage_, TablesToIndex(), succeeded_);
 }
 
+Task<> Checkpoint::LoadIndexes() const {
+  // After a failure, readers load what they need, and the next pickup tries again.
+  if ((co_await LoadHashIndexes()).ok()) {
+    std::vector<const TableInfo*> tables;
+    for (const OpenRun& run : runs(Space::kRows)) {
+      for (const OpenTable& table : run.tables()) {
+        if (table.index() == nullptr || table.index()->empty()) tables.push_back(&table.info());
+      }
+    }
+    Warmer warmer(*storage_.cache, tables, kLeastBudgetBytes);
+    if (!succeeded_) std::ignore = co_await warmer.WarmIndexes();
+  }
+  indexed_ = !succeeded_;
+}
+
 Task<> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
   uint64_t bytes = 0;
@@ -185,7 +196,10 @@ Task<> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
   std::vector<const OpenTable*> to_index = TablesToIndex();
   std::erase_if(to_index, [&](const OpenTable* table) { return !is_new.contains(&table->info()); });
   std::ignore = co_await Within(deadline, IndexAll(storage_, std::move(to_index), succeeded_));
-  Warmer warmer(*storage_.cache, tables);
+  // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
+  // does little.
+  Warmer warmer(*storage_.cache, tables,
+                std::max<uint64_t>(storage_.cache->memory_bytes() / 4, kLeastBudgetBytes));
   if (Now() < deadline) std::ignore = co_await Within(deadline, warmer.WarmIndexes());
 }
 

@@ -19,9 +19,22 @@ constexpr int kBacklog = 16'384;
 // up a minute ago could still complete it.
 constexpr int kHandshakeRetries = 2;
 
+Error CannotListen(const Address& address) {
+  // A machine that is booting may not have the address yet.
+  const ErrorCode code = errno == EADDRNOTAVAIL ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
+  const std::string cause = SystemMessage();
+  return MakeError(code, "cannot listen on {}: {}", address.ToString(), cause);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, Bind(address));
+  RETURN_IF_ERROR(listener->Listen());
+  return listener;
+}
+
+Result<std::unique_ptr<Listener>> Listener::Bind(const Address& address) {
   ASSIGN_OR_RETURN(Endpoint endpoint, Resolve(address));
   Descriptor port(
       socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -32,26 +45,22 @@ Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
   if (!port.valid() || setsockopt(port.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0 ||
       setsockopt(port.number(), IPPROTO_TCP, TCP_SYNCNT, &kHandshakeRetries, sizeof(int)) != 0 ||
       bind(port.number(), endpoint.raw(), endpoint.size) != 0 ||
-      listen(port.number(), kBacklog) != 0 ||
       getsockname(port.number(), endpoint.raw(), &endpoint.size) != 0) {
-    // A machine that is booting may not have the address yet.
-    const ErrorCode code = errno == EADDRNOTAVAIL ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
-    const std::string cause = SystemMessage();
-    return MakeError(code, "cannot listen on {}: {}", address.ToString(), cause);
+    return CannotListen(address);
   }
   return std::make_unique<Listener>(std::move(port), endpoint);
+}
+
+Status Listener::Listen() {
+  const Address bound = address();
+  if (listen(socket_.number(), kBacklog) != 0) return CannotListen(bound);
+  return kOk;
 }
 
 void Listener::Start(Handler handler) {
   handler_ = std::move(handler);
   clear_at_ = Now();
   Attach(std::move(socket_), EPOLLIN);
-}
-
-void Listener::DropBacklog() {
-  for (int i = 0; i < kBacklog; ++i) {
-    if (!Descriptor(accept4(socket_.number(), nullptr, nullptr, SOCK_CLOEXEC)).valid()) return;
-  }
 }
 
 void Listener::NoteIfClear() {

@@ -18,15 +18,15 @@ class Listener final : private Pollable {
 
   // Binds the port now, on any thread, or says why not. Port 0 picks a free one.
   static Result<std::unique_ptr<Listener>> Open(const Address& address);
+  // The same in two steps, between which connections are refused.
+  static Result<std::unique_ptr<Listener>> Bind(const Address& address);
+  Status Listen();
 
   Listener(Descriptor socket, Endpoint endpoint)
       : socket_(std::move(socket)), endpoint_(endpoint) {}
 
   // Starts accepting on the current loop, which the listener belongs to from then on.
   void Start(Handler handler);
-
-  // Closes the connections that are waiting to be accepted. Only before Start.
-  void DropBacklog();
 
   // Notes the time, if no connection is waiting to be accepted. On any loop, after Start.
   void NoteIfClear();

@@ -31,10 +31,7 @@ std::shared_ptr<T> ReleasedOn(Executor& executor, std::shared_ptr<T> object) {
           }};
 }
 
-Task<> LoadHashIndexes(CheckpointPtr checkpoint) {
-  // After a failure, the next pickup tries again.
-  std::ignore = co_await checkpoint->LoadHashIndexes();
-}
+Task<> LoadIndexes(CheckpointPtr checkpoint) { co_await checkpoint->LoadIndexes(); }
 
 // Null after any failure. The checkpoint may never be committed.
 Task<CheckpointPtr> ReadLastManifest(Storage storage) {
@@ -58,7 +55,7 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
   storage.cache->ExpectTables(checkpoint->WholeTables());
   if (previous && warm) co_await checkpoint->Warm(*previous, leisure);
   if (previous && !warm) checkpoint->InheritHashIndexes(*previous);
-  Executor::Current().tasks().Spawn(LoadHashIndexes(checkpoint));
+  Executor::Current().tasks().Spawn(LoadIndexes(checkpoint));
   co_return checkpoint;
 }
 

@@ -102,6 +102,8 @@ def test_a_starting_node_answers_probes_and_signals(start_cluster):
     node = start_cluster(0).add_node(wait=False, store_delay="10m")
     wait_until(lambda: fetch(node.url + "/readyz") == (503, "starting\n"))
     assert fetch(node.url + "/livez")[0] == 200
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", node.port))
     node.stop()
 
 
@@ -161,12 +163,17 @@ def test_a_write_sent_to_a_node_that_was_paused_while_starting_is_not_applied(st
     node.start(wait=False)
     time.sleep(0.5)  # It waits a second for a leader before it takes clients.
     node.pause()
-    with socket.create_connection(("127.0.0.1", node.port), PATIENCE) as client:
+    # Unless it had just begun to serve, the write cannot even be sent.
+    with (
+        contextlib.suppress(ConnectionRefusedError),
+        socket.create_connection(("127.0.0.1", node.port), PATIENCE) as client,
+    ):
         client.sendall(b"SET k v\r\n")
         time.sleep(6)
         node.resume()
         with contextlib.suppress(ConnectionResetError):
             assert client.recv(100).startswith(b"-LAGGING")
+    node.resume()
     node.wait_until_ready()
     assert node.call("GET", "k") is None
 

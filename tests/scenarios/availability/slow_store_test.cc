@@ -256,7 +256,7 @@ TEST_F(FrequentCheckpoints, OpenBugKeepANodeFromStartingIfOneRequestOutlastsThem
 }
 
 // See journal/bugs/cold-read-on-a-slow-store.md.
-TEST(ColdCache, OpenBugFailsTheFirstLatestReadOnAVerySlowStore) {
+TEST(ColdCache, AnswersTheFirstLatestReadOnAVerySlowStore) {
   TestCluster cluster({.nodes = 1});
   TestNode& node = cluster.leader();
   cluster.Put("k", "v");
@@ -266,7 +266,6 @@ TEST(ColdCache, OpenBugFailsTheFirstLatestReadOnAVerySlowStore) {
   cluster.RunFor(40s);
   node.Start();
   cluster.RunFor(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("k"), "v"), "UNAVAILABLE");
   EXPECT_EQ(node.Get("k"), "v");
 }
 
