@@ -30,6 +30,7 @@ struct Machine::Run {
   MemoryBudget buffers;
   ReadBudget reads{buffers};
   Executor* serving = nullptr;
+  Executor* scans = nullptr;
   std::unique_ptr<Store> store;
   std::unique_ptr<Store> watched_store;
   std::unique_ptr<OwnedStore> watch;
@@ -75,6 +76,7 @@ void Machine::Start() {
   run_ = std::make_shared<Run>(options_.buffer_bytes);
   Run& run = *run_;
   run.serving = thread();
+  run.scans = thread();
   run.store = deployment_.store().Connect(*process_);
   run.watched_store = deployment_.store().Connect(*process_, TappedStore::User::kWatch);
   run.watch = std::make_unique<OwnedStore>(*run.watched_store, kIdentityName, cluster);
@@ -131,7 +133,7 @@ Task<> Machine::Boot(Run& run) {
   if (options_.watches_store) {
     run.node->Inform(std::bind_front(NoteIn, std::ref(*run.watch), std::ref(run.applied)));
   }
-  run.serving->Post([&run] { run.gateway = std::make_unique<Gateway>(*run.node); });
+  run.serving->Post([&run] { run.gateway = std::make_unique<Gateway>(*run.node, *run.scans); });
 }
 
 void Machine::Terminate() {

@@ -1,6 +1,7 @@
 #include "base/read_budget.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -88,6 +89,15 @@ Status ReadBudget::Reservation::Grow() {
   Hold(line, line.running, bytes);
   passed_ = passed;
   return kOk;
+}
+
+void ReadBudget::Reservation::Swap(Reservation& other) {
+  INVARIANT(ahead_ == nullptr && other.ahead_ == nullptr, "reads that run ahead share a count");
+  const auto state = [](Reservation& of) {
+    return std::tie(of.line_, of.tally_, of.held_, of.used_, of.wanted_, of.passed_, of.waits_end_);
+  };
+  auto theirs = state(other);
+  state(*this).swap(theirs);
 }
 
 void ReadBudget::Reservation::Keep(size_t reply_bytes) {

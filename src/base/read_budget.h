@@ -71,6 +71,10 @@ class ReadBudget {
       if (held_ > 0) Keep(std::min(kept, held_));
     }
 
+    // Exchanges all that the two hold and have been charged. Neither may be one that runs ahead.
+    void Swap(Reservation& other);
+    ReadBudget& budget() const { return budget_; }
+
     // Whether that is the failure of a read that would succeed after a wait.
     template <typename T>
     bool MustWait(const Result<T>& result) const {

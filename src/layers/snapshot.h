@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,7 +29,10 @@ class Snapshot {
   const View& view() const { return *view_; }
   const ViewPtr& shared_view() const { return view_; }
   // The bytes of values that its reads have found or set out to fetch, for their time limit.
-  uint64_t transfer_bytes() const { return transfer_bytes_; }
+  // Another thread may ask during Range.
+  uint64_t transfer_bytes() const {
+    return std::atomic_ref(transfer_bytes_).load(std::memory_order_relaxed);
+  }
   // From now on, reads are charged before they allocate, and fail as the charge does.
   void ChargeTo(ReadBudget::Reservation& reservation) { reservation_ = &reservation; }
   // Charges for `overhead`, and for the values found since the last call. Get and TakeEntry

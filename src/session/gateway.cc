@@ -11,7 +11,8 @@ constexpr Duration kRevisitInterval = 50ms;
 }  // namespace
 
 // Ids need not be unique: two sessions with the same id would only wait for each other's lookups.
-Gateway::Gateway(Node& node) : node_(node), next_session_id_(Executor::Current().Random() >> 32) {}
+Gateway::Gateway(Node& node, Executor& scans)
+    : node_(node), scans_(scans), next_session_id_(Executor::Current().Random() >> 32) {}
 
 Gateway::~Gateway() = default;
 

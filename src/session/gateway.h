@@ -38,7 +38,8 @@ class Gateway {
     bool in_turn_ = false;  // It is between the two parts.
   };
 
-  explicit Gateway(Node& node);
+  // Pages of long scans are read on `scans`, which must stop before their ReadBudget goes.
+  Gateway(Node& node, Executor& scans);
   ~Gateway();
 
   Node& node() const { return node_; }
@@ -46,6 +47,7 @@ class Gateway {
   // The rest is for sessions.
 
   NodeShared& shared() const { return *node_.shared_; }
+  Executor& scans() const { return scans_; }
   uint64_t NextSessionId() { return next_session_id_++; }
 
   // The node's newest View. The thread's reads share one reference to it for the current turn of
@@ -82,6 +84,7 @@ class Gateway {
   Task<> WatchTime();
 
   Node& node_;
+  Executor& scans_;
   uint64_t next_session_id_;
   std::shared_ptr<ViewPtr> turn_view_;  // Reads share this count, and not the View's.
   uint64_t turn_version_ = 0;

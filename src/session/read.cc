@@ -99,12 +99,16 @@ std::optional<Status> Read::TakeFromMemory() {
   return snapshot().Charge();
 }
 
-Task<Status> Read::Fetch(Refusal refusal) {
+Task<Status> Read::Fetch(Refusal refusal, Executor& scans) {
   if (const auto* of_keys = std::get_if<OfKeys>(&query)) {
     co_return co_await FetchKeys(of_keys->part, refusal);
   }
   if (refusal != nullptr) co_return refusal();
-  if (const auto* range = std::get_if<RangeQuery>(&query)) {
+  const auto* range = std::get_if<RangeQuery>(&query);
+  if (range != nullptr && !own_room_ && PageJob::Suits(*range)) {
+    page_job_ = std::make_unique<PageJob>(snapshot(), *range, room_->budget());
+    CO_ASSIGN_OR_RETURN(other, co_await page_job_->Run(scans, *room_));
+  } else if (range != nullptr) {
     CO_ASSIGN_OR_RETURN(other, co_await snapshot().Range(*range));
   } else {
     CO_ASSIGN_OR_RETURN(other,
@@ -156,6 +160,7 @@ Task<Status> Read::FetchKeys(ValueRange part, Refusal refusal) {
 
 void Read::Close() {
   searches_.clear();
+  page_job_.reset();
   snapshot_.reset();
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/read_budget.h"
 #include "layers/snapshot.h"
+#include "session/page_job.h"
 #include "session/read_point.h"
 
 namespace varve {
@@ -71,9 +72,9 @@ class Read : public boost::intrusive::list_base_hook<> {
   // Takes the result, if those searches have found it all.
   std::optional<Status> TakeFromMemory();
   // The rest of a try that TakeFromMemory did not end. With a `refusal`, it fails with that where
-  // it would need the store.
+  // it would need the store. Pages of long scans are read on `scans`.
   using Refusal = Error (*)();
-  Task<Status> Fetch(Refusal refusal);
+  Task<Status> Fetch(Refusal refusal, Executor& scans);
   Task<Status> FetchKeys(ValueRange part, Refusal refusal);
   void BeginSearches(size_t first_key);
   // Call it for each key in order. The search has gone as far as memory allows.
@@ -86,6 +87,9 @@ class Read : public boost::intrusive::list_base_hook<> {
   void DropBuffers();
 
   const Snapshot& snapshot() const { return *snapshot_; }  // NOLINT(*-unchecked-optional-access)
+  uint64_t transfer_bytes() const {
+    return page_job_ ? page_job_->transfer_bytes() : snapshot().transfer_bytes();
+  }
 
   Stage stage_ = Stage::kUnopened;
   uint64_t number_ = 0;
@@ -103,6 +107,7 @@ class Read : public boost::intrusive::list_base_hook<> {
   std::optional<ReadBudget::Reservation> own_room_;  // If it runs ahead.
   ReadBudget::Reservation* room_ = nullptr;
   std::optional<Snapshot> snapshot_;
+  std::unique_ptr<PageJob> page_job_;
   std::vector<RowBuffer> buffers_;
   std::vector<Search> searches_;
   TaskScope task_;

@@ -365,7 +365,7 @@ void ReadPipeline::Continue(Read& read) {
 Task<> ReadPipeline::Fetch(Read& read) {
   Read::Refusal refusal = read.shed_ ? Shed : nullptr;
   if (patience_.For(ReadPatience::kFetch, Now()) == 0s) refusal = NotTried;
-  EndTry(read, co_await read.Fetch(refusal));
+  EndTry(read, co_await read.Fetch(refusal, gateway_.scans()));
   const bool frees_write = std::exchange(write_waits_, false);
   progressed_ |= frees_write;
   if ((&read == &first() || frees_write) && !gateway_.visiting()) gateway_.Visit(*this);
@@ -459,8 +459,7 @@ void ReadPipeline::CheckTime(Instant now) {
   Instant deadline = turn.began + turn.to_catch_up;
   if (turn.opened) deadline = std::min(*turn.opened + turn.to_fetch, turn.began + kRequestTimeout);
   if (running) {
-    const uint64_t bytes =
-        read.snapshot().transfer_bytes() + read.keys.size() * ReadBudget::kRowBytes;
+    const uint64_t bytes = read.transfer_bytes() + read.keys.size() * ReadBudget::kRowBytes;
     deadline = std::max(deadline, turn.began + TransferTime(bytes));
   }
   if (now < deadline) return;

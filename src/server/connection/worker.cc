@@ -22,8 +22,9 @@ Counter evicted_connections("evicted_connections",
 
 Worker::Worker(Service& service)
     : service_(service),
-      gateway_(service.node),
+      gateway_(service.node, scans_),
       pauses_(service.node.freezes(), std::bind_front(&Worker::OnPause, this)) {
+  scans_.Start("scans");
   service.clients.Add(tour_);
   tasks_.Spawn(Patrol());
   tasks_.Spawn(WatchMemory());

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "net/descriptor.h"
+#include "net/event_loop.h"
 #include "server/commands/read_pool.h"
 #include "server/connection/backlog_queue.h"
 #include "server/connection/pause_watch.h"
@@ -47,6 +48,7 @@ class Worker {
   void Evict(Connection& connection, std::string_view reason);
 
   Service& service_;
+  EventLoop scans_;
   Gateway gateway_;
   ReadPool read_pool_;
   PauseWatch pauses_;
