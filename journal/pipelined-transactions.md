@@ -39,3 +39,8 @@ the range of nine runs, or of five on the delayed store. *Before* is one run.
 
 I first bounded an overlapping transaction by its commands and words alone. A test of memory then showed that 4 MB of keys were copied
 without being charged for. One with over 64 KiB of keys now runs alone, and waits for room as before.
+
+## Under faults
+
+Three clients sent such transactions in pipelines of 100, while leaders were killed and paused, until the epoch was 10. 43,400 committed, 400 got `NOLEADER` and 100
+`UNKNOWN`. Read back afterwards, each had applied whole or not at all, in its connection's order, and as its reply said. This was one run of a script that was not kept.

@@ -14,3 +14,8 @@ in the node's buffer while more arrives, counts from the last read of that socke
 divides its own time in two.
 
 **The waits are an option of `SLOWLOG GET`.** A seventh field in every entry would have been easier to find, but a client that reads exactly six would lose its place in the stream.
+
+## The cost
+
+In one profile of four nodes at a quarter of the peak, all of this took 1.0% of their CPU time: 0.8 to count requests, 0.2 to copy writes' first words for the slow log,
+and 0.04 to time the store. The machine was overloaded, so over 1% of requests were slow, and their entries are in the 0.8. Adding to the histogram itself took 0.3.
