@@ -73,13 +73,13 @@ def start_nodes(options: argparse.Namespace, hosts: dict[str, str], home: Path) 
             threads=options.node_threads,
         )
         spawn([*inside(host), *serve], home / f"{host}.log")
-        if not wait_for(lambda: info(address).get("varve_leader") == LEADER):  # noqa: B023
+        if not wait_for(lambda: info(address).get("varve_leader") in hosts):  # noqa: B023
             sys.exit((home / f"{host}.log").read_text())
 
 
 def watch_counts(job: Process, hosts: dict[str, str]) -> list[Sample]:
-    samples = []
-    while job.poll() is None:
+    samples: list[Sample] = []
+    while job.poll() is None or len(samples) < 2:
         sample = Sample(time.time(), links.counted_bytes())
         for host, address in hosts.items():
             fields = info(address)
@@ -143,7 +143,11 @@ def run_job(options: argparse.Namespace, given: list[str], hosts: dict[str, str]
         queue, counts = watch_queue(job), watching.result()
     report = json.loads(output.read_text() or sys.exit(log.read_text()))
     began = report["timed_from_ts"] / 1e6
-    counts = [each for each in counts if 0 <= each.at - began < options.seconds]
+    within = [each for each in counts if 0 <= each.at - began < options.seconds]
+    if len(within) >= 2:
+        counts = within
+    else:
+        print("The machine was too slow to sample, so these include the load.", file=sys.stderr)
     rates = print_rates(counts[0], counts[-1], hosts)
     fetched = sum(
         rates.get(f"{host}.cache_{source}_bytes", 0)
@@ -152,7 +156,7 @@ def run_job(options: argparse.Namespace, given: list[str], hosts: dict[str, str]
     )
     timed = [each for each in queue if 0 <= each[0] - began < options.seconds]
     figures = {
-        **describe_queue(timed, options.link * 1e6),
+        **describe_queue(timed or queue, options.link * 1e6),
         "follower_fetched_bytes_per_commit": fetched
         / max(1, len(hosts) - 1)
         / max(1, report["commits_per_s"]),

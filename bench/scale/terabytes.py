@@ -18,7 +18,7 @@ SHIPMENTS = 40_000_000
 NODES = 3
 # Together they hold the tables, as docs/sizing.md asks.
 DISK_CACHE_BYTES = 6 * GIB
-SAMPLES = 180
+SECONDS_BETWEEN_SAMPLES = 10
 # A thing is level if the last third of the run has no more than this times the middle third's.
 LEVEL = 1.05
 
@@ -106,8 +106,8 @@ def terabytes(plan: Plan) -> Figures:
         yield Figure("  objects", samples[0].stored("objects"))
         yield Figure("  any node's peak while loading", samples[0].memory / MIB, "MiB")
         samples[0] = take_sample(server, cluster)
-        for number in range(1, SAMPLES + 1):
-            job.sleep_until(seconds * number / SAMPLES)
+        for second in [*range(SECONDS_BETWEEN_SAMPLES, seconds, SECONDS_BETWEEN_SAMPLES), seconds]:
+            job.sleep_until(second)
             samples.append(take_sample(server, cluster))
         server.set(**dict.fromkeys(LIKE_S3, 0))  # For the final check.
         report = job.finish()

@@ -25,8 +25,9 @@ def test_a_scale_benchmark_prints_its_figures_and_leaves_nothing(benchmark, tmp_
 def test_the_narrow_links_count_what_each_node_sends_and_receives(tmp_path):
     small = ["--nodes=2", "--seconds=5", "--rows=2000", "--documents=100", "--writes=500"]
     command = [ROOT / "bench/narrow_link.py", *small, "--warm-up=0s", f"--dir={tmp_path}"]
-    output = subprocess.run(command, capture_output=True, text=True, timeout=600, check=True).stdout
-    heading, *rows, figures = output.splitlines()
+    result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+    assert result.returncode == 0, result.stderr
+    heading, *rows, figures = result.stdout.splitlines()
     leader, follower = (dict(zip(heading.split(), row.split(), strict=True)) for row in rows)
     assert float(leader["sent.peers"]) > 0
     assert float(leader["sent.peers"]) == pytest.approx(float(follower["received.peers"]), rel=0.2)
