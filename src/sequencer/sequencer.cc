@@ -301,8 +301,9 @@ void Sequencer::FollowWallClocks() {
 }
 
 void Sequencer::MarkCut(const View& view) {
+  const Generation& newest = *view.generations.back();
   const bool overfull = cuts_in_flight_ == 0 && !open_.verdicts.empty() &&
-                        view.generations.back()->bytes() >= tuning_.generation_bytes;
+                        newest.sizes().flushed > 0 && newest.bytes() >= tuning_.generation_bytes;
   if (sealed_at_ >= horizons_moved_at_ + horizon_interval() || overfull || cut_wanted_) {
     horizons_moved_at_ = sealed_at_;
     AdvanceHorizons(open_.closed, state_);

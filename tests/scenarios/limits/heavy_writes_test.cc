@@ -30,5 +30,18 @@ TEST(HeavyWriter, IsSlowedAndNeverRefusedWhileAFlushOutlastsItsDeadline) {
   cluster.ExpectMatchesOracle();
 }
 
+// Otherwise each refusal would bring a cut, and each cut would fill ingest and bring more refusals.
+TEST(HeavyWriter, CutsNoGenerationEarlyThatHasNoRows) {
+  constexpr Tuning kTiny{.generation_bytes = 2 * kKiB, .ingest_bytes = 4 * kKiB};
+  TestCluster cluster({.nodes = 1, .node = {.tuning = kTiny}});
+  TestNode& node = cluster.leader();
+  cluster.Cycle();
+  ASSERT_GE(node.view()->ingest_bytes(), kTiny.generation_bytes);
+  const CheckpointId before = node.view()->checkpoint->id();
+  ASSERT_EQ(Outcome(node.Submit(Write(OpKind::kUpdate, "absent", "v"))), "CONFLICT");
+  cluster.RunFor(1s);
+  EXPECT_EQ(node.view()->checkpoint->id(), before);
+}
+
 }  // namespace
 }  // namespace varve::sim
