@@ -54,6 +54,7 @@ describes it as it is now.
 - [How tables are merged](compaction.md)
 - [Where large values are kept](large-values.md)
 - [Freeing space by key range](purging-by-range.md)
+- [One budget for background work, and what a pickup costs](one-budget.md)
 - [When an object may be deleted](tickets-and-collection.md)
 - [What happens when the store is full](full-store.md)
 

@@ -212,6 +212,10 @@ only for 1.75 s after it has missed a table, which is as long as its lookup wait
 
 ## Still open
 
+- Seed 901029314 failed on an early form of [the budget](one-budget.md), on top of 93b25b0b, and **the failure stands**. It takes another course on later code.
+  With a fan-out of 1, a relay's ingest filled, and its child missed the pushes for 10 ms. The drawn `retire_patience`, of a few milliseconds, let the leader delete those
+  records. The child jumped, and a write got `UNKNOWN`. The checker knows a node's own full ingest, but not its relay's. No answer was wrong, the real patience
+  is 10 s, and no excuse was added.
 - No seed is known to fail, and the 100,000 from 101000000 all passed. But the six sweeps before had one failure in about 37,000 seeds,
   so about one sweep in 15 would be clean by luck. Expect more. Two of those nine were needless refusals, and none was a wrong answer.
 - A seed's course moves with the code, so an old seed may no longer reach its case. 87044508 does not.
