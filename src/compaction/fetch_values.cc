@@ -1,7 +1,7 @@
 #include "compaction/fetch_values.h"
 
 #include <algorithm>
-#include <deque>
+#include <utility>
 
 #include "base/async.h"
 #include "table/blob_format.h"
@@ -41,6 +41,20 @@ Result<std::string> Open(ClusterId cluster, const BlobPointer& pointer, const Pi
                    ObjectName(ObjectKind::kBlob, pointer.blob));
 }
 
+// Takes ranges from the front of `left`, which other tasks share, so a slow get holds up no other.
+Task<Done> FetchRanges(const Storage& storage, std::span<const BlobPointer> pointers,
+                       Instant deadline, std::span<const BlobRange>& left,
+                       std::span<Result<std::string>> values) {
+  while (!left.empty()) {
+    const BlobRange& range = std::exchange(left, left.subspan(1)).front();
+    const Result<Bytes> stored = co_await Send(*storage.store, range.piece, deadline);
+    for (const size_t i : range.values) {
+      values[i] = Open(storage.cluster, pointers[i], range.piece, stored);
+    }
+  }
+  co_return Done{};
+}
+
 }  // namespace
 
 Task<std::vector<Result<std::string>>> FetchValues(Storage storage,
@@ -48,18 +62,12 @@ Task<std::vector<Result<std::string>>> FetchValues(Storage storage,
                                                    Instant deadline) {
   std::vector<Result<std::string>> values(pointers.size(), std::string());
   const std::vector<BlobRange> ranges = BlobRangesOf(pointers, kMaxGapBytes);
-  std::deque<Future<Result<Bytes>>> replies;
+  std::span<const BlobRange> left = ranges;
   TaskScope scope;
-  for (size_t sent = 0; const BlobRange& range : ranges) {
-    while (sent < ranges.size() && replies.size() < kRequestsInFlight) {
-      replies.push_back(Start(scope, Send(*storage.store, ranges[sent++].piece, deadline)));
-    }
-    const Result<Bytes> stored = co_await replies.front();
-    replies.pop_front();
-    for (const size_t i : range.values) {
-      values[i] = Open(storage.cluster, pointers[i], range.piece, stored);
-    }
-  }
+  std::vector<Future<Done>> fetchers;
+  while (fetchers.size() < std::min(kRequestsInFlight, ranges.size()))
+    fetchers.push_back(Start(scope, FetchRanges(storage, pointers, deadline, left, values)));
+  for (const Future<Done>& fetcher : fetchers) co_await fetcher;
   co_return values;
 }
 

@@ -75,6 +75,7 @@ class TestTree {
   const Tree& tree() const { return checkpoint_->manifest().tree; }
   sim::Random& random() { return box_.world().random(); }
   sim::SimStore& objects() { return box_.objects(); }
+  sim::Sandbox& box() { return box_; }
   std::atomic<bool>& cancelled() { return *cancelled_; }
   // The sizes of all the tables that any committed checkpoint has used.
   uint64_t table_bytes_written() const { return table_bytes_written_; }
