@@ -29,6 +29,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
+| [A long drain of blobs kept dead rows from being purged](drain-starves-purges.md) | fixed | none |
+| [With a tiny ingest, refusals alone could keep it full](refusals-cut-empty-generations.md) | fixed | none |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
