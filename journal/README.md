@@ -19,6 +19,7 @@ describes it as it is now.
 - [Where the log is kept](where-the-log-lives.md)
 - [Sealed epochs: one writer for each record](sealed-epochs.md)
 - [What sealed epochs cost](cost-of-sealed-epochs.md)
+- [Deputies: fresh reads that wait for neither the store nor a clock](deputies.md)
 - [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)

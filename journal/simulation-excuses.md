@@ -210,13 +210,26 @@ full skip the warming. That would break V2, and send its reads to the store just
 The cure for 87044508 was wider than its cause: a leader on an old checkpoint excused any write's wait. It now does so
 only for 1.75 s after it has missed a table, which is as long as its lookup waits.
 
+## Failures that stand
+
+Adding [deputies](deputies.md) moved every seed's schedule, and three of the fixed 3,000 failed on the way. None drew deputies, and none had a wrong answer.
+The checker was not changed for them, and only 2886 has since been fixed. The fixed seeds passed again only because later commits moved the schedule again, so any sweep may meet these cases.
+Two scenarios without deputies also failed and then passed as the schedule moved, and were not traced. In `FullStore.TakesDeletesUnderAPinOnlyWhileItCouldStillFreeThem`, on top of 04275607,
+an upload got `FULL` just after the leader had said that there was room. `Overload.ConditionalWritesThatWaitThroughPickupsStayInTheWindow` once took 320 ms over a write, where it allows 250.
+
+| Seed | With deputies added to | What happened | Our reading |
+| --- | --- | --- | --- |
+| 634 | dc8982df | A thawed leader with a queue of 1,617 bytes refused two writes because that queue was full. It was, and the next epoch kept the record. A rival had claimed a number meanwhile, and died before its start. | The checker ends a reign at such a claim, though its header says at the successor's start. So "the leader's queue is full" was not in force. To correct that would widen an excuse. |
+| 128 | 35a53bdf | A read by age arrived 0.13 s after a handover from a thawed leader, and waited for the new leader's first dates. That leader froze 0.66 s later, and the read got `LAGGING`. | Nothing excuses those 0.66 s. It is [an age that waits for evidence](bugs/ages-wait-for-evidence.md). |
+| 2886 | 429fd419 | Seven nodes met a lasting partition. The lead was handed over six times, 1.8 s apart, and the node that most reach got it after 10.4 s. | In the product: 10 s is promised, and each node that is only presumed to be reached gets a turn. |
+
 ## Still open
 
 - Seed 901029314 failed on an early form of [the budget](one-budget.md), on top of 93b25b0b, and **the failure stands**. It takes another course on later code.
   With a fan-out of 1, a relay's ingest filled, and its child missed the pushes for 10 ms. The drawn `retire_patience`, of a few milliseconds, let the leader delete those
   records. The child jumped, and a write got `UNKNOWN`. The checker knows a node's own full ingest, but not its relay's. No answer was wrong, the real patience
   is 10 s, and no excuse was added.
-- No seed is known to fail, and the 100,000 from 101000000 all passed. But the six sweeps before had one failure in about 37,000 seeds,
+- At first no seed was known to fail, and the 100,000 from 101000000 all passed. But the six sweeps before had one failure in about 37,000 seeds,
   so about one sweep in 15 would be clean by luck. Expect more. Two of those nine were needless refusals, and none was a wrong answer.
 - A seed's course moves with the code, so an old seed may no longer reach its case. 87044508 does not.
 - Cut links, slow networks and a full store are mostly noted as they were meant, so they are the likeliest source of the next gap.

@@ -21,6 +21,23 @@ Task<> NoteIn(OwnedStore& store, LogPosition& applied, LogPosition position) {
   co_return;
 }
 
+// A machine runs one process at a time, so that one has the lock.
+class SimLedger : public Ledger {
+ public:
+  explicit SimLedger(std::set<ProcessId>& entries) : entries_(entries) {}
+
+  Future<Status> Enter(ProcessId self) override {
+    entries_.insert(self);
+    return Future<Status>::Ready(kOk);
+  }
+  Future<bool> Holds(ProcessId process) override {
+    return Future<bool>::Ready(entries_.contains(process));
+  }
+
+ private:
+  std::set<ProcessId>& entries_;
+};
+
 }  // namespace
 
 // What one process owns.
@@ -39,6 +56,7 @@ struct Machine::Run {
   std::shared_ptr<SimDisk> disk;
   std::unique_ptr<Cache> cache;
   std::unique_ptr<ReadAheadPool> read_ahead;
+  std::unique_ptr<Ledger> ledger;
   std::unique_ptr<Node> node;
   std::unique_ptr<Gateway> gateway;
   TaskScope protocol_tasks;
@@ -99,6 +117,7 @@ void Machine::Start() {
                         .cluster = cluster,
                         .tuning = options_.storage,
                         .read_ahead = run.read_ahead.get()};
+  if (options_.has_ledger) run.ledger = std::make_unique<SimLedger>(ledger_);
   run.node = std::make_unique<Node>(
       NodeEnvironment{
           .storage = storage,
@@ -109,6 +128,7 @@ void Machine::Start() {
           .flush = thread(),
           .compaction = thread(),
           .compressors = {thread(), thread()},
+          .ledger = run.ledger.get(),
           .host_clock = options_.host_clock ? host_clock : HostClock(),
           .trust_clock = options_.trust_clock,
           .store_answers = [&run] { return run.watch->answers(); },

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/read_budget.h"
@@ -29,6 +30,8 @@ class Machine {
   // Like SIGTERM: the node retires, and then the process ends.
   void Terminate();
   void StepWallClock(Duration step);
+  // The next process will not know that the earlier ones ran here.
+  void LoseLedger() { ledger_.clear(); }
 
   bool running() const { return run_ != nullptr; }
   // Whether the node has started, and so takes connections.
@@ -58,6 +61,7 @@ class Machine {
   std::string name_;
   NodeOptions options_;
   Process* process_ = nullptr;
+  std::set<ProcessId> ledger_;
   std::shared_ptr<Run> run_;
 };
 

@@ -39,8 +39,13 @@ class LastingPartition {
     if (slow) SlowStore(random.Between(100ms, 900ms));
     const double density = slow ? 0 : random.OneOf({0.0, 0.15, 0.3});
     const Machine& leader = stage.Leader();
+    // A node with no seat may take over only if it reaches one that has.
+    const auto panel = stage.plan.has_unseated_nodes() ? leader.view()->panel : nullptr;
+    const std::string spared = panel ? panel->seats.back().name : "";
     for (Machine& from : stage.machines) {
+      if (from.name() == spared) continue;
       for (const Machine& to : stage.machines) {
+        if (to.name() == spared) continue;
         if (&from != &to && random.Chance(&to == &leader ? 0.6 : density)) Block(from, to);
       }
       if (!slow && random.Chance(0.15)) Disable(from);

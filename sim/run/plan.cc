@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/quantities.h"
+#include "layers/panel.h"
 #include "sim/run/draw_copy_tuning.h"
 #include "sim/run/draw_tuning.h"
 
@@ -136,6 +137,12 @@ Plan DrawPlan(Random& random, size_t nodes) {
   return plan;
 }
 
+// Narrow links would cut a candidate off from a panel, unless it has a seat itself.
+uint32_t DrawDeputies(Random& random, const Plan& plan) {
+  const size_t all = std::min(plan.nodes.size() - 1, kMostDeputies);
+  return plan.overload ? all : std::min(all, random.OneOf<size_t>({1, 1, 2, 2, all}));
+}
+
 std::string Describe(const Plan& plan) {
   std::string text = fmt::format(
       "{} clients on {} keys for {}; retention {}, checkpoint interval {}, lease {}; "
@@ -144,6 +151,7 @@ std::string Describe(const Plan& plan) {
       FormatDuration(plan.settings.retention), FormatDuration(plan.settings.checkpoint_interval),
       FormatDuration(plan.settings.lease), FormatDuration(plan.store.most_latency),
       plan.store.fault_rate, plan.store.replace_rate);
+  if (plan.settings.deputies > 0) text += fmt::format("; {} deputies", plan.settings.deputies);
   if (plan.flow_control_varied) text += "; flow control varied";
   if (const std::optional<Overload>& overload = plan.overload) {
     text += fmt::format(

@@ -49,6 +49,12 @@ struct Plan {
   std::optional<Overload> overload;
   bool flow_control_varied = false;
 
+  // Whether some nodes have no seat on a panel. Such a node must not take over unless it reaches a
+  // member, so faults leave it one.
+  bool has_unseated_nodes() const {
+    return settings.deputies > 0 && settings.deputies + 1 < nodes.size();
+  }
+
   // The least and the most that `of` makes of any node's tuning.
   std::ranges::minmax_result<Duration> Range(Duration (*of)(const Tuning&)) const {
     std::ranges::minmax_result<Duration> range{Duration::max(), Duration::min()};
@@ -64,6 +70,9 @@ inline std::string NodeName(size_t index) { return fmt::format("n{}", index); }
 
 // Draws the number of nodes too, if `nodes` is zero.
 Plan DrawPlan(Random& random, size_t nodes);
+
+// Zero only for a single node.
+uint32_t DrawDeputies(Random& random, const Plan& plan);
 
 // A value that the cluster can work with on this plan's store.
 Duration DrawSetting(Random& random, const Plan& plan, const SettingSpec& spec);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/run/check_takeover.h"
 #include "sim/run/checks.h"
 #include "sim/run/lasting_partition.h"
 #include "sim/run/nemesis.h"
@@ -81,9 +82,10 @@ Totals Count(Stage& stage, const Nemesis& nemesis) {
 
 }  // namespace
 
-RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio) {
+RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputies) {
   Random random(~seed);
   Plan plan = DrawPlan(random, nodes);
+  if (random.Chance(0.2) || deputies) plan.settings.deputies = DrawDeputies(random, plan);
   plan.store.may_misplace = failing_minio;
   if (failing_minio && !plan.calm) plan.store.replace_rate = 1;
   Stage stage(seed, std::move(plan));
@@ -110,6 +112,7 @@ RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio) {
   if (!history.violations.empty()) LogTroubles(history);
   const Totals totals = history.violations.empty() ? Count(stage, nemesis) : Totals{};
   if (history.violations.empty() && nodes == 0) CheckLastingPartitions(stage, client);
+  if (history.violations.empty()) CheckTakeover(stage, client);
   return {history.violations, stage.world().trace(), totals, stage.hooks().branches(), errors};
 }
 

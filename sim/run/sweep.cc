@@ -46,9 +46,10 @@ void Add(Tally& tally, const RunReport& report) {
 [[noreturn]] void RunSeed(const SweepOptions& options, uint64_t seed, Tally& tally) {
   const rlimit cpu{kCpuSecondsPerNode * std::max<size_t>(options.nodes, 7), RLIM_INFINITY};
   setrlimit(RLIMIT_CPU, &cpu);
-  RunReport report = Simulate(seed, options.nodes, options.failing_minio);
+  RunReport report = Simulate(seed, options.nodes, options.failing_minio, options.deputies);
   if (seed % options.replay_every == 0 &&
-      Simulate(seed, options.nodes, options.failing_minio).trace != report.trace) {
+      Simulate(seed, options.nodes, options.failing_minio, options.deputies).trace !=
+          report.trace) {
     report.violations.emplace_back("the seed does not replay");
   }
   Add(tally, report);

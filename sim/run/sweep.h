@@ -10,6 +10,7 @@ struct SweepOptions {
   std::vector<uint64_t> seeds;
   size_t nodes = 0;  // Zero lets each seed choose.
   bool failing_minio = false;
+  bool deputies = false;
   size_t jobs = 1;
   // Seeds that this divides run twice, and must leave the same trace.
   uint64_t replay_every = 16;

@@ -162,7 +162,10 @@ Task<> Workload::UsePin(Client& client) {
 
 Task<> Workload::Administer(Client& client) {
   const SettingSpec& spec = random_.Pick(kSettingSpecs);
-  const Configure setting{{{std::string(spec.name), DrawSetting(random_, stage_.plan, spec)}}};
+  Configure setting{{{std::string(spec.name), DrawSetting(random_, stage_.plan, spec)}}};
+  if (const uint32_t deputies = stage_.plan.settings.deputies; deputies > 0) {
+    setting.deputies = random_.OneOf({0U, deputies, deputies});
+  }
   const std::string successor = random_.Chance(0.5) ? stage_.AnyMachine().name() : "";
   co_await Try(client, random_.OneOf<Call>({AdminCall{setting}, CheckpointCall{}, CheckpointCall{},
                                             StepDownCall{successor}}));

@@ -91,7 +91,8 @@ class SimNetwork::Listener : public Transport {
 
   std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override {
     network_.ForgetClosedEnds();
-    const auto near = std::make_shared<End>(End{process_.name(), address, {}, &executor()});
+    Executor& dialler = service == PeerService::kDeputy ? Executor::Current() : executor();
+    const auto near = std::make_shared<End>(End{process_.name(), address, {}, &dialler});
     const auto far = std::make_shared<End>(End{address, process_.name(), near});
     near->peer = far;
     near->service = far->service = service;
@@ -108,7 +109,8 @@ class SimNetwork::Listener : public Transport {
 
   Executor& executor() const { return process_.executor(); }
   Executor& AcceptorOf(PeerService service) const {
-    return service == PeerService::kProof && proofs_ != nullptr ? *proofs_ : executor();
+    const bool proves = service == PeerService::kProof || service == PeerService::kDeputy;
+    return proves && proofs_ != nullptr ? *proofs_ : executor();
   }
 
   void Offer(PeerService service, std::unique_ptr<Link> link) {

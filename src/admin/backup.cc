@@ -17,17 +17,19 @@ namespace varve {
 namespace {
 
 Task<Result<Settings>> FetchSettings(client::Client& client) {
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", "*"}));
+  client::ReplyReader reader(reply.view());
+  std::map<std::string_view, std::string_view> values = {{kDeputiesSetting, "0"}};
+  for (size_t left = reader.Array() / 2; left > 0; --left) {
+    const std::string_view name = reader.Text();
+    values[name] = reader.Text();
+  }
+  CO_RETURN_IF_ERROR(reader.Finish());
   Settings settings;
   for (const SettingSpec& spec : kSettingSpecs) {
-    CO_ASSIGN_OR_RETURN(const Bytes reply,
-                        co_await client.Call({"CONFIG", "GET", std::string(spec.name)}));
-    client::ReplyReader reader(reply.view());
-    reader.ExpectArray(2);
-    reader.Text();
-    const std::string_view value = reader.Text();
-    CO_RETURN_IF_ERROR(reader.Finish());
-    CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(value));
+    CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(values[spec.name]));
   }
+  CO_ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(values[kDeputiesSetting]));
   co_return settings;
 }
 

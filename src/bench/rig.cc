@@ -59,7 +59,8 @@ Task<Result<Target>> Rig::Start() {
       .store_url = options_.store_url,
       .init_arguments = {"--retention=" + FormatDuration(options_.retention),
                          "--checkpoint-interval=" + FormatDuration(options_.checkpoint_interval),
-                         "--lease=" + FormatDuration(options_.lease)},
+                         "--lease=" + FormatDuration(options_.lease),
+                         fmt::format("--deputies={}", options_.deputies)},
       .serve_arguments = {fmt::format("--cache-memory={}", options_.cache_memory_bytes),
                           fmt::format("--cache-disk={}", options_.cache_disk_bytes),
                           "--store-delay=" + FormatDuration(options_.store_delay),
@@ -85,6 +86,7 @@ Json Rig::Describe(const Scenario& scenario) const {
   std::string cluster = fmt::format("{} nodes beside the generator, with --threads {}",
                                     options_.nodes, options_.node_threads);
   if (options_.trust_clock && !options_.floor) cluster += " --trust-clock";
+  if (options_.deputies > 0) cluster += fmt::format(" and {} deputies", options_.deputies);
   Json setting = {{"machine", DescribeMachine()}, {"cluster", cluster}};
   if (options_.floor) return setting;
   const uint64_t data = (scenario.rows * Dataset::kMeanShipmentBytes) +

@@ -198,6 +198,7 @@ void AddRigOptions(CLI::App& group, bench::RigOptions& rig) {
       ->type_name("DIR");
   group.add_flag("--keep", rig.keep, "Leave that directory, with the store and the logs");
   group.add_flag("--trust-clock", rig.trust_clock, "As for `varve serve`");
+  AddDeputiesOption(group, rig.deputies);
   group.add_option("--store", rig.store_url, "Another store, such as s3://bucket/prefix")
       ->type_name("URL");
   AddDuration(group, "--store-delay", rig.store_delay, "Added to each store request");

@@ -54,9 +54,10 @@ Task<Status> Init(Store& store, InitOptions options) {
     co_return co_await KeepCluster(store, options.store.url);
   }
   CO_RETURN_IF_ERROR(made);
-  fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}.\n",
+  fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}{}.\n",
              identity.id.value, options.store.url, FormatDuration(settings.retention),
-             FormatDuration(settings.checkpoint_interval), FormatDuration(settings.lease));
+             FormatDuration(settings.checkpoint_interval), FormatDuration(settings.lease),
+             settings.deputies > 0 ? fmt::format(", deputies {}", settings.deputies) : "");
   co_return kOk;
 }
 

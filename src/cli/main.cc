@@ -39,6 +39,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"backup", DefineBackup, "Copy the state at one timestamp to another store"},
     {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},
     {"verify", DefineVerify, "Check a store offline, and name what is damaged"},
+    {"takeover", DefineTakeover, "Declare that the leader and all its deputies are gone for good"},
     {"bench", DefineBench, "Load a cluster, time its answers and check them all"},
     {"floor", DefineFloor, "Stand in for a node and only reply, for bench --floor"},
     {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},

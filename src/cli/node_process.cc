@@ -138,13 +138,16 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
       .fan_out = options_.fan_out,
       .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
   protocol_.Call([&] {
-    transport_ = std::make_unique<TcpTransport>(
-        std::move(ports.peer), PeerSecurity{identity.secret, options_.server.tls},
-        std::map{std::pair{PeerService::kCache, &sharing_}, {PeerService::kProof, &proofs_}});
+    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
+                                                PeerSecurity{identity.secret, options_.server.tls},
+                                                std::map{std::pair{PeerService::kCache, &sharing_},
+                                                         {PeerService::kProof, &proofs_},
+                                                         {PeerService::kDeputy, &proofs_}});
   });
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
+  if (!cache.directory.empty()) ledger_ = LedgerIn(cache.directory);
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
   const Storage storage{.store = &*owned_store_,
                         .cache = cache_.get(),
@@ -160,6 +163,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .flush = &flush_,
                         .compaction = &compaction_,
                         .compressors = AddressesOf<Executor>(compressors_),
+                        .ledger = ledger_.get(),
                         .host_clock = OpenHostClock(),
                         .trust_clock = options_.trust_clock,
                         .store_answers = [this] { return owned_store_->answers(); },

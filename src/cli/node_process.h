@@ -70,6 +70,7 @@ class NodeProcess {
   std::unique_ptr<Cache> cache_;
   std::unique_ptr<ReadAheadPool> read_ahead_;
   std::optional<ConfirmedNote> note_;
+  std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;

@@ -95,6 +95,14 @@ void AddSettingOptions(CLI::App& command, Settings& settings) {
     FromEnvironment(AddDuration(command, flag, settings.*spec.field, help.at(spec.name)))
         ->check(in_range);
   }
+  FromEnvironment(AddDeputiesOption(command, settings.deputies));
+}
+
+CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies) {
+  return AddParsed(command, "--deputies", deputies,
+                   "How many followers vouch for fresh reads in the store's place", ParseDeputies)
+      ->type_name("N")
+      ->default_str("0");
 }
 
 CLI::Option* AddPasswordOption(CLI::App& command, std::string& password) {

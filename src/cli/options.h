@@ -26,6 +26,7 @@ CLI::Option* AddAddress(CLI::App& command, const std::string& flag, Address& val
 CLI::Option* AddStoreOption(CLI::App& command, std::string& url);
 // --retention, --checkpoint-interval and --lease.
 void AddSettingOptions(CLI::App& command, Settings& settings);
+CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies);
 // --password-file, which also comes from VARVE_PASSWORD_FILE. `password` gets what the file holds.
 CLI::Option* AddPasswordOption(CLI::App& command, std::string& password);
 

@@ -25,6 +25,7 @@ Action DefineImport(CLI::App& command);
 Action DefineBackup(CLI::App& command);
 Action DefineRestore(CLI::App& command);
 Action DefineVerify(CLI::App& command);
+Action DefineTakeover(CLI::App& command);
 Action DefineBench(CLI::App& command);
 Action DefineFloor(CLI::App& command);
 Action DefineDemo(CLI::App& command);

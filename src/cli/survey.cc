@@ -7,6 +7,7 @@
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "log/deputation.h"
 
 namespace varve {
 namespace {
@@ -34,6 +35,7 @@ NodeReport ReportOf(const client::NodeEntry& node, const std::string& cluster_id
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
   bool full = false;
+  std::string awaited;
   std::set<std::string_view> names;
   for (const NodeReport& node : report.nodes) {
     if (!names.insert(node.name).second) {
@@ -47,6 +49,7 @@ void Diagnose(ClusterReport& report) {
     }
     if (node.lagging()) report.problems.push_back(node.name + " is lagging");
     if (node.info->Text("varve_role") == "leader") ++leaders;
+    if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
     full = full || (node.info->Text("varve_store") == "full" && !node.lagging());
     // A node that has never been fresh has a lag that means nothing.
     const Duration unheard = std::min(Lag(*node.info), kMaxLag);
@@ -54,6 +57,7 @@ void Diagnose(ClusterReport& report) {
   }
   if (full) report.problems.emplace_back("the store is full");
   if (leaders == 0) report.problems.emplace_back("there is no leader");
+  if (leaders == 0 && !awaited.empty()) report.problems.push_back(WhyNoTakeover(awaited));
   if (leaders > 1) report.problems.emplace_back("the leader is changing");
   // Asking for the pins is a LATEST read, which shows a stall before any node counts as lagging.
   if (!report.pins && report.problems.empty()) {

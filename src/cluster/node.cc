@@ -7,6 +7,8 @@
 
 #include "base/counter.h"
 #include "cluster/context/context.h"
+#include "cluster/deputies/ages.h"
+#include "cluster/deputies/deputy.h"
 #include "cluster/following/follower.h"
 #include "cluster/leading/checkpoint_watch.h"
 #include "cluster/leading/leader.h"
@@ -69,7 +71,10 @@ Node::Node(NodeEnvironment environment, Member self, Tuning tuning) {
 Node::~Node() = default;
 
 Task<Status> Node::Start() {
-  if (!context_) context_ = std::make_unique<NodeContext>(*shared_);
+  if (!context_) {
+    context_ = std::make_unique<NodeContext>(*shared_);
+    std::ignore = RunOn(*shared_->environment.proofs, [this] { return ServeAsDeputy(*shared_); });
+  }
   for (bool ready = false; !ready;) {
     CO_RETURN_IF_ERROR(co_await Patiently(LoadFirstCheckpoint, *context_));
     CO_ASSIGN_OR_RETURN(const bool faces_old_log, co_await Patiently(FacesOldLog, *context_));
@@ -85,6 +90,7 @@ Task<Status> Node::Start() {
   tasks_.Spawn(WatchStarvation());
   tasks_.Spawn(Run());
   tasks_.Spawn(WatchCheckpoints(*context_));
+  tasks_.Spawn(KeepAgesDated(*context_));
   co_return kOk;
 }
 
@@ -155,6 +161,7 @@ void Node::Submit(std::vector<Submission> submissions) {
 
 const Member& Node::self() const { return shared_->self; }
 const Tuning& Node::tuning() const { return shared_->tuning; }
+std::string Node::awaited() const { return shared_->awaited(); }
 Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
 Allowance Node::allowance() const { return shared_->allowance(); }

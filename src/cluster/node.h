@@ -48,6 +48,8 @@ class Node {
   // The live nodes, as the leader last told them, itself included.
   std::vector<Member> members() const;
   std::vector<Member> recent_members() const;
+  // As NodeShared::awaited.
+  std::string awaited() const;
   Freezes& freezes() const;
   Allowance allowance() const;
   // Pickups since the node started.

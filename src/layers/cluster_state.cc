@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
+
 #include "base/limits.h"
 #include "base/quantities.h"
+#include "layers/panel.h"
 
 namespace varve {
 namespace {
@@ -38,8 +41,16 @@ Status ChangeSetting(Settings& settings, std::string_view name, Duration value) 
     return kOk;
   }
   return MakeError(ErrorCode::kInvalid,
-                   "{} is not a setting; they are retention, checkpoint-interval and lease",
+                   "{} is not a setting; they are retention, checkpoint-interval, lease and "
+                   "deputies",
                    Quoted(name));
+}
+
+Result<uint32_t> ParseDeputies(std::string_view text) {
+  if (uint32_t count = 0; absl::SimpleAtoi(std::string(text), &count) && count <= kMostDeputies)
+    return count;
+  return MakeError(ErrorCode::kInvalid, "deputies must be from 0 to {}, not {}", kMostDeputies,
+                   Quoted(text));
 }
 
 bool IsSound(Timestamp ts) {
@@ -56,11 +67,11 @@ bool IsSound(const ClusterState& state) {
     return state.settings.*spec.field >= spec.least && state.settings.*spec.field <= spec.most;
   };
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
-  return std::ranges::all_of(kSettingSpecs, in_range) && IsSound(state.horizon) &&
-         IsSound(state.token_horizon) && IsSound(state.closed_blob_ticket) &&
-         IsSound(state.timeline) && IsSound(state.restored_on) &&
-         state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
-         std::ranges::all_of(state.pins, sound);
+  return std::ranges::all_of(kSettingSpecs, in_range) && state.settings.deputies <= kMostDeputies &&
+         IsSound(state.horizon) && IsSound(state.token_horizon) &&
+         IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
+         IsSound(state.restored_on) && state.reigns.size() <= kReignsRemembered &&
+         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

@@ -19,6 +19,10 @@ struct Settings {
   Duration retention = 10min;
   Duration checkpoint_interval = 30s;
   Duration lease = 1s;
+  // With deputies, fresh reads and commits wait for two trips between nodes, not for a look at the
+  // store. It is off because a takeover then needs one of them or an operator. Turn it on where the
+  // store is much further away than the other nodes are, as S3 is (journal/deputies.md).
+  uint32_t deputies = 0;
   OptionalFields optional_fields;
 };
 
@@ -40,6 +44,9 @@ inline constexpr std::array<SettingSpec, 3> kSettingSpecs = {{
 
 // Fails with kInvalid for an unknown name or a value out of range.
 Status ChangeSetting(Settings& settings, std::string_view name, Duration value);
+// The one setting that is not a duration.
+inline constexpr std::string_view kDeputiesSetting = "deputies";
+Result<uint32_t> ParseDeputies(std::string_view text);
 
 struct Pin {
   int64_t id = 0;

@@ -35,6 +35,12 @@ struct Freshness {
   Instant complete_at = kLongAgo;
   // The store's clock said no more than this then. It shows a freeze that the log lacks (F9).
   Timestamp store_date;
+  // Deputies may have given that proof, and then its date is stale. So this node asks too.
+  struct OwnDate {
+    Instant asked_at;
+    Timestamp date;
+  };
+  std::optional<OwnDate> own_date;  // Set once the cluster is seen to have deputies.
 
   // These three serve no read. They decide whether one that lacks a proof waits or is refused.
 

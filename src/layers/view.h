@@ -14,6 +14,7 @@
 #include "layers/gaps.h"
 #include "layers/generation.h"
 #include "layers/misses.h"
+#include "layers/panel.h"
 
 namespace varve {
 
@@ -56,6 +57,9 @@ struct View {
   std::shared_ptr<UndatedBatches> undated = std::make_shared<UndatedBatches>();
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
+  // What the last record names. Null if that is nobody.
+  std::shared_ptr<const Panel> panel;
+  bool leased = false;  // That record states a lease.
   // A batch has followed that leader's start.
   bool leader_has_written = false;
   bool leading = false;

@@ -29,13 +29,14 @@ Error Unreadable(LogPosition end) {
 }  // namespace
 
 Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
-                   std::string peer_address)
+                   std::string peer_address, Dismiss dismiss)
     : store_(store),
       cluster_(cluster),
       roots_(roots),
       tailer_(tailer),
       name_(std::move(name)),
       peer_address_(std::move(peer_address)),
+      dismiss_(std::move(dismiss)),
       epoch_{tailer.tail().last_claim + 1, Executor::Current().Random()} {}
 
 Task<Result<Campaign::Outcome>> Campaign::Run() {
@@ -101,6 +102,11 @@ Task<Status> Campaign::CheckClaim() {
 // whatever is found both before the door is written and after it is durable.
 Task<Status> Campaign::Seal() {
   const LogPosition end = tailer_.next();
+  // Until then, its leader can confirm records beyond any end that is found (D3).
+  if (const std::optional<Panel> panel = tailer_.last_panel();
+      panel && !PLANTED_BUG("earlier_panel_dismissed")) {
+    if (!co_await dismiss_(*panel)) co_return kOk;
+  }
   const std::string door = DoorName(cluster_, epoch_.number);
   const Future<Result<bool>> door_exists = store_.Exists(door, Lane::kLog);
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> skipped, co_await ReadSkippedClaims(end));
@@ -200,6 +206,11 @@ Task<Status> Campaign::Create(std::string name, Bytes bytes) {
       co_await CreateExactly(store_, std::move(name), std::move(bytes), Lane::kLog, 0s));
   pace_.Note(began);
   co_return kOk;
+}
+
+Task<Status> LeaveVacant(Store& store, ClusterId cluster, LogPosition position) {
+  return CreateExactly(store, RecordName(position), SealRecord(cluster, VacancyRecord(position)),
+                       Lane::kLog, 0s);
 }
 
 }  // namespace varve

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -23,9 +24,13 @@ class Campaign {
     kWon,          // The start has been confirmed, and delivered by the tailer.
   };
 
-  // The name and address are both empty if the epoch is to have no leader.
+  // Says whether this panel will never vouch again. If not, it is asked again after a pause.
+  using Dismiss = std::function<Task<bool>(Panel)>;
+
+  // The name and address are both empty if the epoch is to have no leader. `dismiss` may be null
+  // only if no record names a panel.
   Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
-           std::string peer_address);
+           std::string peer_address, Dismiss dismiss = {});
 
   // Call when the tailer has just found the end of the log. After a failure, or if the task is
   // cancelled, another call goes on from where this one stopped.
@@ -56,6 +61,7 @@ class Campaign {
   Tailer& tailer_;
   const std::string name_;
   const std::string peer_address_;
+  const Dismiss dismiss_;
   const Epoch epoch_;
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
@@ -65,5 +71,8 @@ class Campaign {
   bool started_ = false;
   StorePace pace_;
 };
+
+// Writes the VacancyRecord of an epoch that was won with no leader.
+Task<Status> LeaveVacant(Store& store, ClusterId cluster, LogPosition position);
 
 }  // namespace varve

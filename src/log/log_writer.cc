@@ -77,6 +77,9 @@ void LogWriter::SendWaiting() {
     waiting_.pop_front();
     record.position = next_;
     record.confirmed = confirmed_;
+    if (options_.name_panel) {
+      record.panel = options_.name_panel(next_.slot, record.handover.has_value());
+    }
     next_ = record.next();
 
     const Instant now = Now();

@@ -34,6 +34,8 @@ class LogWriter {
     Executor* background = nullptr;
     // As LookAtGate.
     std::function<Task<Status>()> look_at_gate;
+    // As Deputation::OnSend. May be null.
+    std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Runs for each record, in order, once it is durable and no longer counts as in flight.
     std::function<void(const Confirmation&)> on_stored = [](const Confirmation&) {};
     // Has returned before any record says that this one is confirmed.

@@ -41,6 +41,9 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
   if (!is_sound(record.lease) || (record.handover && !is_sound(record.handover->time_needed))) {
     return MakeError(ErrorCode::kCorrupt, "{} has an impossible lease", name);
   }
+  if (record.panel && (record.panel->id.epoch != epoch.number || !IsSound(*record.panel))) {
+    return MakeError(ErrorCode::kCorrupt, "{} names impossible deputies", name);
+  }
   if (const EpochStart* start = record.start();
       start != nullptr && (start->leadership.epoch != epoch || record.confirmed != Slot{} ||
                            start->previous.number < 0 || start->previous.number >= epoch.number)) {

@@ -10,6 +10,7 @@
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "layers/manifest.h"
+#include "layers/panel.h"
 
 namespace varve {
 
@@ -55,6 +56,8 @@ struct Record {
   Duration lease{};
   // Set in a leader's last record. It has already given up its lease.
   std::optional<Successor> handover;
+  // Its writer asks no other panel once it has sent this record (D1).
+  std::optional<Panel> panel;
   std::variant<BatchPart, EpochStart, CompressedPart> body;
   OptionalFields optional_fields;
 

@@ -52,7 +52,9 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   reached_.slot = std::max({reached_.slot, confirmed_, root.confirmed});
   while (!ahead_.empty() && ahead_.begin()->second.position.epoch != epoch) TakeFirstAhead();
   confirmed_ = std::max(root.cut_slot, ahead_.empty() ? Slot{} : ahead_.rbegin()->first);
-  // The record that committed the checkpoint is still to be read, and will state the lease.
+  // The record that committed the checkpoint is still to be read, and will state the lease and
+  // the panel.
+  delivered_panel_.reset();
   tail_ = {.moved_at = Now(),
            .last_writer = epoch.number,
            .last_start = epoch.number,
@@ -383,6 +385,7 @@ void Tailer::Deliver() {
     }
     epoch_ = record.position.epoch;
     tail_.confirmed_at = Now();
+    delivered_panel_ = record.panel;
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

@@ -73,6 +73,10 @@ class Tailer {
   LogPosition next() const { return next_; }
   // No batch that has been read ends after this slot. Its leader may have acknowledged them all.
   Slot last_batch() const;
+  // What the last record that has been read names.
+  const std::optional<Panel>& last_panel() const {
+    return unconfirmed_.empty() ? delivered_panel_ : unconfirmed_.back().record.panel;
+  }
   const Tail& tail() const { return tail_; }
   const Pushes& pushes() const { return pushes_; }
   // Whether the log is known to go further than it can be delivered yet.
@@ -130,6 +134,7 @@ class Tailer {
   Cache* cache_;
 
   Epoch epoch_;  // Of the last record delivered.
+  std::optional<Panel> delivered_panel_;
   LogPosition next_;
   Slot confirmed_;
   // By roots and listings. They confirm no record, since it may lie beyond a seal.

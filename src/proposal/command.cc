@@ -61,6 +61,9 @@ Result<Settings> Changed(Settings settings, const Configure& configure) {
   for (const SetSetting& change : configure.changes) {
     RETURN_IF_ERROR(ChangeSetting(settings, change.name, change.value));
   }
+  if (configure.deputies) {
+    ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(std::to_string(*configure.deputies)));
+  }
   return settings;
 }
 

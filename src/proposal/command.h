@@ -84,6 +84,7 @@ struct SetSetting {
 // All its changes apply, or none does.
 struct Configure {
   std::vector<SetSetting> changes;
+  std::optional<uint32_t> deputies;
   OptionalFields optional_fields;
 };
 

@@ -19,6 +19,7 @@ Counter refusals("refusals", "Commands that this node has refused as leader");
 
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
+constexpr size_t kMostStalledBytes = 64 * kMiB;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kClockCheckInterval = 250ms;
 // While the store is full, garbage is looked for this often.
@@ -59,6 +60,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .pace = pace,
            .background = &background,
            .look_at_gate = handlers_.look_at_gate,
+           .name_panel = handlers_.name_panel,
            .on_stored = [this](const Confirmation& stored) { OnStored(stored); },
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
@@ -80,7 +82,10 @@ Task<std::string> Sequencer::Run() {
     // A slow store may take 1 s over each request.
     const Duration patience =
         state_.settings.lease + kStallPatience + (StorePace::RequestsInACreate(store_) - 1) * 2s;
-    const Instant give_up_time = writer_.oldest_attempt().value_or(Now()) + patience;
+    // Refusals pile up in the open batch meanwhile.
+    const Instant of_use_at = open_bytes_ < kMostStalledBytes ? vouched_at_ : kLongAgo;
+    const Instant give_up_time =
+        std::max(writer_.oldest_attempt().value_or(Now()), of_use_at) + patience;
     if (Now() >= give_up_time) {
       REACHED("sequencer.log_stalled");
       co_return fmt::format("the store took no record for {}", FormatDuration(patience));

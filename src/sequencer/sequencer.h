@@ -31,6 +31,7 @@ class Sequencer {
     std::function<void()> on_handover;
     // As for LogWriter.
     std::function<Task<Status>()> look_at_gate;
+    std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Whether reads would rely on a lease, so that records must state one (F11).
     std::function<bool()> takes_leases;
   };
@@ -45,6 +46,8 @@ class Sequencer {
   Task<std::string> Run();
 
   void OnDeposed(const Error& why);
+  // Deputies have vouched. While they do, a leader serves reads however long the store stalls.
+  void OnVouched() { vouched_at_ = Now(); }
   // For how long a look that finds the gate open shows that this leader is in touch with the store.
   Duration ServingTime() const;
 
@@ -110,6 +113,7 @@ class Sequencer {
   size_t stored_batches_ = 0;  // Of those, from the first on.
   size_t in_flight_bytes_ = 0;
   Instant sealed_at_ = kLongAgo;
+  Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
   int64_t nodes_ = 1;
   Duration create_time_{};  // A moving average.

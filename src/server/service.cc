@@ -9,6 +9,7 @@
 
 #include "base/counter.h"
 #include "base/limits.h"
+#include "log/deputation.h"
 
 namespace varve::resp {
 namespace {
@@ -99,6 +100,11 @@ void AddBudget(const Allowance& allowance, Section& varve) {
   }
 }
 
+const char* ReadProof(const Node& node, const View& view) {
+  if (view.leased && node.freezes().counted()) return "clock";
+  return view.panel ? "deputies" : "store";
+}
+
 void AddNode(const Service& service, std::vector<InfoField>& fields) {
   const Node& node = service.node;
   const ViewPtr view = node.view();
@@ -124,6 +130,12 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
+  const auto deputies =
+      view->panel ? std::span(view->panel->seats).subspan(1) : std::span<const Panel::Seat>();
+  varve.Add("varve_read_proof", ReadProof(node, *view), "What this node's fresh reads wait for");
+  varve.Add("varve_deputies", NamesOf(deputies, ","), "The deputies that the log names");
+  varve.Add("varve_awaited_nodes", node.awaited(),
+            "The last leader and its deputies, while this node needs one of them to take over");
   std::string reigns;
   for (const Reign& reign : view->state->reigns) {
     reigns += fmt::format("{}{:016x}@{}", reigns.empty() ? "" : " ", reign.nonce, reign.after_ts);

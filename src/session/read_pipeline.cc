@@ -212,6 +212,9 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
   if (awaiting_view_ && NeedsProof(*next_) && asked_for_ < newest_arrival_) {
     gateway_.RequestProof(asked_for_ = newest_arrival_);
   }
+  if (awaiting_view_ && LacksOwnDate(next_->request_, *view)) {
+    gateway_.shared().date_demand.Request(next_->request_.arrived);
+  }
 }
 
 // A read that cannot start now waits in its connection, which slows a client that keeps to its

@@ -48,10 +48,18 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
 // Until then, the newest batch is as old as the failover was long.
 bool LeaderHasWritten(const View& view) { return view.last_batch.epoch == view.leadership->epoch; }
 
+// A leader gives no date while its log lacks a freeze that it knows of, and then none will do.
+Timestamp StoreDateFor(const Freshness& freshness, Instant moment) {
+  const auto& own = freshness.own_date;
+  if (!own || own->asked_at == kLongAgo || freshness.store_date == Timestamp{})
+    return freshness.StoreDateAt(moment);
+  return own->date + Elapsed(own->asked_at, std::max(moment, own->asked_at));
+}
+
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
 Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
-  if (!LeaderHasWritten(view)) return NotYet();
+  if (!LeaderHasWritten(view) || LacksOwnDate(request, view)) return NotYet();
   const Instant moment = std::max(request.arrived, view.applied_by);
   ClusterTime time = view.applied;
   time.ts = time.ts + Elapsed(view.applied_by, moment);
@@ -62,7 +70,7 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   }
   const ClusterState& state = *view.state;
   Result<Timestamp> ts = state.timeline.AtAge(request.when.ago, time,
-                                              view.freshness.StoreDateAt(moment), view.dated_ts);
+                                              StoreDateFor(view.freshness, moment), view.dated_ts);
   // A new leader first logs the time with no leader, and then what the other nodes' clocks say.
   const Timestamp plain = time.ts - request.when.ago;
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
@@ -76,6 +84,13 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
 }
 
 }  // namespace
+
+bool LacksOwnDate(const ReadRequest& request, const View& view) {
+  const auto& own = view.freshness.own_date;
+  const bool needs_date = request.when.kind == When::Kind::kAgo || request.when.is_date;
+  return needs_date && own && own->asked_at <= request.arrived &&
+         !PLANTED_BUG("age_dated_by_deputies");
+}
 
 Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now,
                                   bool counts_freezes) {
@@ -108,8 +123,9 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
       currency.latest && LeaderHasWritten(view) && ts > clock + kMaxFuture) {
     if (is_date && !view.state->timeline.spans.back().HasDates()) return Undated();
     // After a freeze that the log lacks, only the store's clock shows that a date has passed.
-    const bool may_have_passed =
-        freshness.store_date == Timestamp{} || request.when.ts < freshness.StoreDateAt(now) + 1s;
+    const bool may_have_passed = freshness.store_date == Timestamp{} ||
+                                 LacksOwnDate(request, view) ||
+                                 request.when.ts < StoreDateFor(freshness, now) + 1s;
     if (!is_date || !may_have_passed) return TooNew(ts, clock);
   }
   return WaitOrRefuse(request, view, freshness.fresh_at, now);

@@ -32,6 +32,9 @@ struct ReadRequest {
   Instant node_started;
 };
 
+// Whether the read may need the store's date, which with deputies this node must ask for itself.
+bool LacksOwnDate(const ReadRequest& request, const View& view);
+
 // The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
 // View may do, and otherwise with the error for the client. Read `now` after taking the View.
 // Unless the clock `counts_freezes`, only evidence from after the request arrived will do (F11).

@@ -51,6 +51,7 @@ class Settings:
     retention: float = 3
     checkpoint_interval: float = 0.5
     lease: float = 1
+    deputies: int = 0
 
 
 @dataclass(slots=True, eq=False)

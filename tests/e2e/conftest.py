@@ -20,7 +20,7 @@ from rig.processes import flags
 from s3_proxy import running_proxy
 from wire import Wire
 
-SETTINGS = ("retention", "checkpoint_interval", "lease")
+SETTINGS = ("deputies", "retention", "checkpoint_interval", "lease")
 # These files have tests that take a minute or more, which would hold up the end of a parallel run.
 LONGEST = (
     "test_deadlines",

@@ -3,6 +3,7 @@
 
 #include "base/envelope.h"
 #include "catalog/roots.h"
+#include "cluster/messages/deputies.h"
 #include "cluster/messages/greeting.h"
 #include "cluster/messages/messages.h"
 #include "log/record.h"
@@ -341,6 +342,21 @@ Inputs AnswerCrashers() { return {Text(ProofAnswer{INT64_MAX, Slot{1}, kStart})}
 
 // The input is the bodies of the records from slot 2 on. The node replays them, takes over, and
 // writes them out as a checkpoint.
+bool RunToDeputy(const std::string& input) {
+  Rig rig(/*may_lead=*/true);
+  rig.node().Start();
+  INVARIANT(rig.Leads(), "a lone node leads");
+  for (int i = 0; i < 3; ++i) rig.Take(rig.peer().Dial("node", PeerService::kDeputy));
+  rig.Say(Split(input));
+  return rig.Settle();
+}
+
+Inputs ToDeputySeeds() {
+  const Panel panel{{1, 1}, {{1, "a", "a"}, {2, "b", "b"}}};
+  return {Join({Text(ToDeputy(Enlist{})), Text(ToDeputy(AskToVouch{panel.id}))}),
+          Text(ToDeputy(DismissPanel{panel}))};
+}
+
 bool RunLog(const std::string& input) {
   Rig rig(/*may_lead=*/true);
   rig.ElectPeer();
@@ -381,6 +397,7 @@ Inputs LogCrashers() {
 
 const Target kToLeader{"to_leader", RunToLeader, ToLeaderSeeds, ToLeaderCrashers};
 const Target kToFollower{"to_follower", RunToFollower, ToFollowerSeeds, ToFollowerCrashers};
+const Target kToDeputy{"to_deputy", RunToDeputy, ToDeputySeeds};
 const Target kGreetings{"greetings", RunGreetings, GreetingSeeds};
 const Target kQuestions{"proof_questions", RunQuestions, QuestionSeeds};
 const Target kAnswers{"proof_answers", RunAnswers, AnswerSeeds, AnswerCrashers};

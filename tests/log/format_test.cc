@@ -37,12 +37,14 @@ TEST(LogFormat, Records) {
       .position = {{1, 2}, {5}}, .confirmed = {4}, .lease = 9us, .body = BatchPart{Bytes("b")}};
   EXPECT_EQ(RecordName(record.position), "log/0000000000000001-0000000000000002/0000000000000005");
   EXPECT_EQ(ParseRecordName(RecordName(record.position)), record.position);
-  EXPECT_EQ(Hex(Encode(record)), "0102050409000001620100");
+  EXPECT_EQ(Hex(Encode(record)), "010205040900000001620100");
   record.body = EpochStart{{{2, 3}, "n", "h:1"}, {1, 2}};
-  EXPECT_EQ(Hex(Encode(record)), "010205040900010203016e03683a31010200");
+  EXPECT_EQ(Hex(Encode(record)), "01020504090000010203016e03683a31010200");
   EXPECT_EQ(NameOf({7}, record), "epochs/0000000000000001-0000000000000007.start");
   record.body = CompressedPart{{Bytes("z")}};
-  EXPECT_EQ(Hex(Encode(record)), "01020504090002017a0100");
+  EXPECT_EQ(Hex(Encode(record)), "0102050409000002017a0100");
+  record.panel = {{1, 3}, {{7, "n", "h"}}};
+  EXPECT_EQ(Hex(Encode(record)), "0102050409000101030107016e01680002017a0100");
 }
 
 TEST(LogFormat, CompressedRecordIsReadAsThePartItHolds) {

@@ -6,6 +6,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kMemberMemory = 10min;
+constexpr Duration kAwaitedMemory = 2s;
 
 }  // namespace
 
@@ -46,6 +47,17 @@ void NodeShared::NoteCaller(Member caller) {
   if (std::ranges::find(members_, caller.name, &Member::name) != members_.end()) return;
   auto& entry = left_[caller.name];
   entry = {std::move(caller), Now()};
+}
+
+std::string NodeShared::awaited() const {
+  const std::lock_guard lock(mutex_);
+  return Now() < awaited_at_ + kAwaitedMemory ? awaited_ : "";
+}
+
+void NodeShared::NoteAwaited(std::string names) {
+  const std::lock_guard lock(mutex_);
+  awaited_ = std::move(names);
+  awaited_at_ = Now();
 }
 
 void NodeShared::SetMembers(std::vector<Member> members) {

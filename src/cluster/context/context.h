@@ -17,6 +17,7 @@
 #include "cluster/replica/replica.h"
 #include "flow/budget.h"
 #include "layers/holds.h"
+#include "log/deputation.h"
 #include "log/store_pace.h"
 #include "table/blob.h"
 
@@ -36,6 +37,9 @@ class NodeShared {
   // For background work, while this node leads.
   Allowance allowance() const;
   void SetAllowance(const Allowance& allowance);
+  // The names of a panel that keeps this node from taking over. Empty unless lately noted.
+  std::string awaited() const;
+  void NoteAwaited(std::string names);
 
   const NodeEnvironment environment;
   const Member self;
@@ -44,6 +48,8 @@ class NodeShared {
   ViewCell views;
   Freezes freezes{views, environment.host_clock, environment.trust_clock};
   ProofDemand proof_demand;
+  ProofDemand date_demand;  // For KeepAgesDated.
+  Oath oath{Executor::Current().Random()};
   OpenTickets open_tickets;
   const std::unique_ptr<BlobPacker> packer;
 
@@ -52,6 +58,8 @@ class NodeShared {
   Allowance allowance_;
   std::vector<Member> members_;
   std::map<std::string, std::pair<Member, Instant>> left_;  // By name, with when each left.
+  std::string awaited_;
+  Instant awaited_at_ = kLongAgo;
 };
 
 // What the node is doing just now: following or leading.

@@ -7,7 +7,6 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "log/epochs.h"
-#include "store/create.h"
 
 namespace varve {
 namespace {
@@ -109,11 +108,12 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     if (!HasTimeLeft(node_.replica.view().applied)) {
       co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
     }
+    if (!co_await DismissBeforeClaim()) co_return kOk;
     election_.OnClaimed(tailer_.tail());
     campaign_began_ = now;
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
-                      leader.peer_address);
+                      leader.peer_address, std::bind_front(&Dismissal::Await, &dismissal_));
   }
   Status done = kOk;
   if (campaign_) done = co_await GoOn(*campaign_);
@@ -124,6 +124,16 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     co_await salvage_.MakeRoom();
   }
   co_return done;
+}
+
+// Only the campaign's own dismissal counts. But claims that can lead nowhere would pile up for
+// ever.
+Task<bool> Candidate::DismissBeforeClaim() {
+  const LogPosition end = tailer_.next();
+  const std::optional<Panel> panel = tailer_.last_panel();
+  if (!panel) co_return true;
+  const bool dismissed = co_await dismissal_.Await(*panel);
+  co_return dismissed&& tailer_.next() == end;
 }
 
 void Candidate::AskPeers() {
@@ -178,9 +188,7 @@ Task<Status> Candidate::GoOn(Campaign& campaign) {
 
 Task<Status> Candidate::LeaveVacant(LogPosition position) {
   if (tailer_.next() == position) {
-    CO_RETURN_IF_ERROR(co_await CreateExactly(*storage_.store, RecordName(position),
-                                              SealRecord(storage_.cluster, VacancyRecord(position)),
-                                              Lane::kLog, 0s));
+    CO_RETURN_IF_ERROR(co_await varve::LeaveVacant(*storage_.store, storage_.cluster, position));
   }
   vacancy_.reset();
   co_return kOk;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/context/context.h"
+#include "cluster/deputies/dismissal.h"
 #include "cluster/following/election.h"
 #include "cluster/following/salvage.h"
 #include "log/campaign.h"
@@ -36,6 +37,7 @@ class Candidate {
   bool HasMetLastLeader() const;
   bool Stands() const;
   Election::Circumstances Circumstances(Duration request) const;
+  Task<bool> DismissBeforeClaim();
   void AskPeers();
   Task<> Ask(Member peer, Ballot& ballot);
   Task<Status> GoOn(Campaign& campaign);
@@ -46,6 +48,7 @@ class Candidate {
   Tailer& tailer_;
   Election election_;
   Salvage salvage_;
+  Dismissal dismissal_{node_};
   std::function<void()> wake_;
   const double place_;  // Among the candidates, from 0 to 1.
   int64_t members_ = 0;

@@ -7,6 +7,16 @@
 namespace varve {
 
 Task<Status> Gate::Look() {
+  if (!deputies_.sitting()) co_return co_await LookInStore();
+  const auto vouch = [self = shared_from_this()] {
+    return self->deputies_.VouchOr(std::bind_front(&Gate::LookInStore, self.get()));
+  };
+  Executor& proofs = *shared_.environment.proofs;
+  if (&Executor::Current() == &proofs) co_return co_await vouch();
+  co_return co_await RunOn(proofs, vouch);
+}
+
+Task<Status> Gate::LookInStore() {
   const Storage& storage = shared_.environment.storage;
   const Instant began = Now();
   // A rival takes over from a live leader only after a silence, so few looks need ask for its door.

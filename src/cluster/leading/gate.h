@@ -1,22 +1,25 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "base/task.h"
 #include "cluster/context/context.h"
+#include "cluster/deputies/deputies.h"
 
 namespace varve {
 
 // Makes all of a leader's looks at its gate. Each that finds it open proves, with no clock, that
 // this node still led when the look began (F3). Any thread may call.
-class Gate {
+class Gate : public std::enable_shared_from_this<Gate> {
  public:
   Gate(NodeShared& shared, Epoch epoch) : shared_(shared), epoch_(epoch) {}
 
-  // As LookAtGate.
+  // As LookAtGate. Deputies answer in the store's place, if they can (D2).
   Task<Status> Look();
 
   Epoch epoch() const { return epoch_; }
+  Deputies& deputies() { return deputies_; }
 
   // The store's date, for a proof. Zero if the log may lack a freeze of this machine, since the
   // store's clock may have stopped too.
@@ -25,8 +28,11 @@ class Gate {
   void OnFreezesLogged(Instant noticed_at) { freezes_logged_ = noticed_at; }
 
  private:
+  Task<Status> LookInStore();
+
   NodeShared& shared_;
   const Epoch epoch_;
+  Deputies deputies_{shared_, epoch_};
   std::atomic<Instant> door_seen_at_ = Now();
   std::atomic<Instant> freezes_logged_ = Now();
 };

@@ -26,6 +26,7 @@ Leader::Leader(NodeContext& node)
                         }
                       },
                   .look_at_gate = [this] { return prover_.Look(); },
+                  .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
                   .takes_leases = [this] { return node_.shared.freezes.counted(); }}),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
                   node.roots, epoch_},
@@ -94,6 +95,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
   freezes.SetReference(closed, closed_at);
+  prover_.OnConfirmed(confirmation.record.position.slot);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {
     node_.forwarder.Connect([this](Forward forward) { OnForward(std::move(forward)); },

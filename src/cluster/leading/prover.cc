@@ -5,6 +5,9 @@
 namespace varve {
 namespace {
 
+// A leader with deputies looks this often, even if it can write no record.
+constexpr Duration kDeputiesInterval = 50ms;
+
 Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<Gate> gate,
                       Promise<Error> deposed) {
   const ProofDesk desk(shared, *gate, std::move(deposed));
@@ -20,6 +23,29 @@ Prover::Prover(NodeContext& node, Sequencer& sequencer)
   tasks_.Spawn(RunDesk());
 }
 
+Prover::~Prover() {
+  ended_.Set({});
+  if (deputies_ended_) deputies_ended_->Set({});
+}
+
+void Prover::OnConfirmed(Slot slot) {
+  gate_->deputies().OnConfirmed(slot);
+  if (!deputies_ended_ && node_.replica.view().state->settings.deputies > 0) {
+    tasks_.Spawn(RunDeputies(deputies_ended_.emplace()));
+  }
+}
+
+// The looks show which deputy is gone, and keep this leader answering while the store has stalled.
+Task<> Prover::RunDeputies(Promise<Done> ended) {
+  std::ignore = RunOn(*node_.shared.environment.proofs,
+                      [gate = gate_, ended] { return gate->deputies().RunUntil(ended); });
+  for (;; co_await Sleep(kDeputiesInterval)) {
+    if (!gate_->deputies().sitting() || Now() < looked_at_ + kDeputiesInterval / 2) continue;
+    const Status open = co_await Within(Now() + 4 * kDeputiesInterval, Look());
+    if (open.Is(ErrorCode::kExists)) sequencer_.OnDeposed(open.error());
+  }
+}
+
 Task<> Prover::RunDesk() {
   const Promise<Error> deposed;
   std::ignore = RunOn(*node_.shared.environment.proofs,
@@ -28,8 +54,9 @@ Task<> Prover::RunDesk() {
 }
 
 Task<Status> Prover::Look() {
-  const Instant sent_at = Now();
+  const Instant sent_at = looked_at_ = Now();
   CO_RETURN_IF_ERROR(co_await gate_->Look());
+  if (gate_->deputies().vouched_at() >= sent_at) sequencer_.OnVouched();
   Freezes& freezes = node_.shared.freezes;
   freezes.CheckHostClock();
   const Instant frozen_at = freezes.long_noticed_at();

@@ -14,19 +14,26 @@ namespace varve {
 class Prover {
  public:
   Prover(NodeContext& node, Sequencer& sequencer);
-  ~Prover() { ended_.Set({}); }
+  ~Prover();
 
   // As LookAtGate.
   Task<Status> Look();
 
+  // As for Deputation.
+  std::optional<Panel> OnSend(Slot slot, bool last) { return gate_->deputies().OnSend(slot, last); }
+  void OnConfirmed(Slot slot);
+
  private:
   Task<> RunDesk();
+  Task<> RunDeputies(Promise<Done> ended);
 
   NodeContext& node_;
   Sequencer& sequencer_;
   const std::shared_ptr<Gate> gate_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
+  Instant looked_at_ = kLongAgo;
   Promise<Done> ended_;
+  std::optional<Promise<Done>> deputies_ended_;  // Once the cluster has asked for some.
   TaskScope tasks_;
 };
 

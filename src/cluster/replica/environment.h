@@ -6,6 +6,7 @@
 #include "base/executor.h"
 #include "base/transport.h"
 #include "cluster/replica/freezes.h"
+#include "custody/ledger.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -25,7 +26,8 @@ struct NodeEnvironment {
   Executor* compaction = nullptr;
   // Help with flushes and compactions when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
-  HostClock host_clock;  // May be null.
+  Ledger* ledger = nullptr;  // A node that has none is never a deputy.
+  HostClock host_clock;      // May be null.
   // The operator says that the monotonic clock runs on while the machine is frozen.
   bool trust_clock = false;
   // Called on `protocol`. A follower that is pushed the log would not notice the store's loss.

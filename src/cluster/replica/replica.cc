@@ -113,6 +113,11 @@ void Replica::Prove(const Proof& proof) {
   if (proofs_.Credit(applied_slot_, view_.freshness)) Publish();
 }
 
+void Replica::SetOwnDate(Freshness::OwnDate date) {
+  view_.freshness.own_date = date;
+  Publish();
+}
+
 void Replica::ServeUntil(Instant until) {
   if (view_.leading) view_.freshness.serving_until = std::max(view_.freshness.serving_until, until);
 }
@@ -136,6 +141,9 @@ void Replica::SetDamage(std::optional<Error> damage) {
 }
 
 void Replica::Publish() {
+  if (!view_.freshness.own_date && view_.state && view_.state->settings.deputies > 0) {
+    view_.freshness.own_date = {.asked_at = kLongAgo};
+  }
   proofs_.Credit(applied_slot_, view_.freshness);
   views_.Publish(std::make_shared<const View>(view_));
 }
@@ -148,6 +156,10 @@ Status Replica::Apply(const Record& record, Instant read_at) {
                      RecordName(record.position), view_.applied_ts());
   }
   applied_slot_ = record.position.slot;
+  view_.leased = record.lease > 0s;
+  if (!record.panel || !view_.panel || view_.panel->id != record.panel->id) {
+    view_.panel = record.panel ? std::make_shared<const Panel>(*record.panel) : nullptr;
+  }
   view_.damage.reset();
   if (const EpochStart* start = record.start()) {
     view_.leadership = std::make_shared<const Leadership>(start->leadership);

@@ -64,6 +64,8 @@ class Replica {
   // Publishes a fresher View once the proof's slot has been applied.
   void Prove(const Proof& proof);
 
+  void SetOwnDate(Freshness::OwnDate date);
+
   // These changes appear with the next record, or on Publish.
   void SetPromise(Freshness::Promise promise) { view_.freshness.promise = promise; }
   void ServeUntil(Instant until);

@@ -141,38 +141,48 @@ Task<Status> RunConfigGet(Call call) {
     CO_RETURN_IF_ERROR(CheckPattern(call.request[i]));
     patterns.push_back(Lowered(call.request[i]));
   }
-  std::vector<SettingSpec> wanted;
-  std::ranges::copy_if(kSettingSpecs, std::back_inserter(wanted), [&](const SettingSpec& spec) {
-    return std::ranges::any_of(patterns, [&](auto& text) { return MatchesGlob(text, spec.name); });
-  });
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await call.client.session.GetSettings());
+  std::vector<std::pair<std::string_view, std::string>> wanted;
+  const auto offer = [&](std::string_view name, std::string value) {
+    if (std::ranges::any_of(patterns, [&](auto& text) { return MatchesGlob(text, name); })) {
+      wanted.emplace_back(name, std::move(value));
+    }
+  };
+  for (const SettingSpec& spec : kSettingSpecs)
+    offer(spec.name, FormatDuration(settings.*spec.field));
+  offer(kDeputiesSetting, std::to_string(settings.deputies));
   call.reply.Map(wanted.size());
-  for (const SettingSpec& spec : wanted) {
-    call.reply.Bulk(spec.name);
-    call.reply.Bulk(FormatDuration(settings.*spec.field));
+  for (const auto& [name, value] : wanted) {
+    call.reply.Bulk(name);
+    call.reply.Bulk(value);
   }
   co_return kOk;
 }
 
-Result<std::vector<SetSetting>> ParseChanges(const Request& request) {
+Result<Configure> ParseChanges(const Request& request) {
   constexpr size_t kLongestWord = 64;
   if (request.size() < 4 || request.size() % 2 != 0 ||
-      request.size() > 2 + 2 * kSettingSpecs.size()) {
+      request.size() > 2 + 2 * (kSettingSpecs.size() + 1)) {
     return WrongArity("config|set");
   }
-  std::vector<SetSetting> changes;
+  Configure configure;
   for (size_t i = 2; i < request.size(); i += 2) {
-    SetSetting& change = changes.emplace_back(Lowered(request[i].substr(0, kLongestWord)));
+    if (IsWord(request[i], kDeputiesSetting)) {
+      ASSIGN_OR_RETURN(configure.deputies, ParseDeputies(request[i + 1]));
+      continue;
+    }
+    SetSetting& change =
+        configure.changes.emplace_back(Lowered(request[i].substr(0, kLongestWord)));
     if (std::ranges::count(kSettingSpecs, change.name, &SettingSpec::name) > 0) {
       ASSIGN_OR_RETURN(change.value, ParseDuration(request[i + 1]));
     }
   }
-  return changes;
+  return configure;
 }
 
 Task<Status> RunConfigSet(Call call) {
-  CO_ASSIGN_OR_RETURN(std::vector<SetSetting> changes, ParseChanges(call.request));
-  co_return co_await SubmitForOk(call, Configure{std::move(changes)});
+  CO_ASSIGN_OR_RETURN(Configure configure, ParseChanges(call.request));
+  co_return co_await SubmitForOk(call, std::move(configure));
 }
 
 Task<Status> RunConfig(Call call) {

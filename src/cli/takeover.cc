@@ -1,0 +1,46 @@
+#include "log/takeover.h"
+
+#include <memory>
+
+#include "catalog/identity.h"
+#include "cli/options.h"
+#include "cli/store_wait.h"
+#include "cli/subcommands.h"
+#include "custody/owned_store.h"
+#include "log/deputation.h"
+#include "net/event_loop.h"
+#include "store/open_store.h"
+
+namespace varve {
+namespace {
+
+Task<Status> TakeOverAndReport(Store& store, std::string url) {
+  const Result<Identity> identity = co_await LoadIdentity(store);
+  if (identity.Is(ErrorCode::kNotFound)) {
+    co_return MakeError(ErrorCode::kInvalid, "the store {} holds no cluster", Quoted(url));
+  }
+  CO_RETURN_IF_ERROR(identity);
+  OwnedStore owned(store, kIdentityName, identity->id);
+  CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone, co_await TakeOver(owned, identity->id));
+  if (gone) {
+    fmt::print("The cluster no longer waits for {}. Any node may now lead.\n",
+               NamesOf(gone->seats));
+  } else {
+    fmt::print("The log names no deputies, so the nodes need no takeover.\n");
+  }
+  co_return kOk;
+}
+
+}  // namespace
+
+Action DefineTakeover(CLI::App& command) {
+  auto options = std::make_shared<StoreOptions>();
+  AddStoreOption(command, options->url)->required();
+  return [options]() -> Status {
+    EventLoop loop;
+    ASSIGN_OR_RETURN(const auto store, OpenStore(*options));
+    return BlameSettings(*store, loop.Run(TakeOverAndReport(*store, options->url)));
+  };
+}
+
+}  // namespace varve

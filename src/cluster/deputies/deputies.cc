@@ -1,0 +1,222 @@
+#include "cluster/deputies/deputies.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hooks.h"
+#include "cluster/deputies/deputy.h"
+#include "log/epochs.h"
+
+namespace varve {
+namespace {
+
+Counter vouches("vouches", "Times this node's deputies have vouched that it still leads");
+Counter late_vouches("late_vouches", "Times the store was asked because a deputy was late");
+Counter panels_named("panels_named", "Times this node has named deputies as leader");
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kGateInterval = 500ms;
+// How soon a follower is tried again: in the place of one that is gone, and of one that is slow.
+constexpr Duration kRetryPause = 500ms;
+constexpr Duration kSwapPause = 1min;
+constexpr Duration kQuietTime = 10s;
+constexpr Duration kWarningInterval = 10min;
+
+Task<> Settle(Task<Status> look, Promise<Status> outcome) { outcome.Set(co_await look); }
+
+}  // namespace
+
+size_t Deputies::wanted() const {
+  return gate_closed_ ? 0 : node_.views.Load()->state->settings.deputies;
+}
+
+std::optional<Panel> Deputies::OnSend(Slot slot, bool last) {
+  const std::lock_guard lock(mutex_);
+  return deputation_.OnSend(slot, last);
+}
+
+void Deputies::OnConfirmed(Slot slot) {
+  const std::lock_guard lock(mutex_);
+  const bool sat = deputation_.sitting() != nullptr;
+  deputation_.OnConfirmed(slot);
+  if (const Panel* panel = deputation_.sitting(); panel != nullptr && !sat) {
+    panels_named.Add();
+    spdlog::info("the deputies are {}", NamesOf(std::span(panel->seats).subspan(1)));
+  }
+}
+
+bool Deputies::sitting() const {
+  const std::lock_guard lock(mutex_);
+  return deputation_.sitting() != nullptr;
+}
+
+Task<Done> Deputies::RunUntil(Promise<Done> ended) {
+  const absl::Cleanup close_links = [this] {
+    chosen_.clear();
+    leaving_.clear();
+  };
+  TaskScope scope;
+  // A deputy's entry is enough for a restart, so nothing waits for the leader's.
+  scope.Spawn(StayInLedger(node_));
+  scope.Spawn(KeepEnlisted());
+  scope.Spawn(WatchGate());
+  co_return co_await ended.future();
+}
+
+Task<Status> Deputies::VouchOr(Look look) {
+  const auto sitting = Sitting();
+  if (!sitting) co_return co_await look();
+  const auto& [panel, links] = *sitting;
+  if (!node_.oath.Vouches(panel) && !PLANTED_BUG("dismissed_leader_vouches")) {
+    OnRefused(panel);
+    co_return co_await look();
+  }
+
+  std::vector<Future<std::optional<bool>>> answers;
+  Instant late_at = Instant::max();
+  for (DeputyLink* link : links) {
+    late_at = std::min(late_at, link->late_at());
+    answers.push_back(link->Ask(panel));
+  }
+  const Promise<bool> in_time;
+  const Promise<Status> outcome;
+  TaskScope scope;
+  scope.Spawn(Gather(panel, std::move(answers), in_time, outcome));
+  if (co_await in_time.future().OrAt(late_at, false)) co_return kOk;
+  // Either may still be first, since the store may have stalled.
+  REACHED("deputies.store_asked_too");
+  late_vouches.Add();
+  scope.Spawn(Settle(look(), outcome));
+  co_return co_await outcome.future();
+}
+
+std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Deputies::Sitting() {
+  const std::lock_guard lock(mutex_);
+  const Panel* const panel = deputation_.sitting();
+  if (panel == nullptr || gate_closed_) return std::nullopt;
+  std::vector<DeputyLink*> links;
+  for (const Panel::Seat& seat : std::span(panel->seats).subspan(1)) {
+    const auto holds_seat = [&](const DeputyLink& link) {
+      return link.takes_requests() && link.seat() == seat;
+    };
+    auto link = std::ranges::find_if(chosen_, holds_seat);
+    if (link == chosen_.end()) {
+      link = std::ranges::find_if(leaving_, holds_seat);
+      if (link == leaving_.end()) return std::nullopt;
+    }
+    links.push_back(&*link);
+    if (PLANTED_BUG("one_deputy_is_enough")) break;
+  }
+  return std::pair(panel->id, std::move(links));
+}
+
+Task<> Deputies::Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
+                        Promise<bool> all, Promise<Status> outcome) {
+  for (const auto& answer : answers) {
+    const std::optional<bool> yes = co_await answer;
+    if (yes == true) continue;
+    if (yes) OnRefused(panel);
+    co_return all.Set(false);
+  }
+  REACHED("deputies.vouched");
+  vouches.Add();
+  vouched_at_ = Now();
+  all.Set(true);
+  outcome.Set(kOk);
+}
+
+// Only the gate says whether the candidate went on to claim. If not, a new panel soon sits.
+void Deputies::OnRefused(PanelId panel) {
+  REACHED("deputies.refused");
+  const std::lock_guard lock(mutex_);
+  deputation_.OnDismissed(panel);
+}
+
+Task<> Deputies::KeepEnlisted() {
+  warn_at_ = Now() + kQuietTime;
+  for (Instant tick = Now();; co_await changed_.WaitUntil(tick)) {
+    if (Now() >= tick) {
+      tick = Now() + kTick;
+      for (Links* links : {&chosen_, &leaving_}) std::ranges::for_each(*links, &DeputyLink::Tick);
+    }
+    Review();
+  }
+}
+
+void Deputies::Review() {
+  for (auto next = chosen_.begin(); next != chosen_.end();) {
+    const auto link = next++;
+    if (link->gone() || chosen_.size() > wanted() || (link->slow() && Spare(Now() - kSwapPause))) {
+      REACHED("deputies.let_go");
+      leaving_.splice(leaving_.begin(), chosen_, link);
+    }
+  }
+  leaving_.remove_if([this](const DeputyLink& link) {
+    const auto is_same = [&](const DeputyLink& other) { return other.seat() == link.seat(); };
+    const std::lock_guard lock(mutex_);
+    return link.broken() || !link.seat() || !deputation_.Names(link.seat()->process) ||
+           std::ranges::any_of(chosen_, is_same);
+  });
+  while (chosen_.size() < wanted()) {
+    const std::optional<Member> spare = Spare(Now() - kRetryPause);
+    if (!spare) break;
+    tried_at_[spare->peer_address] = Now();
+    chosen_.emplace_back(*node_.environment.transport, *spare, [this] { changed_.Notify(); });
+  }
+  std::erase_if(tried_at_, [](const auto& tried) { return Now() > tried.second + kSwapPause; });
+
+  const Member& self = node_.self;
+  std::vector<Panel::Seat> seats = {{node_.oath.process(), self.name, self.peer_address}};
+  for (const DeputyLink& link : chosen_) {
+    if (const auto& seat = link.seat()) seats.push_back(*seat);
+  }
+  const size_t enlisted = seats.size() - 1;
+  WarnIfShort(enlisted);
+  if (enlisted == 0 || enlisted < wanted()) seats.clear();
+  const std::lock_guard lock(mutex_);
+  deputation_.Appoint(std::move(seats));
+}
+
+std::optional<Member> Deputies::Spare(Instant before) const {
+  std::optional<Member> best;
+  for (Member& member : node_.members()) {
+    if (member.peer_address == node_.self.peer_address) continue;
+    const auto tried = tried_at_.find(member.peer_address);
+    const Instant tried_at = tried == tried_at_.end() ? kLongAgo : tried->second;
+    const auto is_it = [&](const DeputyLink& link) {
+      return link.member().peer_address == member.peer_address;
+    };
+    if (tried_at >= before || std::ranges::any_of(chosen_, is_it)) continue;
+    before = tried_at;
+    best = std::move(member);
+  }
+  return best;
+}
+
+void Deputies::WarnIfShort(size_t enlisted) {
+  if (enlisted >= wanted()) warn_at_ = Now() + kQuietTime;
+  if (Now() < warn_at_) return;
+  warn_at_ = Now() + kWarningInterval;
+  spdlog::warn(
+      "the cluster is to have {} deputies, but only {} followers can serve, so fresh reads wait "
+      "for the store. A deputy needs a --cache-dir",
+      wanted(), enlisted);
+}
+
+// No proof rests on this. It ends the epoch if its gate was closed with no word to the panel, as
+// by a takeover or by a candidate that dismissed an earlier panel.
+Task<> Deputies::WatchGate() {
+  const Storage& storage = node_.environment.storage;
+  while (!gate_closed_) {
+    co_await Sleep(kGateInterval);
+    if (!sitting()) continue;
+    const Status open = co_await LookAtGateAndDoor(*storage.store, storage.cluster, epoch_);
+    gate_closed_ = open.Is(ErrorCode::kExists);
+  }
+  changed_.Notify();
+}
+
+}  // namespace varve

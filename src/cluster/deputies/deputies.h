@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "base/async.h"
+#include "cluster/context/context.h"
+#include "cluster/deputies/deputy_link.h"
+#include "log/deputation.h"
+
+namespace varve {
+
+// A leader's deputies. It keeps as many enlisted as the setting asks for, replaces those that are
+// slow or gone, and has them vouch. With too few, it names none, and the store answers.
+class Deputies {
+ public:
+  using Look = std::function<Task<Status>()>;
+
+  Deputies(NodeShared& node, Epoch epoch) : node_(node), epoch_(epoch) {}
+
+  // Any thread may call these. The first two are as for Deputation.
+  std::optional<Panel> OnSend(Slot slot, bool last);
+  void OnConfirmed(Slot slot);
+  bool sitting() const;
+  // When the panel last vouched.
+  Instant vouched_at() const { return vouched_at_; }
+
+  // The rest is for the `proofs` executor. Deputies are enlisted only while this runs.
+  Task<Done> RunUntil(Promise<Done> ended);
+  // Promises what LookAtGate does. It calls `look` only if no panel sits, or one is late or
+  // refuses.
+  Task<Status> VouchOr(Look look);
+
+ private:
+  using Links = std::list<DeputyLink>;
+
+  // The sitting panel, and a link to each of its deputies. Unset if one is missing.
+  std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Sitting();
+  Task<> Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers, Promise<bool> all,
+                Promise<Status> outcome);
+  void OnRefused(PanelId panel);
+  Task<> KeepEnlisted();
+  void Review();
+  // The live follower that was tried longest ago, if that was before `before`.
+  std::optional<Member> Spare(Instant before) const;
+  void WarnIfShort(size_t enlisted);
+  Task<> WatchGate();
+  size_t wanted() const;
+
+  NodeShared& node_;
+  const Epoch epoch_;
+  mutable std::mutex mutex_;
+  Deputation deputation_{epoch_.number};  // The mutex guards only this.
+  Links chosen_;
+  Links leaving_;  // No longer chosen, but the last record sent still names them.
+  std::map<std::string, Instant> tried_at_;  // By address.
+  bool gate_closed_ = false;
+  std::atomic<Instant> vouched_at_ = kLongAgo;
+  Instant warn_at_;
+  Signal changed_;
+};
+
+}  // namespace varve

@@ -1,0 +1,130 @@
+#include "cluster/deputies/deputy.h"
+
+#include <list>
+#include <memory>
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kDiskPatience = 1s;
+constexpr Duration kLedgerInterval = 1s;
+// A leader asks several times a second, and a machine that dies closes no link.
+constexpr Duration kLongestIdle = 1min;
+constexpr Duration kWarningInterval = 10min;
+
+Task<Status> EnterLedger(NodeShared& node) {
+  Ledger* const ledger = node.environment.ledger;
+  if (ledger == nullptr) co_return Error{ErrorCode::kInvalid, "it has no --cache-dir"};
+  co_return co_await ledger->Enter(node.oath.process())
+      .OrAt(Now() + kDiskPatience, Error{ErrorCode::kUnavailable, "its cache disk is slow"});
+}
+
+class Deputy {
+ public:
+  explicit Deputy(NodeShared& node);
+  ~Deputy();
+
+ private:
+  struct Caller {
+    std::unique_ptr<Link> link;
+    Instant heard_at;
+    bool waiting = false;  // For an answer that needs the disk.
+    TaskScope tasks;
+  };
+
+  void Accept(std::unique_ptr<Link> link);
+  // False if no sound node would have sent it.
+  bool Take(Caller& caller, const Bytes& message);
+  Task<> AnswerSlowly(Caller& caller, ToDeputy request);
+  void Answer(Caller& caller, bool yes) const;
+
+  NodeShared& node_;
+  std::list<Caller> callers_;
+  Instant warned_at_ = kLongAgo;
+  TaskScope in_ledger_;
+};
+
+Deputy::Deputy(NodeShared& node) : node_(node) {
+  node_.environment.transport->OnAccept(
+      PeerService::kDeputy, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
+}
+
+Deputy::~Deputy() { node_.environment.transport->OnAccept(PeerService::kDeputy, nullptr); }
+
+void Deputy::Accept(std::unique_ptr<Link> link) {
+  callers_.remove_if([](const Caller& old) { return Now() > old.heard_at + kLongestIdle; });
+  const auto caller = callers_.emplace(callers_.end());
+  caller->link = std::move(link);
+  caller->heard_at = Now();
+  const auto drop = [this, caller] { callers_.erase(caller); };
+  caller->link->Start({.on_message =
+                           [this, caller, drop](const Bytes& message) {
+                             if (!Take(*caller, message)) drop();
+                           },
+                       .on_close = drop});
+}
+
+bool Deputy::Take(Caller& caller, const Bytes& message) {
+  Result<ToDeputy> request = Decode<ToDeputy>(message);
+  if (!request.ok() || caller.waiting) return false;
+  caller.heard_at = Now();
+  if (const auto* ask = std::get_if<AskToVouch>(&*request)) {
+    Answer(caller, node_.oath.Vouches(ask->panel) || PLANTED_BUG("dismissed_deputy_vouches"));
+  } else {
+    caller.waiting = true;
+    caller.tasks.Spawn(AnswerSlowly(caller, *std::move(request)));
+  }
+  return true;
+}
+
+Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
+  bool yes = false;
+  if (const auto* dismiss = std::get_if<DismissPanel>(&request)) {
+    yes = IsSound(dismiss->panel) && co_await DismissHere(node_, dismiss->panel);
+  } else {
+    const Status entered = co_await EnterLedger(node_);
+    yes = entered.ok();
+    if (yes && in_ledger_.empty()) in_ledger_.Spawn(StayInLedger(node_));
+    if (!yes && Now() >= warned_at_ + kWarningInterval) {
+      warned_at_ = Now();
+      spdlog::warn("this node cannot be a deputy: {}", entered.error().message);
+    }
+  }
+  caller.waiting = false;
+  Answer(caller, yes);
+}
+
+void Deputy::Answer(Caller& caller, bool yes) const {
+  caller.link->Send(Encode(DeputyAnswer{yes, node_.oath.process()}));
+}
+
+}  // namespace
+
+Task<> StayInLedger(NodeShared& node) {
+  for (;; co_await Sleep(kLedgerInterval)) std::ignore = co_await EnterLedger(node);
+}
+
+Task<bool> DismissHere(NodeShared& node, Panel panel) {
+  if (node.oath.Dismiss(panel)) co_return true;
+  Ledger* const ledger = node.environment.ledger;
+  if (ledger == nullptr) co_return false;
+  const Instant deadline = Now() + kDiskPatience;
+  for (const Panel::Seat& seat : panel.seats) {
+    if (!co_await ledger->Holds(seat.process).OrAt(deadline, false)) continue;
+    REACHED("deputies.heir_spoke");
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<Done> ServeAsDeputy(NodeShared& node) {
+  const Deputy deputy(node);
+  co_return co_await Promise<Done>().future();
+}
+
+}  // namespace varve

@@ -1,0 +1,21 @@
+// What every node does for panels, whatever its role.
+#pragma once
+
+#include "base/async.h"
+#include "cluster/context/context.h"
+#include "cluster/messages/deputies.h"
+
+namespace varve {
+
+// Keeps this process in its ledger, so that a later one can speak for it (D4), even if the cache
+// directory is emptied meanwhile.
+Task<> StayInLedger(NodeShared& node);
+
+// True if this process has a seat and gives it up, or knows that a seat's holder is dead.
+Task<bool> DismissHere(NodeShared& node, Panel panel);
+
+// Answers the leaders and candidates that dial PeerService::kDeputy. Run it on the `proofs`
+// executor. It ends only with that.
+Task<Done> ServeAsDeputy(NodeShared& node);
+
+}  // namespace varve

@@ -1,0 +1,70 @@
+#include "cluster/deputies/deputy_link.h"
+
+#include "base/codec.h"
+#include "cluster/messages/deputies.h"
+
+namespace varve {
+namespace {
+
+// After this, the store is asked too. That costs only a request, and it covers a trip between
+// zones.
+constexpr Duration kLateAfter = 5ms;
+constexpr size_t kMostRequests = 1000;
+constexpr int kMostSilentTicks = 5;
+// To enlist takes a dial and a sync of its disk.
+constexpr int kMostTicksToEnlist = 30;
+
+}  // namespace
+
+DeputyLink::DeputyLink(Transport& transport, Member member, std::function<void()> on_change)
+    : member_(std::move(member)),
+      on_change_(std::move(on_change)),
+      link_(transport.Dial(member_.peer_address, PeerService::kDeputy)) {
+  link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
+                .on_close = [this] { Break(); }});
+  link_->Send(Encode(ToDeputy(Enlist{})));
+}
+
+Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
+  link_->Send(Encode(ToDeputy(AskToVouch{panel})));
+  return requests_.emplace_back(Request{Now()}).answer.future();
+}
+
+void DeputyLink::Tick() {
+  if (!seat_ || !requests_.empty()) ++silent_ticks_;
+  if (late_) ++late_ticks_;
+}
+
+bool DeputyLink::gone() const {
+  return broken() || silent_ticks_ > (seat_ ? kMostSilentTicks : kMostTicksToEnlist);
+}
+
+bool DeputyLink::takes_requests() const { return !broken() && requests_.size() < kMostRequests; }
+
+bool DeputyLink::slow() const { return late_ticks_ > kMostSilentTicks; }
+
+Instant DeputyLink::late_at() const {
+  return (requests_.empty() ? Now() : requests_.front().sent_at) + kLateAfter;
+}
+
+void DeputyLink::OnMessage(const Bytes& message) {
+  const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
+  if (!answer.ok() || (seat_ ? requests_.empty() : !answer->yes)) return Break();
+  silent_ticks_ = 0;
+  if (!seat_) {
+    seat_ = {answer->process, member_.name, member_.peer_address};
+    return on_change_();
+  }
+  late_ = Now() >= late_at();
+  if (!late_) late_ticks_ = 0;
+  requests_.front().answer.Set(answer->yes);
+  requests_.pop_front();
+}
+
+void DeputyLink::Break() {
+  link_.reset();
+  for (const Request& request : std::exchange(requests_, {})) request.answer.Set(std::nullopt);
+  on_change_();
+}
+
+}  // namespace varve

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/async.h"
+#include "base/transport.h"
+#include "cluster/messages/member.h"
+#include "layers/panel.h"
+
+namespace varve {
+
+// The leader's link to one deputy. It is never dialled again, so one process gives every answer.
+class DeputyLink {
+ public:
+  // `on_change` runs when the deputy has been enlisted, and when the link breaks.
+  DeputyLink(Transport& transport, Member member, std::function<void()> on_change);
+
+  const Member& member() const { return member_; }
+  // Set once it has been enlisted.
+  const std::optional<Panel::Seat>& seat() const { return seat_; }
+
+  // Whether it vouches. Unset if the link breaks first. Only if it takes_requests().
+  Future<std::optional<bool>> Ask(PanelId panel);
+
+  // Call at even intervals. Time is counted in these, so a pause of this process blames nobody.
+  void Tick();
+  bool broken() const { return link_ == nullptr; }
+  // It has broken, or has left a request unanswered for long.
+  bool gone() const;
+  // One that is silent is still asked. It may come back before a stalled store does.
+  bool takes_requests() const;
+  // For as long, no answer has come in time to spare the store a look.
+  bool slow() const;
+  // When the oldest request that is unanswered, or else the next, counts as late.
+  Instant late_at() const;
+
+ private:
+  struct Request {
+    Instant sent_at;
+    Promise<std::optional<bool>> answer;
+  };
+
+  void OnMessage(const Bytes& message);
+  void Break();
+
+  const Member member_;
+  std::function<void()> on_change_;
+  std::optional<Panel::Seat> seat_;
+  std::deque<Request> requests_;
+  int silent_ticks_ = 0;
+  bool late_ = false;  // The last answer was.
+  int late_ticks_ = 0;
+  std::unique_ptr<Link> link_;
+};
+
+}  // namespace varve

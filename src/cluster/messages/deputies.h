@@ -1,0 +1,35 @@
+// What is said on a link to PeerService::kDeputy. Each request gets one answer, in order.
+#pragma once
+
+#include <variant>
+
+#include "base/optional_fields.h"
+#include "layers/panel.h"
+
+namespace varve {
+
+// The first request from a leader, who sends no other until it has the answer.
+struct Enlist {
+  OptionalFields optional_fields;
+};
+
+struct AskToVouch {
+  PanelId panel;
+  OptionalFields optional_fields;
+};
+
+// The only request from a candidate. Yes means that this panel will never vouch again (D3).
+struct DismissPanel {
+  Panel panel;
+  OptionalFields optional_fields;
+};
+
+using ToDeputy = std::variant<Enlist, AskToVouch, DismissPanel>;
+
+struct DeputyAnswer {
+  bool yes = false;
+  ProcessId process = 0;
+  OptionalFields optional_fields;
+};
+
+}  // namespace varve

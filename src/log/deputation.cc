@@ -1,0 +1,67 @@
+#include "log/deputation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include <fmt/ranges.h>
+
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+bool HasSeat(const Panel& panel, ProcessId process) {
+  return std::ranges::count(panel.seats, process, &Panel::Seat::process) > 0;
+}
+
+}  // namespace
+
+void Deputation::OnDismissed(PanelId id) { dismissed_ |= id == newest_; }
+
+const std::optional<Panel>& Deputation::OnSend(Slot slot, bool last) {
+  if (last) wanted_.clear();
+  if (wanted_.empty()) {
+    named_.reset();
+  } else if (!named_ || named_->seats != wanted_ || dismissed_) {
+    ++newest_.serial;
+    named_ = Panel{newest_, wanted_};
+    named_from_ = slot;
+    dismissed_ = false;
+  }
+  return named_;
+}
+
+void Deputation::OnConfirmed(Slot slot) { confirmed_ = slot; }
+
+const Panel* Deputation::sitting() const {
+  const bool confirmed = confirmed_ >= named_from_ || PLANTED_BUG("panel_sits_unconfirmed");
+  return named_ && confirmed && !dismissed_ ? &*named_ : nullptr;
+}
+
+bool Deputation::Names(ProcessId process) const { return named_ && HasSeat(*named_, process); }
+
+bool Oath::Vouches(PanelId id) const {
+  const std::lock_guard lock(mutex_);
+  return id > dismissed_;
+}
+
+bool Oath::Dismiss(const Panel& panel) {
+  if (!HasSeat(panel, process_) && !PLANTED_BUG("dismissed_by_namesake")) return false;
+  const std::lock_guard lock(mutex_);
+  dismissed_ = PLANTED_BUG("oath_goes_back") ? panel.id : std::max(dismissed_, panel.id);
+  return true;
+}
+
+std::string NamesOf(std::span<const Panel::Seat> seats, std::string_view separator) {
+  return fmt::to_string(fmt::join(seats | std::views::transform(&Panel::Seat::name), separator));
+}
+
+std::string WhyNoTakeover(std::string_view names) {
+  return fmt::format(
+      "no node can take over, because the last leader and all its deputies ({}) are unreachable or "
+      "have lost their cache directories. Bring one of them back. If all are gone for good, run "
+      "`varve takeover`",
+      names);
+}
+
+}  // namespace varve

@@ -1,0 +1,66 @@
+// The rules by which a panel may vouch in the place of a look at the gate. They do no I/O.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "layers/panel.h"
+
+namespace varve {
+
+// Which panel a leader's records name, and when it may be asked. A candidate need only dismiss the
+// panel of the log's last record, because the leader asks none but that of the last record that it
+// has sent, and only once the store's gate has confirmed a record that names it (D1).
+class Deputation {
+ public:
+  explicit Deputation(int64_t epoch) : newest_{epoch, 0} {}
+
+  // Has the next record name these, or nobody if there are none.
+  void Appoint(std::vector<Panel::Seat> seats) { wanted_ = std::move(seats); }
+  // This panel has been refused. If it is still wanted, the next record names it anew.
+  void OnDismissed(PanelId id);
+
+  // What the record that is about to be sent names. A leader's `last` names nobody.
+  const std::optional<Panel>& OnSend(Slot slot, bool last);
+  void OnConfirmed(Slot slot);
+
+  // The panel that may be asked now, if any.
+  const Panel* sitting() const;
+  // Whether the last record sent gives this process a seat.
+  bool Names(ProcessId process) const;
+
+ private:
+  PanelId newest_;
+  std::vector<Panel::Seat> wanted_;
+  std::optional<Panel> named_;
+  Slot named_from_;
+  Slot confirmed_;
+  bool dismissed_ = false;
+};
+
+// What one process has promised. It needs no disk, since no later process takes its seats (D3).
+// Any thread may call.
+class Oath {
+ public:
+  explicit Oath(ProcessId process) : process_(process) {}
+
+  ProcessId process() const { return process_; }
+  bool Vouches(PanelId id) const;
+  // If this process has a seat, it never again vouches for that panel or an earlier one.
+  bool Dismiss(const Panel& panel);
+
+ private:
+  const ProcessId process_;
+  mutable std::mutex mutex_;
+  PanelId dismissed_;
+};
+
+// Such as "n0, n1, n2".
+std::string NamesOf(std::span<const Panel::Seat> seats, std::string_view separator = ", ");
+// For an operator, when no node can dismiss the panel of these nodes.
+std::string WhyNoTakeover(std::string_view names);
+
+}  // namespace varve

@@ -1,0 +1,152 @@
+"""Deputies vouch for fresh reads and commits in the store's place."""
+
+import shutil
+import threading
+
+import pytest
+import redis
+from harness import varve, wait_until
+
+
+class Panel:
+    """A cluster's leader and its two deputies, once the log names them and all of them run."""
+
+    def __init__(self, cluster, among=None):
+        nodes = {node.name: node for node in among or cluster.nodes if node.running}
+
+        def named():
+            leader = cluster.leader(list(nodes.values()))
+            names = leader.info()["varve_deputies"].split(",")
+            return set(names) <= nodes.keys() and (leader, [nodes[name] for name in names])
+
+        self.leader, self.deputies = wait_until(named, "deputies")
+        self.members = [self.leader, *self.deputies]
+        self.others = [node for node in nodes.values() if node not in self.members]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(5, deputies=2)
+
+
+def wait_for_value(node, value):
+    def read():
+        try:
+            return node.call("GET", "k")
+        except redis.ResponseError:
+            return None
+
+    assert wait_until(read, "a fresh read") == value
+
+
+def test_the_setting_decides_what_fresh_reads_wait_for(start_cluster):
+    cluster = start_cluster()
+    node = cluster.follower()
+    assert node.client().config_get("deputies") == {"deputies": "0"}
+    assert node.info()["varve_read_proof"] == "store"
+    assert not (node.cache_dir / "ledger").exists()
+    with pytest.raises(redis.ResponseError, match="deputies must be from 0 to 6"):
+        node.call("CONFIG", "SET", "deputies", "7")
+    for count, proof in ((2, "deputies"), (0, "store")):
+        node.call("CONFIG", "SET", "deputies", count)
+        wait_until(lambda proof=proof: node.info()["varve_read_proof"] == proof, proof)
+        assert node.call("SET", "k", count)
+    assert cluster.leader().info()["varve_vouches"] > 0
+
+
+def test_fresh_reads_outlast_a_stall_of_the_store(start_cluster, proxy, proxied_store):
+    cluster = start_cluster(4, store=proxied_store)
+    cluster.leader().call("CONFIG", "SET", "deputies", 2)
+    panel = Panel(cluster)
+    panel.leader.call("SET", "k", "old")
+    epoch = panel.leader.info()["varve_epoch"]
+    store_is_back = threading.Event()
+    proxy.intercept = lambda *_: store_is_back.wait() and None
+    try:
+        # Each takes a request's whole time, so together they outlast a leader without deputies.
+        for _ in range(3):
+            with pytest.raises(redis.ResponseError):
+                panel.others[0].client().set("other", "value")
+            assert [node.call("GET", "k") for node in cluster.nodes] == [b"old"] * 4
+            assert (panel.leader.info()["varve_role"], panel.leader.info()["varve_epoch"]) == (
+                "leader",
+                epoch,
+            )
+    finally:
+        store_is_back.set()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_deputy_is_replaced(cluster, fault):
+    panel = Panel(cluster)
+    lost = panel.deputies[0]
+    getattr(lost, fault)()
+    panel.others[0].call("SET", "k", "new")
+    assert panel.others[1].call("GET", "k") == b"new"
+    Panel(cluster, among=[node for node in cluster.nodes if node is not lost])
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_one_deputy_is_enough_for_a_failover(cluster, fault):
+    panel = Panel(cluster)
+    panel.leader.call("SET", "k", "old")
+    for node in panel.members[:2]:
+        getattr(node, fault)()
+    successor = Panel(cluster, among=[panel.deputies[1], *panel.others]).leader
+    assert successor.call("GET", "k") == b"old"
+    successor.call("SET", "k", "new")
+    if fault == "pause":
+        for node in panel.members[:2]:
+            node.resume()
+            wait_for_value(node, b"new")
+
+
+def test_a_restart_of_everything_needs_nobody(cluster):
+    panel = Panel(cluster)
+    panel.leader.call("SET", "k", "old")
+    # Not even if their ledgers were deleted while they ran.
+    ledgers = [node.cache_dir / "ledger" for node in panel.members]
+    for ledger in ledgers:
+        ledger.unlink()
+    wait_until(lambda: all(path.exists() and path.read_text() for path in ledgers), "new ledgers")
+    for node in cluster.nodes:
+        node.pause()
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start(wait=False)
+    for node in cluster.nodes:
+        node.wait_until_ready()
+        assert node.call("GET", "k") == b"old"
+
+
+def test_only_an_operator_takes_over_from_a_panel_that_is_gone(cluster):
+    panel = Panel(cluster)
+    panel.leader.call("SET", "k", "old")
+    refused = varve("takeover", "--store", cluster.store, check=False)
+    assert (refused.returncode, "still writing" in refused.stderr) == (2, True)
+
+    panel = Panel(cluster)
+    for node in panel.members:
+        node.pause()
+    # A copy of a node's directory does not speak for it.
+    copy = cluster.directory / "copy"
+    copy.mkdir()
+    shutil.copy(panel.deputies[0].cache_dir / "ledger", copy)
+    stranger = cluster.add_node(wait=False, cache_dir=copy)
+    for node in (*panel.others, stranger):
+        wait_until(lambda node=node: "run `varve takeover`" in node.log(), "a line in the log")
+    status = varve("status", "--node", panel.others[0].address, check=False)
+    assert (status.returncode, "run `varve takeover`" in status.stderr) == (1, True)
+
+    for node in panel.members:
+        node.kill()
+    assert panel.leader.name in varve("takeover", "--store", cluster.store).stdout
+    wait_for_value(stranger, b"old")
+    assert panel.others[0].call("SET", "k", "new")
+
+
+def test_a_cluster_without_deputies_needs_no_takeover(start_cluster):
+    cluster = start_cluster(1)
+    assert "need no takeover" in varve("takeover", "--store", cluster.store).stdout
+    assert cluster.leader().info()["varve_epoch"] == 1

@@ -1,0 +1,165 @@
+// How the lead changes hands when the log names deputies (D3, D4).
+#include "log/takeover.h"
+#include "tests/scenarios/captured_log.h"
+#include "tests/scenarios/deputies/stories.h"
+
+namespace varve::sim {
+namespace {
+
+std::string Awaited(const TestNode& node) {
+  const Executor::Enter enter(node.process().executor());
+  return node.node().awaited();
+}
+
+class Dismissing : public DeputiesTest {
+ protected:
+  // The old leader runs on, and hears only from its deputies. None of the three reaches the store.
+  void LetAnOtherTakeOverThrough(const TestNode& reachable) {
+    for (TestNode* member : seated_) {
+      member->CutOffFromStore();
+      if (member != &reachable) CutOthersOffFrom(*member);
+    }
+    cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
+    cluster_.Put("k", "new");
+  }
+
+  void ExpectNobodyTakesOver() {
+    const size_t claims = cluster_.store().Names("epochs/").size();
+    cluster_.RunFor(20s);
+    EXPECT_FALSE(AnOtherLeads());
+    // The knock may be new.
+    EXPECT_LE(cluster_.store().Names("epochs/").size(), claims + 1);
+  }
+
+  Result<std::optional<Panel>> RunTakeOver() {
+    const std::unique_ptr<Store> store = cluster_.store().Connect(cluster_.outside());
+    TaskScope scope;
+    return Pending(cluster_, Start(scope, TakeOver(*store, cluster_.cluster_id()))).get();
+  }
+};
+
+TEST_F(Dismissing, TheFirstDeputyIsEnough) {
+  LetAnOtherTakeOverThrough(deputy(0));
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, TheLastDeputyIsEnough) {
+  LetAnOtherTakeOverThrough(deputy(1));
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, TheLeaderIsEnough) {
+  LetAnOtherTakeOverThrough(leader());
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AThawedLeaderConfirmsNothingBeyondTheSeal) {
+  SimStore::Trap held(cluster_.store(), Creates("log/", leader()), Fate::kHold);
+  auto write = leader().SubmitAsync(Write(OpKind::kPut, "k", "late"));
+  cluster_.RunFor(10ms);
+  leader().FreezeWithClock();
+  cluster_.leader().Put("k", "new");
+  held.Release();
+  leader().Thaw();
+  // If it is acknowledged, that is by the new leader.
+  const bool acknowledged = write.get().ok();
+  cluster_.CatchUp();
+  for (TestNode& node : cluster_.nodes()) {
+    EXPECT_THAT(node.Get("k"), testing::AnyOf(acknowledged ? "late" : "new", "late"));
+  }
+  if (acknowledged) cluster_.ExpectMatchesOracle();
+}
+
+TEST_F(Dismissing, APanelThatIsNamedDuringTheCampaignIsDismissedToo) {
+  other(1).Kill();
+  for (TestNode* member : seated_) member->CutOffFromStore();
+  Pause pause("election.before_claim", other().name());
+  pause.WaitUntilReached();
+  const PanelId dismissed = leader().view()->panel->id;
+  cluster_.store().SetCutOff(leader().name(), false);
+  cluster_.WaitUntil([&] { return leader().view()->panel->id != dismissed; }, "a new panel");
+  leader().CutOffFromStore();
+  cluster_.RunFor(100ms);
+  pause.Release();
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
+  other().Put("k", "new");
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, ADeadLeaderIsReplacedAndNewDeputiesAreNamed) {
+  leader().Kill();
+  AwaitPanel();
+  cluster_.Put("k", "new");
+  EXPECT_LT(TimeToRead(leader(), "new"), kStoreTime / 4);
+}
+
+TEST_F(Dismissing, NobodyTakesOverFromAPanelThatIsCutOffAndServing) {
+  for (TestNode* member : seated_) {
+    member->CutOffFromStore();
+    CutOthersOffFrom(*member);
+  }
+  EXPECT_THAT(CaptureLog([this] { ExpectNobodyTakesOver(); }),
+              testing::HasSubstr("varve takeover"));
+  EXPECT_EQ(deputy(0).Get("k"), "old");
+  EXPECT_EQ(other().Get("k"), "LAGGING");
+  EXPECT_THAT(Awaited(other()), testing::StartsWith(leader().name()));
+  cluster_.Heal();
+  cluster_.Put("k", "new");
+  cluster_.CatchUp();
+  cluster_.RunFor(3s);
+  EXPECT_EQ(Awaited(other()), "");
+}
+
+TEST_F(Dismissing, ARestartOfEverythingNeedsNobody) {
+  RestartAll(cluster_);
+  EXPECT_EQ(other().Get("k"), "old");
+  EXPECT_GT(cluster_.times_reached("deputies.heir_spoke"), 0);
+}
+
+TEST_F(Dismissing, OneDiskThatComesBackIsEnoughEvenIfItsNodeMayNotLead) {
+  for (TestNode* member : seated_) member->Kill();
+  ExpectNobodyTakesOver();
+  deputy(1).options().may_lead = false;
+  deputy(1).Restart();
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 3s);
+}
+
+TEST_F(Dismissing, ANameThatIsReusedIsNotEnough) {
+  for (TestNode* member : seated_) member->Kill();
+  for (TestNode* member : seated_) {
+    member->LoseLedger();
+    member->Restart();
+  }
+  ExpectNobodyTakesOver();
+  for (const TestNode* member : seated_) EXPECT_FALSE(member->view()->leading);
+}
+
+TEST_F(Dismissing, AHandoverNeedsNoDeputy) {
+  deputy(0).Kill();
+  deputy(1).Kill();
+  leader().Terminate();
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 3s);
+  EXPECT_EQ(cluster_.times_reached("deputies.none_reached"), 0);
+}
+
+TEST_F(Dismissing, AnOperatorTakesOverFromAPanelThatIsGone) {
+  cluster_.Put("k", "new");
+  for (TestNode* member : seated_) member->Kill();
+  ExpectNobodyTakesOver();
+  const auto gone = RunTakeOver();
+  ASSERT_TRUE(gone.ok() && gone->has_value());
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 2s);
+  cluster_.CatchUp();
+  EXPECT_EQ(other().Get("k"), "new");
+  // Two nodes are too few for a panel.
+  EXPECT_FALSE(RunTakeOver()->has_value());
+}
+
+TEST_F(Dismissing, AnOperatorCannotTakeOverFromALeaderThatWrites) {
+  const int64_t epoch = EpochOf(leader());
+  EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
+  EXPECT_EQ(EpochOf(cluster_.leader()), epoch);
+}
+
+}  // namespace
+}  // namespace varve::sim
