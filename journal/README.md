@@ -93,6 +93,7 @@ describes it as it is now.
 - [Late writes: a deadline in the request, and what no server can fix](late-writes.md)
 - [Letting pipelined transactions overlap](pipelined-transactions.md)
 - [Histograms and the slow log](seeing-waits.md)
+- [What makes a second slow](worst-second.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
 
 ## Speed and scale
