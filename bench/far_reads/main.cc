@@ -165,6 +165,7 @@ class Clients {
 Status Measure(const Options& options, Clients::Job job) {
   const Instant began = std::chrono::steady_clock::now();
   std::vector<std::future<Result<std::vector<Second>>>> running;
+  running.reserve(options.threads);
   for (size_t thread = 0; thread < options.threads; ++thread) {
     running.push_back(std::async(std::launch::async, [&, thread] {
       Clients clients(options, thread, began);
@@ -224,4 +225,5 @@ int Main(int count, char** arguments) {
 }  // namespace
 }  // namespace varve::bench
 
+// NOLINTNEXTLINE(bugprone-exception-escape)
 int main(int count, char** arguments) { return varve::bench::Main(count, arguments); }

@@ -81,7 +81,8 @@ Status ReadBudget::Reservation::Grow() {
     wanted_ = budget_.Padded(used_, 3 * held_);
     return budget_.buffers_.Refusal();
   }
-  if (bytes > line.capacity && used_ / kCopies > budget_.buffers_.room()) {
+  const size_t reply_bytes = (used_ + shared_) / kCopies;
+  if (bytes > line.capacity && reply_bytes > budget_.buffers_.room()) {
     wanted_ = 0;
     return budget_.buffers_.Refusal();
   }

@@ -27,7 +27,7 @@ class ReadBudget {
   // The reads that one connection runs ahead of its first: together they need no room up to the
   // one size, and get none beyond the other.
   static constexpr size_t kFreeAheadBytes = 256 * kKiB;
-  static constexpr size_t kMostAheadBytes = 12 * kMiB;
+  static constexpr size_t kMostAheadBytes = 10 * kMiB;
 
   // The room for one read at a time. Use it on one thread.
   class Reservation {
@@ -51,6 +51,9 @@ class ReadBudget {
           ahead_ != nullptr ? (*ahead_ += bytes) <= kFreeAheadBytes : used_ <= kFreeBytes;
       return free || used_ <= held_ ? kOk : Grow();
     }
+    // Says that this much of the next charge is for bytes which the reply shares, and does not
+    // copy.
+    void NoteShared(size_t bytes) { shared_ += bytes; }
     // Sets aside room for charges to come, so that any wait for it comes before the work.
     Status Expect(size_t bytes) {
       RETURN_IF_ERROR(Charge(bytes));
@@ -61,6 +64,7 @@ class ReadBudget {
     void Refund(size_t bytes) {
       bytes = std::min(bytes, used_);
       used_ -= bytes;
+      shared_ = std::min(shared_, used_);
       if (ahead_ != nullptr) *ahead_ -= bytes;
     }
     // Ends the read, and gives back the room, except for `kept` bytes that its reply still holds.
@@ -89,7 +93,7 @@ class ReadBudget {
     template <std::invocable Function>
     std::invoke_result_t<Function> Run(Function read, Instant deadline = Instant::max()) {
       for (waits_end_ = Instant::max();;) {
-        used_ = wanted_ = 0;
+        used_ = shared_ = wanted_ = 0;
         auto result = co_await read();
         if (!MustWait(result)) co_return result;
         CO_RETURN_IF_ERROR(co_await Wait(deadline));
@@ -109,6 +113,7 @@ class ReadBudget {
     size_t* tally_ = nullptr;  // and in which of its sums.
     size_t held_ = 0;
     size_t used_ = 0;
+    size_t shared_ = 0;    // Of that.
     size_t wanted_ = 0;    // What to wait for, after a charge that failed.
     bool passed_ = false;  // Whether it got its room ahead of a read that came first.
     Instant waits_end_ = Instant::max();

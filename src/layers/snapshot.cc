@@ -28,6 +28,7 @@ Status Snapshot::Charge(size_t overhead) const {
 Status Snapshot::ChargeFor(uint64_t bytes, size_t copies, size_t overhead) const {
   std::atomic_ref(transfer_bytes_).store(transfer_bytes_ + bytes, std::memory_order_relaxed);
   charged_bytes_ += bytes;
+  if (copies == 1 && reservation_ != nullptr) reservation_->NoteShared(bytes);
   return Charge(copies * bytes + overhead);
 }
 

@@ -129,10 +129,11 @@ class ReadAheadTest : public testing::TestWithParam<bool> {
     ReadBudget::Reservation room(budget);
     RangeQuery query{.reverse = GetParam(), .limit = kMaxPageRows};
     (GetParam() ? query.range.upper : query.range.lower) = Bound{expected.front().key};
-    const auto read = [&]() -> Task<Result<Page>> {
-      Snapshot snapshot = *Snapshot::At(view, kTs);
-      snapshot.ChargeTo(room);
-      co_return co_await snapshot.Range(query);
+    std::optional<Snapshot> snapshot;
+    const auto read = [&] {
+      Snapshot& fresh = snapshot.emplace(*Snapshot::At(view, kTs));
+      fresh.ChargeTo(room);
+      return fresh.Range(query);
     };
     size_t rows = 0;
     for (;; co_await Sleep(1ms)) {
@@ -297,6 +298,7 @@ TEST_P(ReadAheadTest, MoreScansThanHaveRoomFetchNoMoreForEachRow) {
   store_.bytes = 0;
   TaskScope scope;
   std::vector<Future<size_t>> scans;
+  scans.reserve(32);
   for (size_t first = 0; first < 32; ++first) {
     scans.push_back(Start(scope, ScanWithin(budget, view, std::span(in_order).subspan(first))));
   }
