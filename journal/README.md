@@ -35,6 +35,7 @@ describes it as it is now.
 - [Machines that freeze together with their clocks](frozen-machines.md)
 - [Dates and ages from logged evidence](dates-and-ages.md)
 - [How a follower answers `LATEST`: probes, read leases or lulls](latest-reads.md)
+- [Fresh reads in one round trip, and the end of lulls](fresh-reads.md)
 
 ## Reads
 
@@ -84,6 +85,7 @@ describes it as it is now.
 - [The shared parts of flow control](flow-classes.md)
 - [Pacing the leader's uploads](pacing.md)
 - [Sharing a leader's narrow link](narrow-leader.md)
+- [A fan-out that follows the leader's link](fan-out.md)
 - [Outlasting things that hang](hangs.md)
 - [Peer links always use TLS](peer-links.md)
 

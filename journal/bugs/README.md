@@ -78,6 +78,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | fixed | none |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | fixed | a date waits about a second for its evidence, so one in the log's last 2 s needs a leader. A new leader lists one record. |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
+| [Reads and writes stood still for 10 to 40 ms as a node opened more files](descriptor-table-stalls.md) | fixed | up to 512 KiB of the kernel's memory for each process |
 | [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
 | [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
 | [A drain that ran out of time cut off writes that then committed](drain-cuts-off-writes.md) | fixed | a stopping node starts writes, and waits for a transaction, for 4 s and not 5 |
