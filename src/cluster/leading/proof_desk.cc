@@ -30,13 +30,9 @@ ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, Promise<Error> deposed)
       gate_(gate),
       deposed_(std::move(deposed)),
       proved_at_(shared.views.Load()->freshness.proved_at) {
-  shared_.environment.transport->OnAccept(
-      PeerService::kProof, [this](std::unique_ptr<Link> link) { Accept(std::move(link)); });
   tasks_.Spawn(WatchOwnReads());
   tasks_.Spawn(LookLoop());
 }
-
-ProofDesk::~ProofDesk() { shared_.environment.transport->OnAccept(PeerService::kProof, nullptr); }
 
 void ProofDesk::Accept(std::unique_ptr<Link> link) {
   askers_.remove_if([](const Asker& old) { return Now() > old.heard_at + kLongestIdle; });
@@ -55,6 +51,9 @@ void ProofDesk::OnQuestion(Asker& asker, const ProofQuestion& question) {
   shared_.freezes.CheckHostClock();
   // The leader publishes each record before anyone else can learn that it is confirmed.
   const ViewPtr view = shared_.views.Load();
+  // The node may follow a later epoch before this desk hears of its end, and those proofs say
+  // nothing of this epoch's slots.
+  if (view->leadership->epoch != gate_.epoch()) return;
   const Freshness& freshness = view->freshness;
   const Instant now = asker.heard_at = Now();
   // A later proof covers the one that is forgotten.

@@ -19,7 +19,9 @@ class ProofDesk {
  public:
   // `deposed` is set if a look finds the gate closed.
   ProofDesk(NodeShared& shared, Gate& gate, Promise<Error> deposed);
-  ~ProofDesk();
+
+  // Takes a follower's link, on which it will ask.
+  void Accept(std::unique_ptr<Link> link);
 
  private:
   struct Question {
@@ -33,7 +35,6 @@ class ProofDesk {
     std::deque<Question> open;
   };
 
-  void Accept(std::unique_ptr<Link> link);
   void OnQuestion(Asker& asker, const ProofQuestion& question);
   // Answers the newest question that arrived before `proved_at`. False if there is none.
   bool Answer(Asker& asker, Instant proved_at, Timestamp store_date);

@@ -1,5 +1,8 @@
 #include "cluster/leading/prover.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/hooks.h"
 #include "cluster/leading/proof_desk.h"
 
 namespace varve {
@@ -10,8 +13,15 @@ constexpr Duration kDeputiesInterval = 50ms;
 
 Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<Gate> gate,
                       Promise<Error> deposed) {
-  const ProofDesk desk(shared, *gate, std::move(deposed));
-  co_return co_await ended.future();
+  ProofDesk desk(shared, *gate, std::move(deposed));
+  {
+    Transport& transport = *shared.environment.transport;
+    transport.OnAccept(PeerService::kProof, std::bind_front(&ProofDesk::Accept, &desk));
+    const absl::Cleanup stop = [&] { transport.OnAccept(PeerService::kProof, nullptr); };
+    co_await ended.future();
+  }
+  PAUSE_POINT("proofs.desk_outlives_its_leader");
+  co_return Done{};
 }
 
 }  // namespace

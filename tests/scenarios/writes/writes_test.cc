@@ -1,4 +1,6 @@
 // Writes that race each other, a seal, or their own copies.
+#include "base/codec.h"
+#include "cluster/messages/messages.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -152,6 +154,35 @@ TEST_F(Failover, FollowerThatHearsOnlyTheDeposedLeaderServesNothingStale) {
   const uint64_t looks = cluster_.times_reached("prover.looked_for_reads");
   EXPECT_EQ(origin_.Get("k"), "LAGGING");
   EXPECT_GT(cluster_.times_reached("prover.looked_for_reads"), looks);
+}
+
+// The test plays a follower that has not yet seen its other link to the old leader close.
+TEST_F(Failover, DeposedLeaderAnswersNoOldQuestionWithItsSuccessorsProof) {
+  cluster_.Put("k", "old");
+  const Epoch epoch = a_.view()->leadership->epoch;
+  const auto transport = cluster_.network().Listen(cluster_.outside());
+  const auto link = transport->Dial(a_.name(), PeerService::kProof);
+  std::vector<int64_t> proved;
+  const auto note = [&](const Bytes& message) {
+    if (const auto tag = Decode<ProofAnswer>(message)->tag) proved.push_back(*tag);
+  };
+  link->Start({.on_message = note, .on_close = [] {}});
+  const auto ask = [&](int64_t tag, bool for_read) {
+    link->Send(Encode(ProofQuestion{epoch, tag, for_read}));
+    cluster_.RunFor(20ms);
+  };
+  ask(1, /*for_read=*/true);
+
+  Pause late_end("proofs.desk_outlives_its_leader", a_.name());
+  SimStore::Trap held(cluster_.store(), Creates("log/", a_), Fate::kHold);
+  b_.Put("k", "new");
+  ASSERT_TRUE(a_.view()->leading);
+  ask(2, /*for_read=*/true);
+  held.Release();
+  late_end.WaitUntilReached();
+  EXPECT_EQ(a_.Get("k"), "new");
+  ask(3, /*for_read=*/false);
+  EXPECT_EQ(proved, std::vector<int64_t>{1});
 }
 
 // The parameter is how many of the two writes' records land before the seal.
