@@ -2,8 +2,7 @@
 """Runs the main job on nodes with disk caches, each behind a narrow link, and says what each
 link carried. The clients and bench/blob_server are beyond the links.
 
-Needs `ip`, `tc` and `nft` on PATH. It works in network namespaces of its own. docs/sizing.md has
-its results.
+Needs `ip`, `tc` and `nft` on PATH. It works in network namespaces of its own.
 """
 
 import argparse

@@ -53,6 +53,7 @@ describes it as it is now.
 
 - [What holds the rows between two checkpoints](ingest.md)
 - [How a checkpoint is stored](checkpoint-format.md)
+- [Checkpoints and sweeps that cost what has changed](checkpoint-deltas.md)
 - [How tables are merged](compaction.md)
 - [Where large values are kept](large-values.md)
 - [Freeing space by key range](purging-by-range.md)
@@ -105,6 +106,7 @@ describes it as it is now.
 - [Holding the peak on one machine](holding-the-peak.md)
 - [The speed of the other commands and tools](other-commands.md)
 - [What large data changed](large-data.md)
+- [Loading the 3 TB](three-terabytes.md)
 - [What only separate machines showed](separate-machines.md)
 - [Comparing Varve fairly with other systems](peers.md)
 - [What the fixes of 0.2.0 cost in speed](cost-of-fixes.md)

@@ -299,6 +299,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A lone node whose certificate a private authority signed showed itself as down](status-page-with-a-private-authority.md) | fixed | none |
 | [`status` showed another cluster's health](status-shows-other-cluster.md) | fixed | one more connection at each tool's start |
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
+| [One step of compaction fetched small values for minutes, and writes were refused](step-fetches-for-minutes.md) | fixed | a table with many values to move is rewritten once for each 3 s of fetching |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
 | [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
