@@ -49,6 +49,25 @@ Task<Status> Conduct(Stage& stage, const Workload& workload, const Nemesis& neme
   co_return co_await Recover(stage, client);
 }
 
+// The leader runs for a twentieth of the time. It may hand over, but somebody must lead afterwards.
+void CheckStarvedLeader(Stage& stage) {
+  if (!stage.random().Chance(0.05)) return;
+  Process& leader = stage.Leader().process();
+  spdlog::info("FAULT: starve {}", leader.name());
+  for (int period = 0; period < 40; ++period) {
+    leader.Pause();
+    stage.world().RunFor(133ms);
+    leader.Resume();
+    stage.world().RunFor(7ms);
+  }
+  const auto leads = [](const Machine& machine) {
+    return machine.serving() && machine.view()->leading;
+  };
+  if (!stage.world().RunUntil([&] { return std::ranges::any_of(stage.machines, leads); }, 1min)) {
+    stage.history.Violate("nobody leads after a leader was starved");
+  }
+}
+
 ErrorTally Check(History& history, const Plan& plan) {
   const Truth truth(history);
   CheckWrites(history, truth);
@@ -112,6 +131,7 @@ RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputie
   if (!history.violations.empty()) LogTroubles(history);
   const Totals totals = history.violations.empty() ? Count(stage, nemesis) : Totals{};
   if (history.violations.empty() && nodes == 0) CheckLastingPartitions(stage, client);
+  if (history.violations.empty() && nodes == 0) CheckStarvedLeader(stage);
   if (history.violations.empty()) CheckTakeover(stage, client);
   return {history.violations, stage.world().trace(), totals, stage.hooks().branches(), errors};
 }

@@ -16,16 +16,20 @@ class Starvation {
   void OnWoken(Duration slept) {
     const Duration late = std::min(slept - kSleep, kMostForOnePause);
     debt_ = std::clamp<Duration>(debt_ + late - 2 * kSleep, 0s, 2 * kMostForOnePause);
+    prompt_for_ = late > 3 * kSleep ? 0s : prompt_for_ + slept;
   }
 
   // One pause, however long, is not enough for this.
   bool starved() const { return debt_ > kMostForOnePause * 3 / 2; }
-  bool held_up() const { return debt_ > kMostForOnePause / 10; }
+  // Any recent wait for a core says that this machine, and perhaps all, are overloaded.
+  bool held_up() const { return prompt_for_ < kMemory; }
 
  private:
   static constexpr Duration kMostForOnePause = 1s;
+  static constexpr Duration kMemory = 5s;
 
   Duration debt_{};
+  Duration prompt_for_ = kMemory;
 };
 
 }  // namespace varve

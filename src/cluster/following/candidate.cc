@@ -15,7 +15,7 @@ Counter ballots("ballots", "Times this node has asked its peers whether to take 
 
 constexpr Duration kLongestStagger = 50ms;
 // The first node to ask holds the others back. Each that asks before then costs a dial to all.
-constexpr Duration kAskStaggerPerNode = 2ms;
+constexpr Duration kAskStaggerPerNode = 8ms;
 
 }  // namespace
 
@@ -73,7 +73,7 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
   const bool comes_last = !self.may_lead || (led && tail.handover && !tail.handover->name.empty());
   // Only the last leader can have told it who the members are.
   const bool knows_members = members_ > 1 && HasMetLastLeader();
-  const bool asks = knows_members && !node_.starvation.held_up();
+  const bool asks = knows_members && !node_.starvation.starved();
   const auto stagger = [this](Duration most) {
     return std::chrono::round<Duration>(place_ * most);
   };
@@ -84,6 +84,7 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
       .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
       .stagger = stagger(std::min(lease / 16, kLongestStagger)),
       .ask_stagger = asks ? std::optional(stagger(members_ * kAskStaggerPerNode)) : std::nullopt,
+      .held_up = node_.starvation.held_up(),
       .comes_last = comes_last,
       .held_last = tail.last_claim > 0 && node_.last_led == tail.last_claim &&
                    (tail.campaigns() > 0 || !tail.handover)};

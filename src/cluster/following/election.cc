@@ -125,7 +125,8 @@ Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) c
   if (Died(tail)) lease = std::max(Heartbeat(given.lease_setting), kLeastSilence);
   if (tail.has_leader()) {
     const bool resent = LastSign(tail) < outwaited_at_ + kTimeForResends;
-    lease = std::max({lease, 2 * longest_silence_, resent ? given.lease_setting : 0s});
+    lease = std::max({lease, 2 * longest_silence_,
+                      resent || (given.held_up && !Died(tail)) ? given.lease_setting : 0s});
   }
   return Patience(tail, given, lease);
 }

@@ -29,6 +29,8 @@ class Election {
     Duration stagger{};
     // The same for asking peers. Unset if this node should not ask.
     std::optional<Duration> ask_stagger;
+    // It has lately been kept from running, so a silence of the leader says little.
+    bool held_up = false;
     // It handed over, or may not lead, so any other node should come first.
     bool comes_last = false;
     // This process led the newest epoch itself, and has given up.

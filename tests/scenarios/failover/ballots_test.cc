@@ -143,6 +143,13 @@ TEST_P(Ballots, SpareALeaderOnAMachineThatStarvesAllNodes) {
   ExpectSameLeader();
 }
 
+TEST_P(Ballots, SpareALeaderThatIsHeldUpSoonAfterItsFollowersWere) {
+  Starve(Followers(), 100ms, 100ms);
+  cluster_.RunFor(3s);
+  Starve({&leader_}, 700ms, 700ms);
+  ExpectSameLeader();
+}
+
 TEST_P(Ballots, LeaveALeaderThatTakesOverFromASilentOneALeaseForWhatIsResent) {
   leader_.Freeze();
   TestNode& heir = cluster_.leader();
