@@ -10,6 +10,7 @@ namespace {
 TEST(FetchValues, SlowGetHoldsUpNoOther) {
   TestTree tree;
   std::vector<BlobPointer> pointers;
+  pointers.reserve(300);
   for (int i = 0; i < 300; ++i) pointers.push_back(tree.Upload({fmt::to_string(i)}).front());
   sim::SimStore::Trap slow(tree.objects(), {.op = sim::StoreOp::kGet, .limit = 1},
                            sim::Fate::kHold);
