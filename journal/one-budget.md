@@ -68,7 +68,7 @@ So one function sets both the rate and the shares. `Budget` has no I/O, and `pea
 | **Time owed, by claim** | Built. Time and not bytes, since a drain mostly waits for gets. |
 
 A purge or a drain may now come between the steps of a merge, and the property test draws the chore at random. A pass over mostly dead blobs is bounded, as one over small blobs is.
-Repacking asks for 64 values at once, not 16. Planning and building a manifest left the protocol thread.
+Repacking asks for 64 values at once, not 16, and a slow one holds up no other. Planning and building a manifest left the protocol thread.
 
 ## In the model
 
@@ -98,6 +98,15 @@ I looked for less writing too, with 20,000 documents over minutes 15 to 105. Non
 
 Each buys 4 to 11% with twice the tables, twice a step's room, or slower reads. Tables of 16 MiB are the one to try first.
 
+## Other checks
+
+All of these ran on a machine with two to four times more work than cores.
+
+- **Loads have no limit, and showed no loss.** Three million rows on three nodes took 22.8, 15.8 and 16.1 s with the pacing off, and 17.4 and 16.3 s with it on.
+- **A narrow link was not compared.** One run of `bench/narrow_link.py --seconds 60`, with eight nodes, had the leader send up to 55 MB in a second, and its queue's p99 passed
+  5 ms in every second. While compaction has work, the budget is about 40 MB/s, where the old rate began at 23. So a link of 60 MB/s may now queue sooner. The manual's figures for it were removed.
+- **[The run of 3 TB](three-terabytes.md) gave no verdict.** The budget had no limit there, and the compaction thread waited for a core. No run has timed repacking with 64 gets at once.
+
 ## Wrong guesses
 
 - That freeing 256 MiB of ingest, or the misses of hot keys after it, made a pickup dear. Both are small.
@@ -108,6 +117,7 @@ Each buys 4 to 11% with twice the tables, twice a step's room, or slower reads. 
 ## What is left
 
 - The worst second was 6.2 ms, so **the peak is still not held.** Eight of the ten worst moments had a sweep, a long turn of the janitor, or a pickup in them.
+- [A patch](patches/spread-deletes.patch) spreads a directory's deletes over up to 5 s. It is the next thing to time, and is not in because it has not been.
 - A directory lists the log by examining every file, which holds a core for 25 ms.
 - Followers still warm index blocks that point reads never use.
 - A table's end depends on how many compressors ran, through the estimate of its size. To rebuild a job from its recipe, that must be in the recipe, with the chore and the room.

@@ -29,8 +29,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
-| [A long drain of blobs kept dead rows from being purged](drain-starves-purges.md) | fixed | none |
-| [With a tiny ingest, refusals alone could keep it full](refusals-cut-empty-generations.md) | fixed | none |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
@@ -133,6 +131,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Idle connections on all three ports took the store's descriptors](idle-connections-starve-store.md) | fixed | under a hard limit of 6,144 open files, fewer links may await their proof at once |
 | [`import` still dropped that character in a file of one column](import-drops-mark-in-only-column.md) | fixed | none |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
+| [A long drain of blobs kept dead rows from being purged](drain-starves-purges.md) | fixed | none |
 | [`import` dropped rows that resembled the header, and stored decoration as keys](import-guesses-what-is-data.md) | fixed | some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s. |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
@@ -243,6 +242,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
 | [A node that never leads showed a record that a late fence then replaced](reader-shows-record-that-fence-replaces.md) | fixed | such a node copies a dead leader's unconfirmed records before it shows them, which takes one more round trip and needs room in the store |
 | [The first `LATEST` read of uncached data fails on a very slow store](cold-read-on-a-slow-store.md) | fixed | up to 4 MiB of index blocks are loaded after each pickup, and a starting node passes /readyz later |
+| [With a tiny ingest, refusals alone could keep it full](refusals-cut-empty-generations.md) | fixed | none |
 | [A starting node took connections that it did not serve](starting-node-holds-clients.md) | fixed | a client that connects during a start must try again |
 | [S3's long tail closed the window of gets](long-tail-closes-the-window.md) | fixed | the log's requests may queue 20 ms longer at a store that is near and overloaded |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
