@@ -245,7 +245,9 @@ TEST_F(BallotTest, LeavesTheClaimToARivalThatHasAsked) {
   election_.OnAskedBy("z", given_, kBegin + 251ms);
   EXPECT_EQ(ClaimTime(251ms), 300ms);
   election_.OnAskedBy("a", given_, kBegin + 251ms);
-  EXPECT_EQ(ClaimTime(251ms), 360ms);
+  EXPECT_EQ(ClaimTime(251ms), 460ms);
+  election_.OnAskedBy("z", given_, kBegin + 700ms);
+  EXPECT_EQ(ClaimTime(700ms), 700ms);
 }
 
 TEST_F(BallotTest, ReplacesACandidateOnlyIfNobodyOwnsUp) {

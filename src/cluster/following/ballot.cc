@@ -12,8 +12,10 @@ constexpr Duration kMostTimeToAnswer = 1s;
 
 }  // namespace
 
+bool Ballot::is_open(Instant now) const { return now < began_ + kMostTimeToAnswer; }
+
 void Ballot::OnAnswer(const std::string& name, const std::optional<Stance>& stance, Instant now) {
-  if (now >= began_ + kMostTimeToAnswer) return;
+  if (!is_open(now)) return;
   ++answers_;
   const bool from_holder = name == question_.holder;
   if (stance && (stance->holds >= question_.number || (from_holder && question_.named))) {

@@ -32,6 +32,8 @@ class Ballot {
 
   int64_t number() const { return question_.number; }
   Instant began() const { return began_; }
+  // Whether answers still count.
+  bool is_open(Instant now) const;
   // The leader's process has ended, or no longer leads.
   bool holder_gone() const { return holder_gone_; }
   // From when it counts as carried, or else Instant::max(). A refusal may come from a firewall, so

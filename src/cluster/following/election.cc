@@ -19,7 +19,7 @@ constexpr Duration kLongestWaitAfterOverwrite = 1s;
 
 // For a rival that has asked its peers to count their answers, and claim.
 Duration TimeToClaim(const Election::Circumstances& given) {
-  return 100ms + kRequestsToTakeOver * given.request;
+  return 200ms + kRequestsToTakeOver * given.request;
 }
 
 // Nobody leads or stands, so a claim deposes nobody.
@@ -61,9 +61,8 @@ bool Election::Hears(const Tail& tail, const Circumstances& given, Instant now) 
 }
 
 void Election::OnAskedBy(const std::string& rival, const Circumstances& given, Instant now) {
-  const Duration time = TimeToClaim(given);
-  if (ballot_ && now < ballot_->began() + time && name_ < rival && !given.comes_last) return;
-  awaits_rival_until_ = now + time;
+  if (ballot_ && ballot_->is_open(now) && name_ < rival && !given.comes_last) return;
+  awaits_rival_until_ = now + TimeToClaim(given);
 }
 
 void Election::OnKnocked(Instant began, Instant now) {
