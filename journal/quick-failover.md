@@ -11,7 +11,30 @@ about six reads in a row), the first record, and the follower's new link. In a d
 
 ## Results
 
-See [performance](../docs/performance.md#faults-at-the-peak).
+On an idle 32-core virtual machine, the commit before these changes and 0427560 ran alternately, three times each. Other work landed between the two. The idle rows
+are the medians of 4 or 5 failovers in each run, from `bench/failover.py`, with four such clusters running at once. The peak is `varve bench harrowgate --rows 1000000 --documents 2000 --length 5s --fault ...`.
+
+| From the signal to the next write, ms | Before | After | Target |
+| --- | --- | --- | --- |
+| `kill -9`, 3 idle nodes | 936, 940, 944 | 40, 42, 42 (worst 48) | 100 |
+| A pause, 3 idle nodes | 959, 913, 918 | 264, 275, 275 (worst 330) | 350 |
+| `kill -9`, 16 idle nodes | 1,031, 966, 1,033 | 226, 343, 309 | 100, missed |
+| A pause, 16 idle nodes | 1,025, 1,047, 1,015 | 566, 551, 536 | 350, missed |
+| `kill -9` at the peak | 1,280, 1,310, 1,220 | 470, 500, 520 | 250, missed |
+| A pause at the peak | 1,270, 1,310, 1,280 | 830, 790, 800 | 500, missed |
+
+Sixteen nodes cost 250 ms more than three, which the simulator does not show, since its links cost no CPU. On a busy machine a failover of 16 nodes took 15 to 21 ballots where one was meant to,
+and each is 15 TLS handshakes. The first question arrives too late to hold the others back, and each later ballot put off the earlier ones' claims. Afterwards the stagger went from 2 to 8 ms a node, the
+holding back from 100 to 200 ms, and the first node by name no longer yields. **None of that was timed on an idle machine.** On a very busy one there were still 11 to 24 ballots.
+The next thing to try is to need no handshake: a standing link between each follower and one agreed heir.
+
+| Single runs on a busy machine, with 3 nodes | Before | After |
+| --- | --- | --- |
+| `failover.py tail`: 3 minutes on a 20 ms S3 store, with 1% of requests 1 to 3 s late and 1% answered 500 | 5 changes of leader; a write's p99.9 1,754 ms, and the longest 3,092 | None; 217 and 256 ms |
+| The same with stalls of only 1 s | No change; 1,056 and 1,110 ms | No change; 233 and 324 ms |
+| `failover.py starve`: the leader runs for 4% of each 0.1, 0.2 or 0.5 s | Not run | Replaced after 3.9, 2.6 and 0.5 s |
+
+No write failed in any of those runs. Ballots make the failovers quick, and hedging alone bears on the tail.
 
 ## The design
 
@@ -21,7 +44,7 @@ way, and stays because one node must be enough to serve. The peers' opinion, a *
 - **The leader is asked too, and has a veto.** So a stall of the store, in which the leader stops replying to probes, deposes nobody. Nor does a pause of the
   whole machine, since the leader gets twice as long to answer as the majority took.
 - **The same question replaces a dead candidate.** Nobody knows whose a claim is, so any node that is in a campaign has the veto.
-- **It is only advice.** Nobody records a vote. A node that is asked holds back for 100 ms, and of two that ask at once the first by name goes on. A race that remains is settled by the claim.
+- **It is only advice.** Nobody records a vote. A node that is asked holds back for 200 ms, and of two that ask at once the first by name goes on. A race that remains is settled by the claim.
 
 Safety is untouched, so the models are too: their candidates already stand at any moment.
 
@@ -47,8 +70,8 @@ the exception for a leader that waits for itself, and the winner's wait for its 
 | A restarted leader, or a node that knows no members, need not wait | It worked, and made a cold start up to 1 s quicker. But two scenarios of the clock turned out to depend on that second, and it is no failover. | Not kept |
 | The look for a lost claim's door every half lease | That assumed a lease of silence before any takeover | Every 125 ms, unless the leader takes leases |
 
-Three guards came from thinking about loaded machines, and only scenarios show that they are needed. Followers allow twice the longest recent silence. A node that is being held up itself does not
-ask. And the successor of a silent leader gets a whole lease at first, or one huge command could bring down each leader in turn.
+Three guards are for loaded machines, and only scenarios show that they work. Followers allow twice the longest recent silence. A node that has lately waited for a core itself allows a whole
+lease. At first only a node that was starved just then did, and under TSan at a load of 240 the lead still moved in calm tests. That run was not repeated. And the successor of a silent leader gets a whole lease at first, or one huge command could bring down each leader in turn.
 
 ## Hedging
 
@@ -73,7 +96,7 @@ The limit on a stall's weight gains nothing here. It is kept for a stall that no
 ## Slow elections in the simulator
 
 About 3 seeds in 100,000 failed on a slow election, which is too rare to work by. [A patch](patches/sim-leaderless-gaps.patch) prints each run's longest time without a leader that the checker would not excuse, whether or not a
-client suffered. It flags about 30 times as many.
+client suffered. It flags about 30 times as many. Their number did not fall, but the gaps became short.
 
 | Build | Seeds | Over the allowance | The worst, by |
 | --- | --- | --- | --- |
@@ -96,4 +119,5 @@ A sweep also found an old fault in the choice of a successor. The one node that 
 - Without a majority, a silent leader costs a lease, and a killed one half of it. That includes every cluster of two, and for 10 minutes one in which half of the members have vanished without refusing links.
 - A node that has just started waits a lease from when it reaches the end of the log, however long that has stood still. The one gap of 1.2 s above looks like that.
 - A pause of the leader of 0.2 to 0.3 s now costs a change of leader, where it took 1 s. Raise `lease` to ride out longer ones.
+- A live leader whose port refuses most nodes is replaced with no silence. If the store also loses that claim, the leader can go on for up to 125 ms, until it looks for the door. The guarantees assume that the store keeps its objects.
 - A starved leader does not hand over to a node that has led in the last minute.
