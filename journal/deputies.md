@@ -35,6 +35,7 @@ A restart of everything must need nobody. So a process that finds a member's led
 - An image made *while it runs* cannot be told apart. Take one history in which the machine reboots, and another in which it is cut off and its image boots elsewhere.
   The new process reads the same bytes in both, and hears nothing in either. It must go ahead in the first, so it does in the second. A boot id differs in both, and a
   machine's serial number would refuse a volume that was rightly moved. `deputies -DWITHOUT=NO_IMAGE_OF_A_LIVE_DISK` gives the stale read.
+  A volume that is detached by force from a running machine is the same case, as a review pointed out. A network file system may give a lock away, so it is refused.
 
 ## What the look did besides
 

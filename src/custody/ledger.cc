@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/hooks.h"
+#include "store/directory/mount.h"
 #include "store/file.h"
 #include "store/workers.h"
 
@@ -50,6 +51,10 @@ class LedgerFile {
   // The lock is given up only with a file that nobody can open again.
   Result<const File*> Lock(const File& directory, int flags) {
     if (locked_ && !locked_->Deleted()) return &*locked_;
+    // Elsewhere a lock may be taken from a process that is only cut off.
+    if (!IsOnLocalMount(directory)) {
+      return MakeError(ErrorCode::kInvalid, "{} is not on a local file system", directory_);
+    }
     ASSIGN_OR_RETURN(File file, directory.Open(kFileName, O_RDWR | flags));
     if (flock(file.fd(), LOCK_EX | LOCK_NB) != 0 && !PLANTED_BUG("ledger_not_locked")) {
       return SystemError("lock", file.path());
