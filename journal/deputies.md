@@ -59,6 +59,24 @@ Its checker holds that a fit node takes over within a lease or so. With deputies
 limited the faults instead: see [the simulation](../docs/simulation.md#what-a-seed-draws). So sweeps cover a panel that is unreachable only for 50 ms, or gone for good. One that is cut off
 and still serving is covered by the model and by scenarios. Where every node has a seat, the faults are as in any other seed.
 
+## Measurements
+
+In simulated time, on a 20 ms store, `Vouching` bounds a fresh read at 5 ms with deputies, and finds at least 20 without. A commit takes under 30 ms, which is one request.
+
+One small real run, on a machine so busy that the generator's own p99 delay was 4 ms: 4 nodes, 7,000 reads a second, a directory delayed by 20 ms, disk caches and two
+deputies. `LATEST` took 1.5 ms at the median and 12 at p99, and a write 31 at the median. **The peak has not been measured with deputies,** so it is not known whether it is held.
+
+## Checks
+
+| Run | Result |
+| --- | --- |
+| `varve-sim --deputies --first 12000000 --count 6000`, before ballots were added | All passed |
+| `tests/faults/run --deputies 2 --nodes 5`, seed 998748, on a directory | All 27 checks held, over 21 faults and 13 epochs |
+| `tests/audit/run --deputies 2`, seed 385754, on a directory | **Three checks failed:** `leaderless-refuses`, `readiness` and `stopped-store-refuses-writes` |
+
+The samples of all three are from the scene in which the store stops. The audit expects every node to refuse `LATEST` then, and with deputies they serve it, as they are meant to.
+The third is one `GETDEL` that found nothing to delete. The audit has yet to learn this mode's promise, so it cannot pass in it. No other check failed.
+
 ## Wrong guesses
 
 - An age asked for the store's date by the arrival of the newest read *that needs a probe*. With a host clock an age needs none, so it waited for ever. 20 of 871 seeds failed.
