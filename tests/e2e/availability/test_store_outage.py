@@ -70,11 +70,9 @@ def test_a_node_waits_for_its_store(waiting_node, bring_up):
     assert "the store answered after" in waiting_node.log()
 
 
-def test_a_write_sent_to_a_waiting_node_is_not_applied_later(waiting_node, bring_up):
-    with socket.create_connection(("127.0.0.1", waiting_node.port), PATIENCE) as client:
-        client.sendall(b"SET k v\r\n")
-        with pytest.raises(ConnectionResetError):
-            client.recv(1)
+def test_a_waiting_node_takes_no_write_that_it_could_apply_later(waiting_node, bring_up):
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", waiting_node.port), PATIENCE)
     bring_up()
     waiting_node.wait_until_ready()
     assert waiting_node.call("GET", "k") is None
