@@ -46,6 +46,7 @@ describes it as it is now.
 - [Bounding the memory of reads](read-memory.md)
 - [Finding a key with one probe for each run](one-probe-lookups.md)
 - [Reading ahead for scans](scan-read-ahead.md)
+- [More scans than have room](many-scans.md)
 - [Scanning past deleted rows](skipping-deletes.md)
 - [One key with very many versions](long-histories.md)
 
@@ -74,6 +75,7 @@ describes it as it is now.
 - [Finding out whether a store's creates are safe](store-probe.md)
 - [Silent addresses, slow lookups and throttling on S3](s3-addresses.md)
 - [Whose backups a store takes](backup-lineage.md)
+- [Resuming a first backup](resuming-a-backup.md)
 - [Migrating a log to format 3](migration.md)
 - [Optional fields, and upgrades that roll](rolling-upgrades.md)
 
@@ -83,6 +85,7 @@ describes it as it is now.
 - [Which thread does what, and who takes the page faults](threads-and-page-faults.md)
 - [Why memory grew under steady load, and what keeps it level](level-memory.md)
 - [What is slowed or refused under overload](overload.md)
+- [Uncached reads: overload, and the store's whole rate](uncached-overload.md)
 - [The shared parts of flow control](flow-classes.md)
 - [Pacing the leader's uploads](pacing.md)
 - [Sharing a leader's narrow link](narrow-leader.md)
