@@ -74,3 +74,16 @@ only the lists of searches were compared.
 | `NarrowStore.OpenBugMovesTheLeadAt8Megabits` | **Weaker.** It expected a refused read too, and now says nothing of reads. | In two seeds of six no read failed, while the lead changed 1,100 times in 400 rounds and under a tenth of the writes committed. That is worse than the test shows, and open. |
 | `ALookProvesNothingForAReadThatCameAfterItWasSent` | It holds only the first look's reply. Both assertions stand. | A later look found the gate closed, and its reply seems to have raced with the first. |
 | The simulator's least rate for background work | Drawn from 1 MiB to 1 GiB a second, where it was 1 byte to 1 MiB | The old value had no effect, since the simulated store ignores `PaceBulk`. Now jobs rest by it, and a rest is not cut short when the rate rises, so 1 byte a second would stop a job for days. Starved jobs still come only from the store's faults. To draw the old range, end a rest when the rate changes. |
+
+## Changed with the speed work
+
+A model that wrote none of these changes read them, up to 9e7da500. It found the two above weaker, and these too:
+
+| Test | Finding |
+| --- | --- |
+| `test_a_write_sent_to_a_node_that_was_paused_while_starting_is_not_applied` | A starting node now refuses the connection, so the test usually sends nothing. |
+| The simulator's lasting partitions | In seeds with deputies and other followers, one of the leader and its deputies is spared. Otherwise the mode allows no takeover. |
+| The audit on MinIO | Its limits are the same, but `MINIO_IDLE_TIMEOUT=1s` makes its store kinder. |
+
+It found the two rewrites of [tests that depended on luck](ci.md#tests-that-depended-on-luck), and the other changes, as strict as before.
+`test_a_waiting_node_takes_no_write_that_it_could_apply_later` changed after that reading. It expected a reset, and now expects the connection to be refused.
