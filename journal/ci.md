@@ -87,3 +87,6 @@ probe saw syncs of 0.6 and 1 s at that moment. The other's log was not read.
 **The audit on MinIO.** On a quiet machine it broke `failover` with seed 59820. The leader lost the store in the middle of a record, and MinIO
 [locked that name](bugs/stuck-request-holds-up-failover.md) for 30 s. The guarantees assume a MinIO that is set not to, and the audit's was not.
 The 2 s that the docs advised would not have done, since the lock then lasts 2.3 s and the audit allows a failover 2. The docs and the audit now use 1 s. The audit's limits and faults are unchanged.
+
+**A socket that libcurl had closed.** TSan reported `epoll_ctl` on a number that another thread had reused, in three runs of six. libcurl says to stop watching a socket only after it has closed it.
+A callback on closing did not cure that, since sockets that are still connecting seem to bypass it. The poller now leaves such a socket in its set until it has an event, which shows that it is still open. Eight runs then had no report.

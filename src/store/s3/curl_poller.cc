@@ -43,9 +43,14 @@ void CurlPoller::Poll(Instant until) {
       std::chrono::ceil<std::chrono::milliseconds>(std::max(std::min(until, timer_), now) - now);
   std::array<epoll_event, 64> events{};
   const int count = epoll_wait(poller_, events.data(), events.size(), static_cast<int>(wait / 1ms));
+  const std::span ready = std::span(events).first(std::max(count, 0));
+  for (const epoll_event& event : ready) {
+    if (event.data.fd == waker_ || wanted_.contains(event.data.fd)) continue;
+    epoll_ctl(poller_, EPOLL_CTL_DEL, event.data.fd, nullptr);
+  }
   int running = 0;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    if (event.data.fd == waker_) continue;
+  for (const epoll_event& event : ready) {
+    if (!wanted_.contains(event.data.fd)) continue;
     const auto flag = [&](uint32_t mask, int bit) { return (event.events & mask) != 0 ? bit : 0; };
     curl_multi_socket_action(
         multi_, event.data.fd,
@@ -62,9 +67,10 @@ void CurlPoller::Wake() const { eventfd_write(waker_, 1); }
 int CurlPoller::OnSocket(CURL* /*easy*/, curl_socket_t socket, int what, CurlPoller* poller,
                          void* /*mark*/) {
   if (what == CURL_POLL_REMOVE) {
-    epoll_ctl(poller->poller_, EPOLL_CTL_DEL, socket, nullptr);
+    poller->wanted_.erase(socket);
     return 0;
   }
+  poller->wanted_.insert(socket);
   epoll_event event{.events = ((what & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) |
                               ((what & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U),
                     .data = {.fd = socket}};

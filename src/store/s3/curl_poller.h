@@ -2,6 +2,8 @@
 
 #include <curl/curl.h>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/types.h"
 
 namespace varve {
@@ -28,6 +30,9 @@ class CurlPoller {
 
   int poller_;
   int waker_;
+  // libcurl may give up a socket after closing it, when its number may be another thread's. So one
+  // that it gives up stays in the poller until it is closed, or has an event and so is still ours.
+  absl::flat_hash_set<curl_socket_t> wanted_;
   CURLM* multi_ = nullptr;
   Instant timer_ = Instant::max();
 };
