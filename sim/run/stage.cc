@@ -53,34 +53,7 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
     const WorldTime length = process.TrueTimeOf(process.Now() + stall) - world().now();
     Note(Harm::kTaskHeld, process.name(), length, std::string(point));
   });
-  hooks().WatchBranches([this](std::string_view branch) {
-    if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
-    if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-    if (branch == "deputies.none_reached" && on_panel_unreached) on_panel_unreached();
-    if (branch == "clock.stepped") history.step_times.push_back(world().now());
-    // Slow answers alone can leave a date in doubt, but they excuse the refusal of no age.
-    if (branch == "clock.undated" && MayDoubtTime(history, plan, world().now())) {
-      Note(Harm::kTimeInDoubt, "", kForever);
-    }
-    if (DoubtsTime(branch)) {
-      Note(Harm::kTimeInDoubt, "", kForever);
-      if (!MayDoubtTime(history, plan, world().now())) {
-        history.Violate("{} was reached at {} ns with no faulty clock", branch,
-                        world().now().count());
-      }
-    }
-    // A small window may let only one commit go in each round trip.
-    if (const Duration latency = network().conditions().most_latency;
-        branch == "forwarder.window_full" && latency > plan.network.most_latency &&
-        HasSmallWindow(plan)) {
-      Note(Harm::kWindowFull, Process::Current().name(), 2 * latency);
-    }
-    if (branch == "rescue.from_root" || branch == "pickup.jumped")
-      NoteRescue(branch == "pickup.jumped");
-    // A tiny ingest can fill and be pruned between two looks.
-    if (branch == "follower.ingest_full")
-      Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
-  });
+  hooks().WatchBranches(std::bind_front(&Stage::NoteBranch, this));
   network().WatchCacheTraffic(
       [this](const std::string& asker, Duration time) { Note(Harm::kAsking, asker, time); });
   // The first start is like any other after a long stop.
@@ -88,6 +61,35 @@ Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan
   for (const NodeOptions& options : plan.nodes) {
     machines.emplace_back(*this, NodeName(machines.size()), options).Start();
   }
+}
+
+void Stage::NoteBranch(std::string_view branch) {
+  if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
+  if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
+  if (branch == "deputies.none_reached" && on_panel_unreached) on_panel_unreached();
+  if (branch == "clock.stepped") history.step_times.push_back(world().now());
+  // Slow answers alone can leave a date in doubt, but they excuse the refusal of no age.
+  if (branch == "clock.undated" && MayDoubtTime(history, plan, world().now())) {
+    Note(Harm::kTimeInDoubt, "", kForever);
+  }
+  if (DoubtsTime(branch)) {
+    Note(Harm::kTimeInDoubt, "", kForever);
+    if (!MayDoubtTime(history, plan, world().now())) {
+      history.Violate("{} was reached at {} ns with no faulty clock", branch,
+                      world().now().count());
+    }
+  }
+  // A small window may let only one commit go in each round trip.
+  if (const Duration latency = network().conditions().most_latency;
+      branch == "forwarder.window_full" && latency > plan.network.most_latency &&
+      HasSmallWindow(plan)) {
+    Note(Harm::kWindowFull, Process::Current().name(), 2 * latency);
+  }
+  if (branch == "rescue.from_root" || branch == "pickup.jumped")
+    NoteRescue(branch == "pickup.jumped");
+  // A tiny ingest can fill and be pruned between two looks.
+  if (branch == "follower.ingest_full")
+    Note(Harm::kIngestFull, Process::Current().name(), kLongestLook);
 }
 
 Machine& Stage::Leader() {

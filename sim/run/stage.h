@@ -35,6 +35,7 @@ class Stage : public Deployment {
   std::deque<Machine> machines;
 
  private:
+  void NoteBranch(std::string_view branch);
   // Call as the current process looks to the roots for a reader's sake, and as it jumps.
   void NoteRescue(bool jumped);
   void Inspect(Machine& machine);

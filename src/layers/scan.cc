@@ -119,6 +119,55 @@ std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course,
   return pointers;
 }
 
+// Gives `take` each row that the cursor shows to be present, until the range ends, or until the
+// page is full and its `next` is set.
+Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& query,
+                  const StorageTuning& tuning, GapWalk& gaps, const RowCollector& rows, Page& page,
+                  auto take) {
+  std::string last_key;
+  const Instant began = Now();
+  bool slow = false;
+  TurnMeter turn;
+  for (size_t steps = 0;; ++steps) {
+    if (cursor.waiting()) {
+      CO_RETURN_IF_ERROR(co_await cursor.Load());
+      slow = Now() - began > kLongestPage;
+    }
+    if (cursor.done() || course.EndsBefore(cursor.row().key)) {
+      gaps.EndAtEdge(course.edge());
+      co_return kOk;
+    }
+    const RowView& row = cursor.row();
+
+    const bool full = page.rows.size() >= query.limit || rows.bytes() >= tuning.page_bytes ||
+                      steps >= tuning.page_steps || slow;
+    // A page ends only between keys, and after at least one, so `next` always advances.
+    if (full && steps > 0 && row.key != last_key) {
+      if (page.rows.empty()) REACHED("scan.empty_page");
+      page.next = std::move(last_key);
+      gaps.EndBefore(row.key);
+      co_return kOk;
+    }
+    last_key = row.key;
+    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) {
+      co_await Yield();
+      slow = Now() - began > kLongestPage;
+    }
+
+    if (const Period period = gaps.PeriodAt(row.key); !period.Meets(row.ts, row.ts)) {
+      gaps.Pass(row);
+      cursor.SkipOutside(period);
+      continue;
+    }
+    if (row.kind == RowKind::kDelete) {
+      gaps.Pass(row);
+    } else {
+      CO_RETURN_IF_ERROR(take(row));
+    }
+    cursor.NextKey();
+  }
+}
+
 // For a planted bug: whether the page resumes from a key that has since been deleted.
 Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
   if (!start.key || start.ts != Timestamp{}) co_return false;
@@ -132,7 +181,7 @@ Task<bool> ResumesFromLostKey(ViewPtr view, CursorStart start) {
 // A page waits for all of its room before it begins, and so loses no work by waiting.
 Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const {
   if (!ahead->resumed() || reservation_ == nullptr) return Charge(bytes);
-  const Status room = reservation_->Expect(std::max(bytes, ahead->ExpectedCharge(rows)));
+  Status room = reservation_->Expect(std::max(bytes, ahead->ExpectedCharge(rows)));
   if (room.ok()) return Charge(bytes);
   ReadAhead::PutBack(view_->checkpoint->storage(), std::move(ahead));
   return room;
@@ -173,52 +222,13 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   Page page{.ts = ts_};
   page.rows.reserve(expected_rows);
   RowCollector rows(page, query);
-  std::string last_key;
-  const Instant began = Now();
-  bool slow = false;
-  TurnMeter turn;
   GapWalk gaps(*view_, ts_, query.reverse);
-  Status room = kOk;
-  for (size_t steps = 0;; ++steps) {
-    if (cursor->waiting()) {
-      if (room = co_await cursor->Load(); !room.ok()) break;
-      slow = Now() - began > kLongestPage;
-    }
-    if (cursor->done() || course.EndsBefore(cursor->row().key)) {
-      gaps.EndAtEdge(course.edge());
-      break;
-    }
-    const RowView& row = cursor->row();
-
-    const bool full = page.rows.size() >= query.limit ||
-                      rows.bytes() >= storage.tuning.page_bytes ||
-                      steps >= storage.tuning.page_steps || slow;
-    // A page ends only between keys, and after at least one, so `next` always advances.
-    if (full && steps > 0 && row.key != last_key) {
-      if (page.rows.empty()) REACHED("scan.empty_page");
-      page.next = std::move(last_key);
-      gaps.EndBefore(row.key);
-      break;
-    }
-    last_key = row.key;
-    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) {
-      co_await Yield();
-      slow = Now() - began > kLongestPage;
-    }
-
-    if (const Period period = gaps.PeriodAt(row.key); !period.Meets(row.ts, row.ts)) {
-      gaps.Pass(row);
-      cursor->SkipOutside(period);
-      continue;
-    }
-    if (row.kind == RowKind::kDelete) {
-      gaps.Pass(row);
-    } else if (!std::exchange(drop_a_row, false)) {
-      gaps.EndBefore(row.key);
-      if (room = Collect(row, query, rows); !room.ok()) break;
-    }
-    cursor->NextKey();
-  }
+  const auto take = [&](const RowView& row) -> Status {
+    if (std::exchange(drop_a_row, false)) return kOk;
+    gaps.EndBefore(row.key);
+    return Collect(row, query, rows);
+  };
+  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, rows, page, take);
   if (!room.ok()) {
     // To start again would throw away the rows, and all that was read ahead.
     const bool worth_keeping =

@@ -30,7 +30,8 @@ Candidate::Candidate(NodeContext& node, std::function<void()> wake)
 
 void Candidate::Watch(bool linked, Instant replied_at) {
   using enum Election::Contact;
-  const Election::Contact contact = linked ? kLinked : HasMetLastLeader() ? kLost : kNone;
+  Election::Contact contact = kLinked;
+  if (!linked) contact = HasMetLastLeader() ? kLost : kNone;
   election_.Watch(tailer_.tail(), node_.replica.view().state->settings.lease, contact, replied_at,
                   Now());
   members_ = std::ssize(node_.shared.members());

@@ -93,10 +93,7 @@ Task<> Follower::Run() {
                           candidate_.Act(asked_at, request_time()));
       if (!acted.ok()) at_tail = acted.error();
     }
-    if (polled_at_ != kLongAgo && !node_.shared.freezes.has_reference()) {
-      node_.shared.freezes.SetReference(node_.replica.view().applied, asked_at,
-                                        Freezes::Source::kEndOfLog);
-    }
+    if (polled_at_ != kLongAgo) NoteEndOfLog(asked_at);
     if (at_tail.ok()) {
       backoff = first_pauses;
       co_await Yield();
@@ -107,6 +104,12 @@ Task<> Follower::Run() {
     }
   }
   node_.shares_store = true;
+}
+
+void Follower::NoteEndOfLog(Instant asked_at) {
+  Freezes& freezes = node_.shared.freezes;
+  if (freezes.has_reference()) return;
+  freezes.SetReference(node_.replica.view().applied, asked_at, Freezes::Source::kEndOfLog);
 }
 
 void Follower::NoteLeadership() {

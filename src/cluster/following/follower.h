@@ -31,6 +31,7 @@ class Follower : public Role {
   // Dials a new leader, and notes whose turn it is.
   void NoteLeadership();
   // Stops the node if its leader has turned out to use another store (O5).
+  void NoteEndOfLog(Instant asked_at);
   void RefuseOtherStore();
   void Report(const Error& error);
   Task<> KeepUpWithRoots();
