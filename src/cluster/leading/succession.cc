@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kCalmListInterval = 1500ms;
 constexpr Duration kAlertListInterval = 100ms;
 constexpr Duration kAlertLength = 2 * kComplaintInterval;
+// On a slow store, complaints take up to this many requests to be made and to land.
+constexpr int kRequestsToComplain = 16;
 constexpr Duration kListPatience = 10s;
 // Each wrong guess at a successor costs nearly 2 s, and the promise is 10 s.
 constexpr Duration kFreshTurn = 5s;
@@ -182,18 +184,21 @@ Task<std::optional<Successor>> FindUnstarved(NodeContext& node, const Downstream
 Task<Successor> AwaitBetterLeader(NodeContext& node, const Downstream& downstream) {
   Succession succession(node, downstream);
   size_t followers = 0;
-  Instant alert_until = kLongAgo;
+  Instant lost_at = kLongAgo;
+  Duration look_time{};
   for (Instant listed_at = Now();; co_await Sleep(kAlertListInterval)) {
     if (node.starvation.starved()) {
       if (auto successor = co_await FindUnstarved(node, downstream))
         co_return *std::move(successor);
     }
     const size_t before = std::exchange(followers, downstream.live_followers().size());
-    if (followers < before) alert_until = Now() + kAlertLength;
-    const bool calm = Now() >= alert_until && !succession.deferring();
+    if (followers < before) lost_at = Now();
+    const Duration alert_length = std::max(kAlertLength, kRequestsToComplain * look_time);
+    const bool calm = Now() >= lost_at + alert_length && !succession.deferring();
     if (calm && Now() < listed_at + kCalmListInterval) continue;
     listed_at = Now();
     if (auto successor = co_await succession.Look()) co_return *std::move(successor);
+    look_time = Elapsed(listed_at, Now());
   }
 }
 
