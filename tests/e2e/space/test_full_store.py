@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import time
 
 import pytest
 import redis
@@ -10,6 +11,8 @@ from harness import varve, wait_until
 from small_disk import mounted_tmpfs
 
 CAPACITY = 64 << 20
+# A burst can make a small store full for a few seconds.
+SETTLING_TIME = 10
 # The size of a value, and how many go in a commit.
 SHAPES = {"small rows": (200, 2000), "large values": (100_000, 8)}
 
@@ -44,6 +47,20 @@ def commit(node, words):
             return True
 
 
+def commit_once_there_is_room(cluster, node, words):
+    """False if four checkpoints make none, even when their garbage has had time to be freed."""
+    for _ in range(4):
+        if commit(node, words):
+            return True
+        cluster.checkpoint()
+    deadline = time.monotonic() + SETTLING_TIME
+    while time.monotonic() < deadline:
+        if commit(node, words):
+            return True
+        time.sleep(0.2)
+    return False
+
+
 def fill(cluster, shape, keys):
     """Writes `keys` through each node in turn, until a checkpoint makes no room. Gives the rows."""
     size, count = SHAPES[shape]
@@ -51,11 +68,7 @@ def fill(cluster, shape, keys):
     for node in itertools.cycle(cluster.nodes):
         batch = {b"%08d" % key: chance.randbytes(size) for key in itertools.islice(keys, count)}
         words = [word for row in batch.items() for word in ("PUT", *row)]
-        for _ in range(4):
-            if commit(node, words):
-                break
-            cluster.checkpoint()
-        else:
+        if not commit_once_there_is_room(cluster, node, words):
             return rows
         rows |= batch
     raise AssertionError
