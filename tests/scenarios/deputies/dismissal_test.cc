@@ -86,6 +86,24 @@ TEST_F(Dismissing, APanelThatIsNamedDuringTheCampaignIsDismissedToo) {
   EXPECT_EQ(leader().Get("k"), "LAGGING");
 }
 
+// A candidate that is pushed the new panel starts again. This one learns of it only from the store.
+TEST_F(Dismissing, APanelThatIsFoundOnlyAfterTheClaimIsDismissedToo) {
+  other(1).Kill();
+  for (TestNode* member : seated_) member->CutOffFromStore();
+  Pause pause("election.before_claim", other().name());
+  pause.WaitUntilReached();
+  CutOthersOffFrom(leader());
+  const PanelId dismissed = leader().view()->panel->id;
+  cluster_.store().SetCutOff(leader().name(), false);
+  cluster_.WaitUntil([&] { return leader().view()->panel->id != dismissed; }, "a new panel");
+  leader().CutOffFromStore();
+  cluster_.RunFor(100ms);
+  pause.Release();
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
+  other().Put("k", "new");
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
 TEST_F(Dismissing, ADeadLeaderIsReplacedAndNewDeputiesAreNamed) {
   leader().Kill();
   AwaitPanel();
