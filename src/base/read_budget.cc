@@ -95,7 +95,8 @@ Status ReadBudget::Reservation::Grow() {
 void ReadBudget::Reservation::Swap(Reservation& other) {
   INVARIANT(ahead_ == nullptr && other.ahead_ == nullptr, "reads that run ahead share a count");
   const auto state = [](Reservation& of) {
-    return std::tie(of.line_, of.tally_, of.held_, of.used_, of.wanted_, of.passed_, of.waits_end_);
+    return std::tie(of.line_, of.tally_, of.held_, of.used_, of.shared_, of.wanted_, of.passed_,
+                    of.waits_end_);
   };
   auto theirs = state(other);
   state(*this).swap(theirs);

@@ -30,8 +30,8 @@ class Follower : public Role {
   Task<Result<bool>> ReadStore();
   // Dials a new leader, and notes whose turn it is.
   void NoteLeadership();
-  // Stops the node if its leader has turned out to use another store (O5).
   void NoteEndOfLog(Instant asked_at);
+  // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);
   Task<> KeepUpWithRoots();

@@ -23,6 +23,23 @@ class Dismissing : public DeputiesTest {
     cluster_.Put("k", "new");
   }
 
+  void ExpectALatePanelToBeDismissed(bool candidate_hears) {
+    other(1).Kill();
+    for (TestNode* member : seated_) member->CutOffFromStore();
+    Pause pause("election.before_claim", other().name());
+    pause.WaitUntilReached();
+    if (!candidate_hears) CutOthersOffFrom(leader());
+    const PanelId dismissed = leader().view()->panel->id;
+    cluster_.store().SetCutOff(leader().name(), false);
+    cluster_.WaitUntil([&] { return leader().view()->panel->id != dismissed; }, "a new panel");
+    leader().CutOffFromStore();
+    cluster_.RunFor(100ms);
+    pause.Release();
+    cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
+    other().Put("k", "new");
+    EXPECT_EQ(leader().Get("k"), "LAGGING");
+  }
+
   void ExpectNobodyTakesOver() {
     const size_t claims = cluster_.store().Names("epochs/").size();
     cluster_.RunFor(20s);
@@ -71,37 +88,12 @@ TEST_F(Dismissing, AThawedLeaderConfirmsNothingBeyondTheSeal) {
 }
 
 TEST_F(Dismissing, APanelThatIsNamedDuringTheCampaignIsDismissedToo) {
-  other(1).Kill();
-  for (TestNode* member : seated_) member->CutOffFromStore();
-  Pause pause("election.before_claim", other().name());
-  pause.WaitUntilReached();
-  const PanelId dismissed = leader().view()->panel->id;
-  cluster_.store().SetCutOff(leader().name(), false);
-  cluster_.WaitUntil([&] { return leader().view()->panel->id != dismissed; }, "a new panel");
-  leader().CutOffFromStore();
-  cluster_.RunFor(100ms);
-  pause.Release();
-  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
-  other().Put("k", "new");
-  EXPECT_EQ(leader().Get("k"), "LAGGING");
+  ExpectALatePanelToBeDismissed(/*candidate_hears=*/true);
 }
 
 // A candidate that is pushed the new panel starts again. This one learns of it only from the store.
 TEST_F(Dismissing, APanelThatIsFoundOnlyAfterTheClaimIsDismissedToo) {
-  other(1).Kill();
-  for (TestNode* member : seated_) member->CutOffFromStore();
-  Pause pause("election.before_claim", other().name());
-  pause.WaitUntilReached();
-  CutOthersOffFrom(leader());
-  const PanelId dismissed = leader().view()->panel->id;
-  cluster_.store().SetCutOff(leader().name(), false);
-  cluster_.WaitUntil([&] { return leader().view()->panel->id != dismissed; }, "a new panel");
-  leader().CutOffFromStore();
-  cluster_.RunFor(100ms);
-  pause.Release();
-  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 5s);
-  other().Put("k", "new");
-  EXPECT_EQ(leader().Get("k"), "LAGGING");
+  ExpectALatePanelToBeDismissed(/*candidate_hears=*/false);
 }
 
 TEST_F(Dismissing, ADeadLeaderIsReplacedAndNewDeputiesAreNamed) {
