@@ -87,3 +87,5 @@ A model that wrote none of these changes read them, up to 9e7da500. It found the
 
 It found the two rewrites of [tests that depended on luck](ci.md#tests-that-depended-on-luck), and the other changes, as strict as before.
 `test_a_waiting_node_takes_no_write_that_it_could_apply_later` changed after that reading. It expected a reset, and now expects the connection to be refused.
+The set-up of `tests/e2e/space/test_full_store.py` took four refusals in a row for a full store. Under ASan a burst caused those, and room then came back. It now also goes on trying for 10 s. Its assertions are the same.
+A second model found both replacements sound. But the burst is inferred, since the nodes' logs were lost, and the new set-up would also hide longer or more frequent spells of `FULL`. Nothing bounds those.

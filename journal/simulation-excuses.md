@@ -225,6 +225,10 @@ an upload got `FULL` just after the leader had said that there was room. `Overlo
 
 ## Still open
 
+- Seed 105 with `--failing-minio` failed on 935e6f73, and **the failure stands**. On a store that took 751 ms, half of the nodes were cut off from the leader, and a node that most reach led after
+  28.3 s, where 28.0 is allowed. Of that, 10.9 s went on complaints, 8.8 on the handover and 8.6 on the election. The seed has records of 161 bytes, one at a time, so a batch with the state takes several.
+  The leader now lists complaints more often on a slow store. On the same course that made it decide 0.5 s sooner, but the batch under way ended no sooner, and the seed still failed. It passes only because that change
+  also gives it another course. No answer was wrong.
 - Seed 901029314 failed on an early form of [the budget](one-budget.md), on top of 93b25b0b, and **the failure stands**. It takes another course on later code.
   With a fan-out of 1, a relay's ingest filled, and its child missed the pushes for 10 ms. The drawn `retire_patience`, of a few milliseconds, let the leader delete those
   records. The child jumped, and a write got `UNKNOWN`. The checker knows a node's own full ingest, but not its relay's. No answer was wrong, the real patience
