@@ -113,6 +113,7 @@ describes it as it is now.
 - [What only separate machines showed](separate-machines.md)
 - [Comparing Varve fairly with other systems](peers.md)
 - [What the fixes of 0.2.0 cost in speed](cost-of-fixes.md)
+- [The main job on default settings, against 0.2.0](main-job-on-defaults.md)
 
 ## Testing
 

@@ -1,6 +1,6 @@
 # What the fixes of 0.2.0 cost in speed
 
-Commits c7f69b5 and 9831bf6 ran in turn, three times each, on an idle 32-core machine. [Performance](../docs/performance.md#without-a-trusted-clock)
+Commits c7f69b5 and 9831bf6 ran in turn, three times each, on an idle 32-core machine. That release's `docs/performance.md`
 has the command. No request failed, and no answer was wrong. Waits are in ms.
 
 | Store | Build | Reads: p50 | Reads: p99 | Worst second | Writes: p99 | Cores of all nodes |

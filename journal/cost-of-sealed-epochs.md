@@ -121,7 +121,8 @@ These are the rises of `INFO`'s `varve_store_` counters over 30 s, summed over 1
 ## The whole main job
 
 One run of `varve bench harrowgate --documents 100000 --no-trust-clock` at b1e0cc0 checked 238 million answers.
-[Performance](../docs/performance.md#without-a-trusted-clock) has its waits. Each second the nodes made 600 creates, 2,560 looks, 520 deletes and 1.3 listings.
+It loaded in 225 s, and the host withheld 0.04 of a core. Reads had a p50 of 3.2, a p99 of 10 (3.6 for those of the past), a p99.9 of 18, and a p99 of 30 in the worst second.
+Writes had a p50 of 7.1 and a p99 of 23, and a follower took 33.4 µs for a request. Each second the nodes made 600 creates, 2,560 looks, 520 deletes and 1.3 listings.
 Memory rose until the caches were full, and then by 2% in the last three minutes for the median node. Five minutes cannot show that this stops.
 
 | Most resident memory, MiB, in the 30 s up to | 30 s | 60 | 90 | 120 | 150 | 180 | 210 | 240 | 270 | 300 |

@@ -3,7 +3,7 @@
 The read path was rebuilt in five parts: [the pipeline](read-pipeline.md), [lookups](one-probe-lookups.md),
 [threads and page faults](threads-and-page-faults.md), [reading ahead](scan-read-ahead.md) and [skipping deletes](skipping-deletes.md).
 This page has what they gave together, against [the floor](floor.md). **The peak is still not held with 40 million rows.**
-`docs/performance.md` has those runs. All figures are from idle 32-core virtual machines, in three alternating pairs, unless they say
+[Those runs](#five-minutes-on-40-million-rows) are below. All figures are from idle 32-core virtual machines, in three alternating pairs, unless they say
 otherwise. Each table is from another machine. No answer was wrong.
 
 ## Step by step
@@ -87,3 +87,25 @@ None of Varve's functions takes 0.3 µs. Only mapping the tables would remove a 
 | One connection for each node, with writes and documents | Reads' p50 is 4.5 ms | Replies keep their order, so each read waits for the commit before it. At 23,000 requests a second, a stall of 44 ms fills the generator's 1,024 places. |
 
 Next I would spread each step of compaction over its time, and log every serving turn over 2 ms with its cause in a run of full size.
+
+## Five minutes on 40 million rows
+
+At f0415f7, with trusted clocks and 100,000 documents, which loaded in 140 s. The floor ran for 30 s before each run, and was held each time. Waits are in ms.
+
+| | Varve | The floor |
+| --- | --- | --- |
+| Reads: p50 | 1.07, 1.14, 1.10 | 0.76, 0.76, 0.80 |
+| Reads: p99 | 3.65, 4.22, 3.55 | 1.20, 1.20, 1.25 |
+| Reads of the past alone: p99 | 2.24, 2.82, 2.18 | |
+| Reads: p99.9 | 9.1, 7.6, 6.3 | 1.4, 1.4, 1.5 |
+| Reads: p99 in the worst second | 23, 21, 12 | 1.2, 1.2, 1.3 |
+| Seconds within 5 ms, of 300 | 272, 265, 290 | All |
+| The median second's p99, with a pickup and without | 4.4 and 3.2, 4.2 and 3.5, 4.0 and 3.3 | |
+| Writes: p99 | 17, 18, 16 | |
+| Documents: p99 | 13, 14, 13 | |
+| A follower's CPU time for a request, µs | 27.5, 28.6, 28.0 | 14.6, 14.3, 16.0 |
+| Cores of all nodes | 11.1, 11.4, 11.3 | 5.5, 5.4, 6.0 |
+| Cores that the host withheld | 0.01, 0.14, 0.01 | 0.01, 0.01, 0.04 |
+
+In each run nothing failed, 238 million answers were checked, and 99.9% of writes committed. The scans kept their pace, each on one
+connection. The generator used 7.3 cores. The two largest nodes used 2.3 and 1.7 GiB.
