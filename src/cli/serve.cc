@@ -17,7 +17,7 @@ namespace {
 // that is too small for all that still admits a few clients.
 size_t FitConnections(size_t wanted, size_t threads) {
   const size_t limit = RaiseOpenFileLimit();
-  const size_t own = 192 + 3 * threads;  // Loops, links and the store's requests.
+  const size_t own = 192 + 7 * threads;  // Loops, links and the store's requests.
   const size_t kept = std::min(std::max(limit / 2, own + limit * 3 / 8), 2048 + limit / 4);
   const size_t room = limit - std::min(kept, limit - limit / 16);
   if (room >= wanted) return wanted;
