@@ -8,6 +8,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
+| [On S3, a date just around the crash of every node is refused](date-refused-beside-a-crash.md) | open | none yet |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
