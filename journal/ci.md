@@ -90,3 +90,7 @@ The 2 s that the docs advised would not have done, since the lock then lasts 2.3
 
 **A socket that libcurl had closed.** TSan reported `epoll_ctl` on a number that another thread had reused, in three runs of six. libcurl says to stop watching a socket only after it has closed it.
 A callback on closing did not cure that, since sockets that are still connecting seem to bypass it. The poller now leaves such a socket in its set until it has an event, which shows that it is still open. Eight runs then had no report.
+
+**Descriptors.** A node with 16 threads and a limit of 512 once held 328, where the test allows 320. Each serving thread had gained a thread for scans, whose descriptors were not counted before clients were let in.
+
+**A planted bug that went uncaught.** Quick failovers changed the course of the scenario that had caught `earlier_panel_dismissed`. A second one now keeps the new panel from the candidate until it has claimed.

@@ -92,8 +92,17 @@ None lost a write, and none passed whole.
 | Just before b1e0cc0 | 4000000 | 12 | Two dates were [18 ms too new](bugs/drift-hides-a-short-freeze.md). Fixed. |
 | 937c56c | 8000000 | 9 | One date was 195 ms too new, and one [too old](dates-and-ages.md#wrong-guesses). Fixed. |
 | ca536f7 | 9000000 | 9 | None |
+| 41399163 | Ten runs of 10,000, from 200000000, 200010000 and so on | 5 | Perhaps one age: see below |
 
-In the last, ages got `ERR` in 9014129, 9030238, 9079161 and 9085756, and `LAGGING` in 9077814 and 9094803. Five were [traced and fixed](bugs/ages-wait-for-evidence.md) later,
+At 41399163, with quick failovers and deputies, no election was slow. None of its five failures has been traced.
+
+| Seed | What happened |
+| --- | --- |
+| 200052583 | Every clock had been stepped by 18.7 s. A read at `-1us` on the leader gave a stepped timestamp, later than the checker thinks that the clock could have been. The check of its age in true time passed. The fault may be the product's or the checker's. |
+| 200065856, 200077986 | An age got `LAGGING` while its node's watch on the store was unanswered. |
+| 200010060, 200019302 | A write got `OVERLOADED`. |
+
+At ca536f7, ages got `ERR` in 9014129, 9030238, 9079161 and 9085756, and `LAGGING` in 9077814 and 9094803. Five were [traced and fixed](bugs/ages-wait-for-evidence.md) later,
 and 9077814 was a slow election. Elections outlasted the checker's allowance in 9026011, 9030681 and 9033951. In the last of those, two claims replaced each other, one
 candidate was killed, and the others waited a lease for it. The first two were not traced.
 
