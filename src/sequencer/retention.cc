@@ -70,6 +70,7 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   for (const Pin& pin : state.pins) {
     if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }
+  horizon = std::max(state.horizon, horizon);  // An upgrade can leave it in the lost span.
   if (state.lost_history.Contains(horizon)) horizon = std::min(state.lost_history.until, now.ts);
   state.horizon = std::max(state.horizon, horizon);
   state.token_horizon = std::max(state.token_horizon, state.timeline.Outlived(kTokenLifetime, now));
