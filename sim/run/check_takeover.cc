@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/takeover.h"
+#include "cluster/takeover.h"
 
 namespace varve::sim {
 namespace {

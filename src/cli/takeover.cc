@@ -1,4 +1,4 @@
-#include "log/takeover.h"
+#include "cluster/takeover.h"
 
 #include <memory>
 

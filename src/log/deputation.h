@@ -11,6 +11,10 @@
 
 namespace varve {
 
+// A panel vouches only this long after a look that found its gate open. So whoever closes the gate
+// and then waits as long has ended the panel, even if none of its members can be reached (D5).
+inline constexpr Duration kLongestVouching = 30s;
+
 // Which panel a leader's records name, and when it may be asked. A candidate need only dismiss the
 // panel of the log's last record, because the leader asks none but that of the last record that it
 // has sent, and only once the store's gate has confirmed a record that names it (D1).

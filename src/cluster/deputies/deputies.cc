@@ -121,6 +121,9 @@ Task<> Deputies::Gather(PanelId panel, std::vector<Future<std::optional<bool>>> 
     if (yes) OnRefused(panel);
     co_return all.Set(false);
   }
+  // The deputies' machines may have stood still together with this one.
+  node_.freezes.CheckHostClock();
+  if (node_.freezes.long_noticed_at() > gate_open_at_) co_return all.Set(false);
   REACHED("deputies.vouched");
   vouches.Add();
   vouched_at_ = Now();
@@ -140,10 +143,14 @@ Task<> Deputies::KeepEnlisted() {
   for (Instant tick = Now();; co_await changed_.WaitUntil(tick)) {
     if (Now() >= tick) {
       tick = Now() + kTick;
-      for (Links* links : {&chosen_, &leaving_}) std::ranges::for_each(*links, &DeputyLink::Tick);
+      ForEachLink(&DeputyLink::Tick);
     }
     Review();
   }
+}
+
+void Deputies::ForEachLink(void (DeputyLink::*step)()) {
+  for (Links* links : {&chosen_, &leaving_}) std::ranges::for_each(*links, step);
 }
 
 void Deputies::Review() {
@@ -206,15 +213,21 @@ void Deputies::WarnIfShort(size_t enlisted) {
       wanted(), enlisted);
 }
 
-// No proof rests on this. It ends the epoch if its gate was closed with no word to the panel, as
-// by a takeover or by a candidate that dismissed an earlier panel.
+// The panel vouches only while these looks succeed (D5). They also end the epoch if its gate was
+// closed with no word to the panel, as by a takeover or by a candidate that dismissed an earlier
+// panel.
 Task<> Deputies::WatchGate() {
   const Storage& storage = node_.environment.storage;
   while (!gate_closed_) {
     co_await Sleep(kGateInterval);
     if (!sitting()) continue;
+    const Instant began = Now();
+    ForEachLink(&DeputyLink::BeforeLook);
     const Status open = co_await LookAtGateAndDoor(*storage.store, storage.cluster, epoch_);
     gate_closed_ = open.Is(ErrorCode::kExists);
+    if (!open.ok()) continue;
+    gate_open_at_ = began;
+    ForEachLink(&DeputyLink::OnGateOpen);
   }
   changed_.Notify();
 }

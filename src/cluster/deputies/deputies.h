@@ -43,6 +43,7 @@ class Deputies {
                 Promise<Status> outcome);
   void OnRefused(PanelId panel);
   Task<> KeepEnlisted();
+  void ForEachLink(void (DeputyLink::*step)());
   void Review();
   // The live follower that was tried longest ago, if that was before `before`.
   std::optional<Member> Spare(Instant before) const;
@@ -58,6 +59,7 @@ class Deputies {
   Links leaving_;  // No longer chosen, but the last record sent still names them.
   std::map<std::string, Instant> tried_at_;  // By address.
   bool gate_closed_ = false;
+  Instant gate_open_at_ = Now();
   std::atomic<Instant> vouched_at_ = kLongAgo;
   Instant warn_at_;
   Signal changed_;

@@ -44,6 +44,7 @@ class Deputy {
   void Answer(Caller& caller, bool yes) const;
 
   NodeShared& node_;
+  const Instant began_ = Now();
   std::list<Caller> callers_;
   Instant warned_at_ = kLongAgo;
   TaskScope in_ledger_;
@@ -100,7 +101,8 @@ Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
 }
 
 void Deputy::Answer(Caller& caller, bool yes) const {
-  caller.link->Send(Encode(DeputyAnswer{yes, node_.oath.process()}));
+  caller.link->Send(Encode(
+      DeputyAnswer{.yes = yes, .process = node_.oath.process(), .age = Elapsed(began_, Now())}));
 }
 
 }  // namespace

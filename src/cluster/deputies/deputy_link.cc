@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "cluster/messages/deputies.h"
+#include "log/deputation.h"
 
 namespace varve {
 namespace {
@@ -49,15 +50,21 @@ Instant DeputyLink::late_at() const {
 
 void DeputyLink::OnMessage(const Bytes& message) {
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
-  if (!answer.ok() || (seat_ ? requests_.empty() : !answer->yes)) return Break();
+  if (!answer.ok() || answer->age < 0s || (seat_ ? requests_.empty() : !answer->yes))
+    return Break();
   silent_ticks_ = 0;
+  heard_ = {Now(), answer->age};
   if (!seat_) {
+    // Its panel sits only once a later look has found the gate open (D1).
+    gate_open_ = before_look_ = heard_;
     seat_ = {answer->process, member_.name, member_.peer_address};
     return on_change_();
   }
   late_ = Now() >= late_at();
   if (!late_) late_ticks_ = 0;
-  requests_.front().answer.Set(answer->yes);
+  const bool lapsed = heard_.here >= gate_open_.here + kLongestVouching ||
+                      heard_.there - gate_open_.there >= kLongestVouching;
+  requests_.front().answer.Set(lapsed && answer->yes ? std::nullopt : std::optional(answer->yes));
   requests_.pop_front();
 }
 

@@ -22,8 +22,12 @@ class DeputyLink {
   // Set once it has been enlisted.
   const std::optional<Panel::Seat>& seat() const { return seat_; }
 
-  // Whether it vouches. Unset if the link breaks first. Only if it takes_requests().
+  // Whether it vouches. Unset if the link breaks first, or if the gate was found open too long ago
+  // by either node's clock (D5). Only if it takes_requests().
   Future<std::optional<bool>> Ask(PanelId panel);
+  // Call the first before a look at the gate begins, and the second if that finds it open.
+  void BeforeLook() { before_look_ = heard_; }
+  void OnGateOpen() { gate_open_ = before_look_; }
 
   // Call at even intervals. Time is counted in these, so a pause of this process blames nobody.
   void Tick();
@@ -43,6 +47,12 @@ class DeputyLink {
     Promise<std::optional<bool>> answer;
   };
 
+  // A moment by both nodes' clocks, of which one may stop with its machine.
+  struct Moment {
+    Instant here;
+    Duration there{};
+  };
+
   void OnMessage(const Bytes& message);
   void Break();
 
@@ -50,6 +60,9 @@ class DeputyLink {
   std::function<void()> on_change_;
   std::optional<Panel::Seat> seat_;
   std::deque<Request> requests_;
+  Moment heard_;  // The last answer.
+  Moment before_look_;
+  Moment gate_open_;
   int silent_ticks_ = 0;
   bool late_ = false;  // The last answer was.
   int late_ticks_ = 0;

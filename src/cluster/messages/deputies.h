@@ -30,6 +30,8 @@ struct DeputyAnswer {
   bool yes = false;
   ProcessId process = 0;
   OptionalFields optional_fields;
+  // How long the process has served, by its own monotonic clock (D5).
+  Duration age{};
 };
 
 }  // namespace varve

@@ -1,5 +1,5 @@
 // How the lead changes hands when the log names deputies (D3, D4).
-#include "log/takeover.h"
+#include "cluster/takeover.h"
 #include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/deputies/stories.h"
 
@@ -46,6 +46,19 @@ class Dismissing : public DeputiesTest {
     EXPECT_FALSE(AnOtherLeads());
     // The knock may be new.
     EXPECT_LE(cluster_.store().Names("epochs/").size(), claims + 1);
+  }
+
+  void CutThePanelOff() {
+    for (TestNode* member : seated_) {
+      member->CutOffFromStore();
+      CutOthersOffFrom(*member);
+    }
+  }
+
+  void TakeOverAndWrite() {
+    ASSERT_EQ(Outcome(RunTakeOver()), "OK");
+    cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 2s);
+    other().Put("k", "new");
   }
 
   Result<std::optional<Panel>> RunTakeOver() {
@@ -104,10 +117,7 @@ TEST_F(Dismissing, ADeadLeaderIsReplacedAndNewDeputiesAreNamed) {
 }
 
 TEST_F(Dismissing, NobodyTakesOverFromAPanelThatIsCutOffAndServing) {
-  for (TestNode* member : seated_) {
-    member->CutOffFromStore();
-    CutOthersOffFrom(*member);
-  }
+  CutThePanelOff();
   EXPECT_THAT(CaptureLog([this] { ExpectNobodyTakesOver(); }),
               testing::HasSubstr("varve takeover"));
   EXPECT_EQ(deputy(0).Get("k"), "old");
@@ -163,6 +173,36 @@ TEST_F(Dismissing, AnOperatorTakesOverFromAPanelThatIsGone) {
   EXPECT_EQ(other().Get("k"), "new");
   // Two nodes are too few for a panel.
   EXPECT_FALSE(RunTakeOver()->has_value());
+}
+
+TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleRead) {
+  CutThePanelOff();
+  TakeOverAndWrite();
+  for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadOnALeaderWhoseClockStood) {
+  CutThePanelOff();
+  leader().FreezeWithClock();
+  TakeOverAndWrite();
+  leader().Thaw();
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AnOperatorTakesOverInAFullStore) {
+  cluster_.RunFor(10s);
+  std::ranges::for_each(seated_, &TestNode::Kill);
+  cluster_.RunFor(1s);
+  cluster_.store().SetCapacity(cluster_.store().UsedBytes());
+  ASSERT_EQ(Outcome(RunTakeOver()), "OK");
+  EXPECT_EQ(cluster_.leader().Get("k"), "old");
+}
+
+TEST_F(Dismissing, ATakeoverOutlastsAFailedRequest) {
+  std::ranges::for_each(seated_, &TestNode::Kill);
+  const SimStore::Trap failing(cluster_.store(),
+                               {StoreOp::kCreate, "", cluster_.outside().name(), 1}, Fate::kFail);
+  TakeOverAndWrite();
 }
 
 TEST_F(Dismissing, AnOperatorCannotTakeOverFromALeaderThatWrites) {

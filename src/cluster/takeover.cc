@@ -1,0 +1,155 @@
+#include "cluster/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/async.h"
+#include "layers/manifest_store.h"
+#include "log/batch.h"
+#include "log/campaign.h"
+#include "log/deputation.h"
+#include "migration/old_log.h"
+#include "store/filler.h"
+
+namespace varve {
+namespace {
+
+// A leader that reaches the store writes several records in this time.
+constexpr Duration kWatchTime = 2s;
+// A log that is read for this long with no end in sight is still being written.
+constexpr Duration kLongestRead = 5min;
+constexpr int kMostCampaigns = 5;
+// So many steps may find the store full, or failing.
+constexpr int kMostFailures = 20;
+constexpr Duration kRetryPause = 100ms;
+
+Error StillWritten() {
+  return {ErrorCode::kInvalid,
+          "a node is still writing the log, so nothing was taken over. See `varve status`"};
+}
+
+class Takeover {
+ public:
+  Takeover(Store& store, ClusterId cluster) : store_(store), cluster_(cluster) {}
+
+  Task<Result<std::optional<Panel>>> Run() {
+    CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
+    if (!has_log) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(co_await ReadToEnd());
+    end_ = tailer_.next();
+    const std::optional<Panel> gone = tailer_.last_panel();
+    if (!gone) co_return gone;
+    co_await Sleep(kWatchTime);
+
+    for (int failures = 0; !done_;) {
+      if (campaigns_ > kMostCampaigns + failures) {
+        co_return Error{ErrorCode::kUnavailable, "other nodes keep claiming the lead. Try again"};
+      }
+      const Status stepped = co_await Step();
+      if (stepped.ok()) continue;
+      const bool full = stepped.Is(ErrorCode::kFull);
+      if (++failures > kMostFailures || !(full || stepped.Is(ErrorCode::kUnavailable))) {
+        co_return stepped.error();
+      }
+      if (campaign_ && campaign_->lost()) campaign_.reset();
+      if (full) co_await MakeRoom();
+      co_await Sleep(kRetryPause);
+    }
+    co_return gone;
+  }
+
+ private:
+  // Goes to the newest root's cut. False if the log is still that of a release without deputies.
+  Task<Result<bool>> Restart() {
+    CO_ASSIGN_OR_RETURN(Root root, co_await roots_.Newest());
+    const Storage storage{.store = &store_, .cluster = cluster_};
+    CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await LoadManifest(storage, root.checkpoint));
+    LogPosition first{manifest.cut.leadership.epoch, root.cut_slot + 1};
+    CO_ASSIGN_OR_RETURN(const bool is_old, co_await format2::IsOld(store_, cluster_, first.epoch));
+    if (is_old) {
+      format2::OldLog log(store_, cluster_, first, root.confirmed);
+      CO_ASSIGN_OR_RETURN(const format2::OldLog::End end, co_await log.ReadToEnd());
+      if (end != format2::OldLog::End::kClosed) co_return false;
+      first = format2::Stopper(log.next()).position;
+    }
+    root.cut_slot = first.slot - 1;
+    assembler_ = {};
+    tailer_.Restart(root, first.epoch);
+    co_return true;
+  }
+
+  Task<Status> ReadToEnd() {
+    for (const Instant deadline = Now() + kLongestRead; Now() < deadline;) {
+      CO_ASSIGN_OR_RETURN(const Tailer::Found found, co_await tailer_.Poll());
+      if (found == Tailer::Found::kTail) co_return kOk;
+      if (found == Tailer::Found::kCollected) CO_RETURN_IF_ERROR(co_await Restart());
+    }
+    co_return StillWritten();
+  }
+
+  // A batch may raise the cluster's format beyond this program's.
+  Status CheckFormatOf(const Record& record) {
+    RETURN_IF_ERROR(assembler_.Add(record));
+    return kOk;
+  }
+
+  Task<Status> Step() {
+    if (!vacancy_) co_return co_await Stand();
+    CO_RETURN_IF_ERROR(co_await LeaveVacant(store_, cluster_, *vacancy_));
+    done_ = true;
+    co_return kOk;
+  }
+
+  Task<Status> Stand() {
+    CO_RETURN_IF_ERROR(co_await ReadToEnd());
+    // Records that land after the claim are those of a leader that it has already deposed.
+    if (!campaign_) {
+      if (tailer_.next() != end_) co_return StillWritten();
+      ++campaigns_;
+      outwaited_.reset();
+      campaign_.emplace(store_, cluster_, roots_, tailer_, "", "",
+                        [this](const Panel&) { return Outwait(); });
+    }
+    CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign_->Run());
+    if (outcome == Campaign::Outcome::kWon) vacancy_ = tailer_.next();
+    if (outcome != Campaign::Outcome::kReadOn) campaign_.reset();
+    co_return kOk;
+  }
+
+  // The campaign has closed the gate of the log as it now ends.
+  Task<bool> Outwait() {
+    constexpr Duration kWait = kLongestVouching + kLongestVouching / kDriftDivisor;
+    if (std::exchange(outwaited_, tailer_.next()) == tailer_.next()) co_return true;
+    spdlog::info("waiting {:.0f} s, after which the old leader answers no read even if it is alive",
+                 kWait / 1.0s);
+    co_await Sleep(kWait);
+    co_return true;
+  }
+
+  Task<> MakeRoom() {
+    co_await filler_.Release(0);
+    co_await filler_.ReleaseCrumbs(1, /*spared=*/0);
+  }
+
+  Store& store_;
+  const ClusterId cluster_;
+  Roots roots_{store_, cluster_};
+  BatchAssembler assembler_;
+  Tailer tailer_{store_, cluster_, roots_, 0,
+                 [this](const Record& record, Instant) { return CheckFormatOf(record); }};
+  Filler filler_{store_};
+  LogPosition end_;  // Where the log was found to stand still.
+  std::optional<Campaign> campaign_;
+  int campaigns_ = 0;
+  std::optional<LogPosition> outwaited_;
+  std::optional<LogPosition> vacancy_;
+  bool done_ = false;
+};
+
+}  // namespace
+
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster) {
+  Takeover takeover(store, cluster);
+  co_return co_await takeover.Run();
+}
+
+}  // namespace varve

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+
+#include "base/task.h"
+#include "layers/panel.h"
+#include "store/store.h"
+
+namespace varve {
+
+// Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that
+// any node may take over. Gives the panel that it has passed over, or nothing if the log ends with
+// none. It first watches the log for a while, and fails with kInvalid if anyone is still writing
+// it.
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster);
+
+}  // namespace varve
