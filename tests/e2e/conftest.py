@@ -12,7 +12,7 @@ import uuid
 from urllib.parse import urlsplit
 
 import pytest
-from harness import Cluster, varve
+from harness import STEADY_LEASE, Cluster, varve
 from minio_server import BUCKET, running_minio
 from rig.delay import delayed
 from rig.ports import Ports
@@ -118,11 +118,17 @@ def cluster(start_cluster):
     return start_cluster()
 
 
+@pytest.fixture
+def steady_cluster(start_cluster):
+    """The same, but a busy machine does not move its lead. Not for tests of faults."""
+    return start_cluster(lease=STEADY_LEASE)
+
+
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory, new_store):
     """Three nodes for a whole file of tests, which leave its nodes and settings alone."""
     with closing_clusters(tmp_path_factory, new_store) as start:
-        yield start()
+        yield start(lease=STEADY_LEASE)
 
 
 @pytest.fixture

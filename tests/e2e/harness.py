@@ -16,11 +16,15 @@ from rig.processes import pause, spawn
 
 # Tests run under sanitizers on busy machines, so they wait for conditions, and for long.
 PATIENCE = 60
+# For a test with no fault that relies on who leads. With the default, a leader that gets no core
+# for 0.25 s is replaced.
+STEADY_LEASE = "30s"
 FATAL_LINE = re.compile(r"^.*(Sanitizer|runtime error:|[Ii]nvariant).*$", re.MULTILINE)
 
 
 def wait_until(condition, what="the condition", timeout=PATIENCE):
-    """Returns the first true value of `condition()`. Redis errors count as "not yet"."""
+    """Returns the first true value of `condition()`. Redis errors count as "not yet", but CORRUPT
+    never passes by itself, and is raised."""
     deadline = time.monotonic() + timeout
     while True:
         try:
@@ -28,6 +32,8 @@ def wait_until(condition, what="the condition", timeout=PATIENCE):
             if outcome:
                 return outcome
         except redis.RedisError as error:
+            if "CORRUPT" in str(error):
+                raise
             outcome = error
         assert time.monotonic() < deadline, f"gave up waiting for {what}: {outcome!r}"
         time.sleep(0.02)
@@ -128,9 +134,13 @@ class Node(LocalNode):
             self.wait_until_ready()
 
     def wait_until_ready(self):
+        """Until it serves fresh reads and, if it leads, has had a record confirmed."""
+
         def ready():
             assert self.process.poll() is None, f"{self.name} exited:\n{self.log()}"
-            return self.call("NOW")
+            self.call("NOW")
+            info = self.info()
+            return info["varve_role"] == "follower" or info["varve_log_records"] > 0
 
         wait_until(ready, f"{self.name} to be ready")
 

@@ -24,7 +24,7 @@ assert db.transaction(double, a) == [True]
 written = db.execute_command("UPDATE", b, "y")
 assert db.execute_command("GETAT", written, a, b)[1][1] == [b"y", written]
 assert list(db.scan_iter(f"{key}*", count=1)) == [a, b]
-assert db.config_get("lease") == {"lease": "1s"}
+assert db.config_get("retention") == {"retention": "10m"}
 assert db.info()["varve_role"] == "follower"
 assert db.command()["get"]["arity"] == 2
 assert db.getdel(a) == b"6"

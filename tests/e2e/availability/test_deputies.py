@@ -5,7 +5,7 @@ import threading
 
 import pytest
 import redis
-from harness import varve, wait_until
+from harness import STEADY_LEASE, varve, wait_until
 
 
 class Panel:
@@ -40,7 +40,7 @@ def wait_for_value(node, value):
 
 
 def test_the_setting_decides_what_fresh_reads_wait_for(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(lease=STEADY_LEASE)
     node = cluster.follower()
     assert node.client().config_get("deputies") == {"deputies": "0"}
     assert node.info()["varve_read_proof"] == "store"

@@ -176,8 +176,8 @@ def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(
         assert varve("bench", "harrowgate", "--merge", *files, check=False).returncode == 2
 
 
-def test_the_leader_can_be_spared_with_the_rates_unchanged(cluster):
-    leader = cluster.leader()
+def test_the_leader_can_be_spared_with_the_rates_unchanged(steady_cluster):
+    leader = steady_cluster.leader()
     summary = bench(node=leader.address, avoid_leader=True)
     assert summary["waits"]["reads"]["per_s"] == pytest.approx(990, abs=5)
     for node in summary["nodes"]:

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import STEADY_LEASE, wait_until
 
 MIB = 1 << 20
 
@@ -46,7 +46,7 @@ def test_ingest_grows_into_memory_that_another_thread_has_touched(start_cluster,
 
 
 def test_a_followers_protocol_rides_on_its_serving_thread_until_it_leads(start_cluster):
-    cluster = start_cluster(nodes=2, threads=1)
+    cluster = start_cluster(nodes=2, threads=1, lease=STEADY_LEASE)
     for _ in range(2):
         leader, follower = cluster.leader(), cluster.follower()
         wait_until(lambda node=follower: not wakes_protocol_thread(node), "the follower rides")

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import PATIENCE, fetch, varve, wait_until
+from harness import PATIENCE, STEADY_LEASE, fetch, varve, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 from rig.ports import HTTP_OFFSET
 
@@ -26,14 +26,14 @@ def wait_for_members(node, count, *arguments):
     wait_until(listed, f"{count} healthy nodes")
 
 
-def test_status_has_a_row_for_each_node(cluster):
-    follower = cluster.follower()
+def test_status_has_a_row_for_each_node(steady_cluster):
+    follower = steady_cluster.follower()
     wait_for_members(follower, 3)
     follower.call("PIN", "LATEST", 600)
-    wait_until(lambda: all(node.info()["varve_pins"] == 1 for node in cluster.nodes))
+    wait_until(lambda: all(node.info()["varve_pins"] == 1 for node in steady_cluster.nodes))
     header, *rows = [line.split() for line in status(follower).stdout.splitlines()]
     assert header[:4] == ["NAME", "ADDRESS", "ROLE", "LAG"]
-    assert [row[:2] for row in rows] == [[node.name, node.address] for node in cluster.nodes]
+    assert [row[:2] for row in rows] == [[node.name, node.address] for node in steady_cluster.nodes]
     assert sorted(row[2] for row in rows) == ["follower", "follower", "leader"]
     version = varve("--version").stdout.split()[1]
     assert all(row[-3:] == ["ago", version, "3"] for row in rows)
@@ -88,7 +88,7 @@ def test_a_cluster_with_no_leader_is_alive_but_not_ready(start_cluster):
 
 
 def test_only_followers_pass_the_probe_for_followers(start_cluster):
-    cluster = start_cluster(1)
+    cluster = start_cluster(1, lease=STEADY_LEASE)
     first, second = cluster.nodes[0], cluster.add_node()
     assert fetch(first.url + "/readyz/follower") == (503, "leading\n")
     assert fetch(second.url + "/readyz/follower") == (200, "ok\n")
@@ -204,7 +204,10 @@ def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
 def test_records_are_compressed_for_peers_beyond_loopback(start_cluster, tmp_path):
     (tmp_path / "password").write_text("sesame")
     cluster = start_cluster(
-        0, password_file=tmp_path / "password", client_options={"password": "sesame"}
+        0,
+        lease=STEADY_LEASE,
+        password_file=tmp_path / "password",
+        client_options={"password": "sesame"},
     )
     for _ in range(2):
         node = cluster.add_node(advertise="127.0.0.1")

@@ -36,13 +36,13 @@ def each(browser, selector, expression="element.innerText"):
     return browser.execute_script(script, selector)
 
 
-def test_the_timeline_follows_checkpoints_and_pins(browser, cluster):
-    node = cluster.follower()
+def test_the_timeline_follows_checkpoints_and_pins(browser, steady_cluster):
+    node = steady_cluster.follower()
     node.call("PUT", "secret-key", "secret-value")
     browser.get(node.url)
     wait_until(lambda: each(browser, "#summary") == ["Healthy: 3 nodes"])
     assert each(browser, "#nodes td:first-child") == [
-        f"{member.name}\n{member.address}" for member in cluster.nodes
+        f"{member.name}\n{member.address}" for member in steady_cluster.nodes
     ]
     assert len(each(browser, "#nodes .leader")) == 1
 
@@ -51,7 +51,7 @@ def test_the_timeline_follows_checkpoints_and_pins(browser, cluster):
 
     wait_until(lambda: min(widths("#nodes .ingest")) > 0)
     node.call("PIN", "LATEST", 600)
-    cluster.checkpoint()
+    steady_cluster.checkpoint()
     wait_until(lambda: len(widths("#nodes .pin")) == 3 and min(widths("#nodes .checkpoint")) > 0)
     assert each(browser, "#pin-count") == ["1 pin"]
 

@@ -229,14 +229,14 @@ def test_settings_change_for_the_whole_cluster(cluster, connect):
     assert other("CONFIG", "GET", "*") == expected
 
 
-def test_stepdown_hands_over_to_the_named_node(cluster, connect):
-    successor, bystander = cluster.followers()
+def test_stepdown_hands_over_to_the_named_node(steady_cluster, connect):
+    successor, bystander = steady_cluster.followers()
     db = connect(bystander)
     assert db("STEPDOWN", "no such name").word == "ERR"
     assert db("STEPDOWN", successor.name) == "OK"
-    assert cluster.leader() is successor
+    assert steady_cluster.leader() is successor
     assert db("STEPDOWN") == "OK"
-    assert cluster.leader() is not successor
+    assert steady_cluster.leader() is not successor
 
 
 def test_what_is_below_the_horizon_is_tooold(start_cluster, connect):

@@ -76,9 +76,11 @@ def test_nothing_reaches_this_database_after_a_select_before_logging_in(
 def test_a_discard_that_was_turned_away_still_ends_its_transaction(start_cluster, connect):
     db = connect(start_cluster(nodes=1, client_buffers="8MiB").nodes[0])
     assert db("SET", "k", "v") == "OK"
-    # This is more than the sockets and the node hold, so its tail gets OVERLOADED.
+    # This is more than the sockets and the node hold, so what follows it gets OVERLOADED.
+    # No reply is read until the second has been sent, and by then the node has taken the rest.
     flood = [("ECHO", bytes(32 << 10))] * 2000
-    *_, multi, write, discard = db.pipeline(*flood, ["MULTI"], ("SET", "k", "x"), ["DISCARD"])
+    replies = db.pipeline(*flood, ["MULTI"], ("SET", "k", "x"), ["DISCARD"], *flood)
+    multi, write, discard = replies[len(flood) : -len(flood)]
     assert multi.word == write.word == discard.word == "OVERLOADED"
     assert db("GET", "k") == b"v"
 
