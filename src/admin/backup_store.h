@@ -29,7 +29,11 @@ struct Backups {
 };
 
 // Fails with kCorrupt, naming the object, if the store has lost either. Older roots do not matter.
+// Nor does a stray: the root of a backup to an earlier store in this place, which landed late.
 Task<Result<Backups>> LoadBackups(Storage storage);
+
+// For a root that is missing or unsound: whether the store never had one of its own by that number.
+Task<Result<bool>> WasPassedOver(const Backups& backups, int64_t number);
 
 // Fails with kCorrupt, naming the object, if the store lacks any root, table or blob, or has one of
 // the wrong size. A new backup shares most of those without reading them.

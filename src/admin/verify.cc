@@ -84,6 +84,11 @@ class Verifier {
       if (!collected || !MayBeDeleted(number, count)) numbers.push_back(number);
     }
 
+    std::optional<Backups> backups;
+    if (!collected) {
+      // If this fails, the checks below name the cause.
+      if (auto loaded = co_await LoadBackups(storage_.get()); loaded.ok()) backups = *loaded;
+    }
     std::optional<Root> newest;
     std::deque<Future<Result<Bytes>>> reads;
     for (size_t i = 0; i < numbers.size(); ++i, reads.pop_front()) {
@@ -93,6 +98,10 @@ class Verifier {
       const std::string name = RootName(numbers[i], owner);
       const Result<Bytes> object = co_await reads.front();
       const Result<Root> root = object.ok() ? UnsealRoot(cluster_, name, *object) : object.error();
+      if (backups && (root.Is(ErrorCode::kCorrupt) || root.Is(ErrorCode::kNotFound))) {
+        CO_ASSIGN_OR_RETURN(const bool passed_over, co_await WasPassedOver(*backups, numbers[i]));
+        if (passed_over) continue;
+      }
       CO_RETURN_IF_ERROR(report_.Note(name, StatusOf(root)));
       newest = root.ok() ? std::optional(*root) : std::nullopt;
     }
