@@ -9,7 +9,10 @@ namespace {
 constexpr size_t kQueuedBatches = 3;
 
 Job JobOn(const std::shared_ptr<const Checkpoint>& base) {
-  return {base, base->manifest().closed_job_ticket};
+  // A tree with a value that cannot be read is no backup, and must not push out one that is.
+  return {.base = base,
+          .ticket = base->manifest().closed_job_ticket,
+          .unreadable_value = UnreadableValue::kFailsTheJob};
 }
 
 }  // namespace
@@ -75,7 +78,7 @@ Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Compacted() {
   changed_.Notify();
   while (!written_) co_await changed_.Wait();
   CO_RETURN_IF_ERROR(*written_);
-  // What the last backup could not move gets one more try.
+  // Releases up to 0.3.0 left what they could not move. It is read again.
   CO_RETURN_IF_ERROR(Apply(TreeEdit{.stop_draining = DrainHasStalled(*checkpoint_)}));
   while (NeedsCompaction(*checkpoint_)) {
     CO_RETURN_IF_ERROR(Apply(co_await Compact(JobOn(checkpoint_))));

@@ -18,6 +18,12 @@
 
 namespace varve {
 
+// What becomes of a value that a job means to move, and cannot read.
+enum class UnreadableValue : uint8_t {
+  kStays,  // A leader must go on compacting.
+  kFailsTheJob,
+};
+
 struct Job {
   // The newest committed checkpoint when the job began.
   std::shared_ptr<const Checkpoint> base;
@@ -35,6 +41,7 @@ struct Job {
   Chore chore = Chore::kMerge;
   // The last such job failed, so reading its input again is no sign of progress.
   bool retry = false;
+  UnreadableValue unreadable_value = UnreadableValue::kStays;
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.

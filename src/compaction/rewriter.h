@@ -32,7 +32,7 @@ class Rewriter {
   Rewriter(Job job, const StorageTuning& tuning, const std::vector<BlobInfo>& blobs)
       : job_(std::move(job)),
         uploader_(job_.base->storage(), tuning, job_.ticket, job_.upload_lane, job_.room),
-        mover_(uploader_, ledger_, blobs) {}
+        mover_(uploader_, ledger_, blobs, job_.unreadable_value) {}
 
   // Fails with kUnavailable once the job is cancelled.
   Task<Result<std::vector<TableInfo>>> Write(Rewrite rewrite);

@@ -22,8 +22,12 @@ constexpr Duration kDrainPatience = 1min;
 
 }  // namespace
 
-ValueMover::ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs)
-    : uploader_(uploader), ledger_(ledger), tuning_(uploader.storage().tuning) {
+ValueMover::ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs,
+                       UnreadableValue unreadable)
+    : uploader_(uploader),
+      ledger_(ledger),
+      tuning_(uploader.storage().tuning),
+      unreadable_(unreadable) {
   for (const BlobInfo& blob : blobs) {
     if (blob.draining) draining_.insert(blob.id);
   }
@@ -67,7 +71,7 @@ bool ValueMover::full() const {
 
 Task<Status> ValueMover::Release(RunWriter& writer) {
   const Instant began = Now();
-  co_await Fetch();
+  CO_RETURN_IF_ERROR(co_await Fetch());
   fetched_for_ += Elapsed(began, Now());
   CO_RETURN_IF_ERROR(co_await Repack());
   size_t written = 0;
@@ -79,7 +83,7 @@ Task<Status> ValueMover::Release(RunWriter& writer) {
   co_return kOk;
 }
 
-Task<> ValueMover::Fetch() {
+Task<Status> ValueMover::Fetch() {
   std::vector<HeldRow*> rows;
   std::vector<BlobPointer> pointers;
   for (HeldRow& row : held_) {
@@ -98,6 +102,9 @@ Task<> ValueMover::Fetch() {
       ledger_.Remove(pointers[i]);
       row.kind = RowKind::kInline;
       row.payload = *std::move(values[i]);
+    } else if (unreadable_ == UnreadableValue::kFailsTheJob) {
+      co_return MakeError(values[i].error().code, "cannot read the stored value of {}: {}",
+                          Quoted(row.key), values[i].error().message);
     } else {
       REACHED("blob.unreadable_value_left");
       if (!std::exchange(warned, true)) {
@@ -106,6 +113,7 @@ Task<> ValueMover::Fetch() {
       row.move = Move::kNone;
     }
   }
+  co_return kOk;
 }
 
 Task<Status> ValueMover::Repack() {

@@ -6,17 +6,18 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "compaction/blob_ledger.h"
+#include "compaction/jobs.h"
 #include "compaction/run_writer.h"
 
 namespace varve {
 
 // Stands before a RunWriter, and changes where some rows' values are (B3). Those in draining blobs
 // go to new blobs, as do large ones that are inline, and small ones in blobs go into their rows. A
-// row keeps its key and timestamp. A value that cannot be read stays where it is, so that the job
-// still finishes.
+// row keeps its key and timestamp.
 class ValueMover {
  public:
-  ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs);
+  ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs,
+             UnreadableValue unreadable);
 
   // A pointer states its blob's size, so from the first row whose value is to move, rows are held
   // until the new blob is built.
@@ -43,12 +44,13 @@ class ValueMover {
   // Counts the bytes of a value that is to move.
   Result<Move> Choose(const RowView& row);
   // Leaves each moving row holding its value.
-  Task<> Fetch();
+  Task<Status> Fetch();
   Task<Status> Repack();
 
   Uploader& uploader_;
   BlobLedger& ledger_;
   const StorageTuning& tuning_;
+  const UnreadableValue unreadable_;
   absl::flat_hash_set<ObjectId> draining_;
   uint64_t repacked_bytes_ = 0;
   Duration fetched_for_{};

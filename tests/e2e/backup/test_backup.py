@@ -9,6 +9,7 @@ import time
 
 import pytest
 import redis
+from backups import contents
 from harness import varve, wait_until
 
 
@@ -147,7 +148,7 @@ def test_only_the_newest_backups_are_kept(cluster, new_store):
     assert "no backup at" in varve("restore", *oldest, check=False).stderr
 
 
-def test_a_value_that_one_backup_could_not_move_is_moved_by_the_next(cluster, tmp_path):
+def test_a_backup_that_meets_a_damaged_value_fails_until_it_is_put_back(cluster, tmp_path):
     backups, node = tmp_path / "backups", cluster.nodes[0]
     node.client().mset({f"key/{key}": bytes(100_000) for key in range(10)})
     back_up(cluster, backups, "--keep", 1)
@@ -156,8 +157,12 @@ def test_a_value_that_one_backup_could_not_move_is_moved_by_the_next(cluster, tm
 
     blob.write_bytes(bytes(len(sound)))
     node.call("DEL", *(f"key/{key}" for key in range(1, 10)))
-    back_up(cluster, backups, "--keep", 1)
-    assert blob.exists()
+    before = contents(backups)
+    for _ in range(2):
+        failed = varve("backup", "--node", node.address, "--to", backups, "--keep", 1, check=False)
+        assert failed.returncode == 1
+        assert blob.name in failed.stderr
+        assert contents(backups) == before
 
     blob.write_bytes(sound)
     back_up(cluster, backups, "--keep", 1)
