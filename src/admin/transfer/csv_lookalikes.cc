@@ -8,6 +8,8 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
+#include "admin/transfer/text.h"
+
 namespace varve::transfer {
 namespace {
 
@@ -83,7 +85,11 @@ bool IsTotalsLabel(const std::string& text) {
 }  // namespace
 
 bool SameName(const std::string& one, const std::string& other) {
-  return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(one), absl::StripAsciiWhitespace(other));
+  const auto trimmed = [](const std::string& name) {
+    const auto text = absl::StripAsciiWhitespace(name);
+    return std::string_view(text.data(), text.size());
+  };
+  return EqualsInAnyCase(trimmed(one), trimmed(other));
 }
 
 bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::string& key_column) {
@@ -112,16 +118,18 @@ bool LooksLikeStyledTotals(Cells cells, size_t key_index) {
   return key.starts_with('*') && IsTotalsLabel(absl::StrReplaceAll(key, {{"*", ""}}));
 }
 
+bool LooksLikeRule(Cells cells) { return std::ranges::all_of(cells, IsRule); }
+
 bool LooksLikeDecoration(Cells cells) {
-  if (std::ranges::all_of(cells, IsRule)) return true;
+  if (LooksLikeRule(cells)) return true;
   const std::string& first = cells.front();
   if (IsComment(first)) return true;
   return cells.size() == 1 && (first.starts_with(kCodeFence) || first.starts_with("sep=") ||
                                IsRowCount(first) || IsTiming(first) || IsPageNumber(first));
 }
 
-bool LooksLikeRemark(Cells cells, size_t columns) {
-  return columns > 1 && cells.size() == 1 && absl::StrContains(cells.front(), ' ');
+bool LooksLikeRemark(Cells cells) {
+  return cells.size() == 1 && absl::StrContains(cells.front(), ' ');
 }
 
 }  // namespace varve::transfer

@@ -28,11 +28,14 @@ bool LooksLikeTotals(Cells cells, size_t key_index);
 // Whether the key is such a word between Markdown's asterisks, as in "**Total**".
 bool LooksLikeStyledTotals(Cells cells, size_t key_index);
 
+// Whether the record is only a rule, or other filler.
+bool LooksLikeRule(Cells cells);
+
 // Whether the record is one that tools draw around a table: a rule or other filler, a comment, a
 // code fence, a page's number, Excel's "sep=;", or an SQL shell's "(3 rows)" or "Time: 0.4 ms".
 bool LooksLikeDecoration(Cells cells);
 
-// Whether the record is a few words in the first of several columns, as a spreadsheet's footer is.
-bool LooksLikeRemark(Cells cells, size_t columns);
+// Whether the record is a few words in the first column alone, as a spreadsheet's footer is.
+bool LooksLikeRemark(Cells cells);
 
 }  // namespace varve::transfer

@@ -2,14 +2,29 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
+
 #include "admin/transfer/csv_lookalikes.h"
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
 
 namespace varve::transfer {
+namespace {
+
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+}  // namespace
 
 void CsvParser::Lookalike::Skip(uint64_t line) {
   if (skipped++ == 0) first_skipped_line = line;
+}
+
+Result<bool> CsvParser::Lookalike::SkipOrStop(uint64_t line, std::string_view doubt) {
+  if (choice == Choice::kStop) {
+    return BadLine(line, "{0}. Give --{1} skip, or --{1} keep", doubt, name);
+  }
+  Skip(line);
+  return false;
 }
 
 CsvParser::CsvParser(const CsvOptions& options)
@@ -72,31 +87,46 @@ Status CsvParser::Begin(CsvHeader header, FileRows& rows) {
 }
 
 Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows) {
+  if (printed_ && !splitter_->open()) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> cells, printed_->Split(text, line));
+    if (!cells.empty()) return TakeRecord(cells, line, /*barred=*/true, rows);
+  }
+  if (!printed_ && !keys_have_digits_.has_value() && !splitter_->open() &&
+      decoration_.choice == Choice::kSkip) {
+    printed_ = PrintedTable::Of(header_, text);
+  }
   ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
   if (!whole) return kOk;
-  const Cells cells = WithoutEmptyEnd(splitter_->cells());
-  if (cells.empty()) return kOk;
-  ASSIGN_OR_RETURN(const bool data, IsData(cells, splitter_->first_line()));
+  return TakeRecord(splitter_->cells(), splitter_->first_line(), /*barred=*/false, rows);
+}
+
+Status CsvParser::TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& rows) {
+  ASSIGN_OR_RETURN(const bool data, IsData(cells, line, barred));
   if (!data) return kOk;
-  ASSIGN_OR_RETURN(FileRow row, MakeRow(splitter_->cells(), splitter_->first_line()));
-  keys_have_blanks_ |= row.key.find(' ') != std::string::npos;
+  ASSIGN_OR_RETURN(FileRow row, MakeRow(cells, line));
+  RETURN_IF_ERROR(NoteKey(row));
   rows.push_back(std::move(row));
   return kOk;
 }
 
-Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
-  // `certain` says that the rest of the file leaves no doubt, so that the user need not choose.
-  const auto skip_or_stop = [&](Lookalike& kind, bool certain,
-                                std::string_view doubt) -> Result<bool> {
-    if (!certain && kind.choice == Choice::kStop) {
-      return BadLine(line, "{0}. Give --{1} skip, or --{1} keep", doubt, kind.name);
-    }
-    kind.Skip(line);
-    return false;
-  };
+Status CsvParser::NoteKey(const FileRow& row) {
+  keys_have_digits_ = keys_have_digits_.value_or(true) && HasDigit(row.key);
+  keys_have_blanks_ |= row.key.find(' ') != std::string::npos;
+  if (!keys_have_blanks_ || remark_line_ == 0) return kOk;
+  return BadLine(row.line,
+                 "the key {} has a blank, so line {}, which was skipped as a remark, may be data. "
+                 "Remove what is not data, and give --decoration keep",
+                 Quoted(row.key), remark_line_);
+}
+
+Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
+  const Cells cells = WithoutEmptyEnd(record);
+  if (cells.empty()) return false;
   const Cells names = header_.names;
+  const bool names_key = keys_have_digits_.value_or(false) && header_.key_index < cells.size() &&
+                         SameName(cells[header_.key_index], key_column_);
   if (headers_.choice != Choice::kKeep &&
-      LooksLikeHeader(cells, names, header_.key_index, key_column_)) {
+      (names_key || LooksLikeHeader(cells, names, header_.key_index, key_column_))) {
     if (!std::ranges::equal(cells, names, SameName)) {
       return BadLine(line,
                      "this may be data, or another header than the one on line {}. Give --headers "
@@ -105,14 +135,21 @@ Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
                      header_.line, line);
     }
     const bool several = names.size() - std::ranges::count(names, "") > 1;
-    return skip_or_stop(headers_, several && std::ranges::equal(cells, names),
-                        "this may be data, or the header again");
+    if (!several || !std::ranges::equal(cells, names)) {
+      return headers_.SkipOrStop(line, "this may be data, or the header again");
+    }
+    headers_.Skip(line);
+    return false;
   }
   if (totals_.choice != Choice::kKeep && LooksLikeTotals(cells, header_.key_index)) {
-    return skip_or_stop(
-        totals_, false,
-        fmt::format("the key {} looks like a row of totals", Quoted(cells[header_.key_index])));
+    return totals_.SkipOrStop(line, fmt::format("the key {} looks like a row of totals",
+                                                Quoted(cells[header_.key_index])));
   }
+  return IsNotDecoration(record, line, barred);
+}
+
+Result<bool> CsvParser::IsNotDecoration(Cells record, uint64_t line, bool barred) {
+  const Cells cells = WithoutEmptyEnd(record);
   const bool fence = finder_.fenced() && cells.size() == 1 && cells.front().starts_with(kCodeFence);
   if (fence && in_code_block_ && cells.front() == kCodeFence) {
     in_code_block_ = false;
@@ -121,14 +158,25 @@ Result<bool> CsvParser::IsData(Cells cells, uint64_t line) {
   }
   const bool after_block = finder_.fenced() && !in_code_block_;
   in_code_block_ |= fence;  // The table may go on in another block.
-  const bool remark = !keys_have_blanks_ && LooksLikeRemark(cells, names.size());
-  if (decoration_.choice != Choice::kKeep && (after_block || remark || LooksLikeDecoration(cells) ||
-                                              LooksLikeStyledTotals(cells, header_.key_index))) {
+  if (decoration_.choice == Choice::kKeep) return true;
+  const bool by_a_shell = barred && printed_ && !printed_->markdown();
+  const bool drawn = !by_a_shell && (LooksLikeStyledTotals(cells, header_.key_index) ||
+                                     (barred ? LooksLikeRule(cells) : LooksLikeDecoration(cells)));
+  if (after_block || drawn || (!barred && IsRemark(cells))) {
+    const bool fills_a_row = !after_block && !drawn && record.size() >= header_.names.size();
+    if (fills_a_row && remark_line_ == 0) remark_line_ = line;
     const auto shown = std::ranges::find_if_not(cells, std::ranges::empty);
-    return skip_or_stop(decoration_, false,
-                        fmt::format("{} may be data, or only decorate the table", Quoted(*shown)));
+    return decoration_.SkipOrStop(
+        line, fmt::format("{} may be data, or only decorate the table", Quoted(*shown)));
   }
   return true;
+}
+
+bool CsvParser::IsRemark(Cells cells) const {
+  if (keys_have_blanks_ || !LooksLikeRemark(cells)) return false;
+  // With one column every key stands alone, so words must also differ from the keys so far.
+  return header_.names.size() > 1 ||
+         (keys_have_digits_.value_or(false) && !HasDigit(cells.front()));
 }
 
 Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "admin/transfer/csv_header.h"
 #include "admin/transfer/csv_splitter.h"
+#include "admin/transfer/printed_table.h"
 #include "admin/transfer/row_parser.h"
 
 namespace varve::transfer {
@@ -41,6 +43,8 @@ class CsvParser final : public RowParser {
   // A kind of record that may not be data, and those of it that have been skipped.
   struct Lookalike {
     void Skip(uint64_t line);
+    // Gives false, as IsData does, unless the user has yet to choose.
+    Result<bool> SkipOrStop(uint64_t line, std::string_view doubt);
 
     std::string_view name;  // Also that of its option.
     Choice choice;
@@ -50,8 +54,13 @@ class CsvParser final : public RowParser {
 
   Status Begin(CsvHeader header, FileRows& rows);
   Status ParseRow(std::string_view text, uint64_t line, FileRows& rows);
+  // `barred` says that it has all the bars of a printed table's row.
+  Status TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& rows);
   // False if the record is to be skipped. Fails if only the user can tell.
-  Result<bool> IsData(Cells cells, uint64_t line);
+  Result<bool> IsData(Cells record, uint64_t line, bool barred);
+  Result<bool> IsNotDecoration(Cells record, uint64_t line, bool barred);
+  bool IsRemark(Cells cells) const;
+  Status NoteKey(const FileRow& row);
   Result<FileRow> MakeRow(Cells cells, uint64_t line) const;
 
   const std::string key_column_;
@@ -63,8 +72,13 @@ class CsvParser final : public RowParser {
   std::unique_ptr<CsvSplitter> splitter_;  // Null until the header is found.
   CsvHeader header_;
   std::vector<std::string> labels_;  // Each column's name as `"name":`, or empty if it has none.
+  std::optional<PrintedTable> printed_;
   bool in_code_block_ = false;
   bool keys_have_blanks_ = false;  // Then words alone in a row are no sign of a remark.
+  uint64_t remark_line_ =
+      0;  // The first that was skipped as one, though it had all of a row's cells.
+  // Whether every key so far has a digit, so that words stand out. Unset before the first row.
+  std::optional<bool> keys_have_digits_;
 };
 
 }  // namespace varve::transfer

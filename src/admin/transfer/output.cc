@@ -1,6 +1,7 @@
 #include "admin/transfer/output.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -92,6 +93,10 @@ Status Output::Write(std::string_view bytes) {
       bytes.remove_prefix(written);
     } else if (errno == EPIPE) {
       closed_ = true;
+    } else if (errno == EAGAIN) {
+      // Another process that shares the pipe has made it non-blocking, and may rely on that.
+      pollfd room{.fd = file_.number(), .events = POLLOUT};
+      poll(&room, 1, -1);
     } else {
       return CannotWrite(ErrorCode::kUnavailable, path_);
     }

@@ -1,10 +1,13 @@
 #include "admin/transfer/text.h"
 
 #include <array>
+#include <clocale>
 #include <cstdint>
 #include <cstring>
+#include <cwctype>
 #include <iterator>
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <rapidjson/encodings.h>
 #include <rapidjson/memorystream.h>
@@ -24,6 +27,13 @@ Character FirstCharacter(std::string_view bytes) {
   unsigned code = 0;
   if (!rapidjson::UTF8<>::Decode(stream, &code)) return {};
   return {code, stream.Tell()};
+}
+
+// By way of the capital, since some letters have two small forms, as sigma does.
+unsigned Folded(unsigned code) {
+  if (code < 0x80) return absl::ascii_tolower(code);
+  static const locale_t unicode = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  return unicode == nullptr ? code : towlower_l(towupper_l(code, unicode), unicode);
 }
 
 // For each byte, the letter that follows a backslash, kExamine, or zero if it stands for itself.
@@ -81,6 +91,17 @@ size_t Utf8Prefix(std::string_view bytes) {
     rest.remove_prefix(step);
   }
   return bytes.size() - rest.size();
+}
+
+bool EqualsInAnyCase(std::string_view one, std::string_view other) {
+  while (!one.empty() && !other.empty()) {
+    const Character a = FirstCharacter(one);
+    const Character b = FirstCharacter(other);
+    if (a.bytes == 0 || b.bytes == 0 || Folded(a.code) != Folded(b.code)) return false;
+    one.remove_prefix(a.bytes);
+    other.remove_prefix(b.bytes);
+  }
+  return one.empty() && other.empty();
 }
 
 bool AppendJsonString(std::string& out, std::string_view bytes) {

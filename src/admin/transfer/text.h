@@ -9,6 +9,9 @@ namespace varve::transfer {
 // How many of the first bytes are well-formed UTF-8.
 size_t Utf8Prefix(std::string_view bytes);
 
+// Compares UTF-8 letter by letter.
+bool EqualsInAnyCase(std::string_view one, std::string_view other);
+
 // Appends a quoted JSON string. If `bytes` are not UTF-8, it fails and leaves `out` as it was.
 bool AppendJsonString(std::string& out, std::string_view bytes);
 

@@ -6,6 +6,7 @@ import os
 import pty
 import re
 import resource
+import select
 import socket
 import stat
 import subprocess
@@ -167,3 +168,21 @@ def test_a_paused_terminal_holds_up_no_row(source):
     os.close(terminal)
     os.close(screen)
     assert (lines[-1].endswith(b"}\n"), export.returncode) == (True, 0)
+
+
+def test_a_full_pipe_is_waited_for_though_it_is_non_blocking(source):
+    reader, writer = os.pipe()
+    os.set_blocking(writer, False)
+    command = [BINARY, "export", source, "--prefix=row/"]
+    with subprocess.Popen(command, stdout=writer) as export, os.fdopen(reader, "rb") as output:
+        wait_until(lambda: not select.select([], [writer], [], 0)[1], "the pipe to fill")
+        os.close(writer)
+        lines = output.read().count(b"}\n")
+    assert (lines, export.returncode) == (ROWS, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/export-cut-between-rows.md")
+@pytest.mark.parametrize("lines", [0, 10])
+def test_import_refuses_an_export_that_was_cut_between_rows(source, lines):
+    cut = "".join(varve("export", source).stdout.splitlines(keepends=True)[:lines])
+    assert varve("import", source, input=cut, check=False).returncode == 2

@@ -257,6 +257,12 @@ IN_DOUBT = {
         {"--headers=skip": "1", "--headers=keep": "1,ID"},
     ),
     "the key column's name": ("id,name\nid,Indonesian\n", 2, {"--headers=keep": "id"}),
+    "another header among numbers": ("id,a\n1,x\nID,b\n", 3, {"--headers=keep": "1,ID"}),
+    "free text among numbers": (
+        "id\n1\nSee below\n2\n",
+        3,
+        {"--decoration=skip": "1,2", "--decoration=keep": "1,2,See below"},
+    ),
     "an underline": ("id\n--\n1\n", 2, {"--decoration=skip": "1", "--decoration=keep": "--,1"}),
     "a rule in each column": ("id,a\n1,x\n===,───\n", 3, {"--decoration=skip": "1"}),
     "a comment": ("id,a\n# old, unused\n1,x\n", 2, {"--decoration=skip": "1"}),
@@ -335,6 +341,20 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
         assert re.search(f"line {line}: .*{answer.partition('=')[0]}", stopped.stderr.decode())
         tool("import", "--key=id", answer, "--prefix", prefix + answer, data=data)
         assert list(stored(tool, prefix + answer)) == keys.split(",")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/import-stores-words-as-keys.md")
+@pytest.mark.parametrize("data", ["id,a\nhull,x\nID,b\n", "id\nhull\nSee below\n"])
+def test_another_header_or_free_text_among_keys_that_are_words_is_not_stored(tool, prefix, data):
+    assert tool("import", "--key=id", "--prefix", prefix, data=data, check=False).returncode == 2
+
+
+@pytest.mark.parametrize(
+    ("header", "given"), [("RÉFÉRENCE", "référence"), ("Шифр", "шифр"), ("ΚΩΔΙΚΌΣ", "κωδικός")]
+)
+def test_the_key_column_is_found_in_any_case_of_any_alphabet(tool, prefix, header, given):
+    tool("import", "--key", given, "--prefix", prefix, data=f"{header};a\n1;x\n")
+    assert stored(tool, prefix) == {"1": '{"a":"x"}'}
 
 
 def test_keys_that_only_start_like_decoration_are_data(tool, prefix):

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "admin/transfer/csv_header.h"
+
+namespace varve::transfer {
+
+// Splits the rows of a table in Markdown, or as an SQL shell prints one. Unlike CSV, these have no
+// quoting: a quote is text.
+class PrintedTable {
+ public:
+  // Nothing unless the header, and the rule below it, are those of such a table.
+  static std::optional<PrintedTable> Of(const CsvHeader& header, std::string_view rule);
+
+  // The cells, trimmed. Empty if the line lacks some of a row's bars. Fails if it has more.
+  Result<std::vector<std::string>> Split(std::string_view text, uint64_t line) const;
+
+  // Markdown draws its rules and totals with a row's bars. A shell gives those only to data.
+  bool markdown() const { return markdown_; }
+
+ private:
+  size_t columns_ = 0;  // With the nameless one before a frame's first bar.
+  bool framed_ = false;
+  bool markdown_ = false;
+};
+
+}  // namespace varve::transfer

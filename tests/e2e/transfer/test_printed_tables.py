@@ -1,0 +1,79 @@
+"""`varve import` of tables that were printed for people to read."""
+
+import json
+
+import pytest
+from harness import varve
+
+ROWS = {
+    "MSKU 305438": "",
+    "# 7": "comes first",
+    "-- 8": "",
+    "1001": '"Ever Given"',
+    '"1002"': '12" pipe',
+    "1003": "C:\\ports, a; b",
+}
+
+
+def psql(rows):
+    lines = [f" {key:11} | {note}\n" for key, note in rows.items()]
+    return f"     id      | note\n-------------+------\n{''.join(lines)}({len(rows)} rows)\n\n"
+
+
+def mysql(rows):
+    rule, lines = "+----+------+\n", [f"| {key} | {note} |\n" for key, note in rows.items()]
+    return f"{rule}| id | note |\n{rule}{''.join(lines)}{rule}{len(rows)} rows in set (0.00 sec)\n"
+
+
+def markdown(rows):
+    lines = ["| {} | {} |\n".format(key, note.replace("|", "\\|")) for key, note in rows.items()]
+    return "| id | note |\n| :-- | --- |\n" + "".join(lines)
+
+
+@pytest.fixture
+def load(shared_cluster, key):
+    """Imports a text, and gives the process and the rows."""
+    node = shared_cluster.nodes[0]
+
+    def run(text):
+        options = ("--node", node.address, "--prefix", key.decode())
+        done = varve("import", "--key=id", "--decoration=skip", *options, input=text, check=False)
+        rows = node.call("RANGE", "LATEST", "PREFIX", key)[2]
+        return done, {k.removeprefix(key).decode(): json.loads(v).get("note") for k, v, _ in rows}
+
+    return run
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\n\n"], ids=["lf", "crlf", "spaced"])
+@pytest.mark.parametrize(
+    ("draw", "more"),
+    [(psql, {"-": "-"}), (mysql, {"a\\": "..."}), (markdown, {"9": "Hull | Leeds|"})],
+)
+def test_rows_are_stored_as_they_were_printed(load, draw, more, newline):
+    done, rows = load(draw(ROWS | more).replace("\n", newline))
+    assert (done.returncode, rows) == (0, ROWS | more), done.stderr
+
+
+@pytest.mark.parametrize("draw", [psql, mysql, markdown])
+def test_two_tables_may_be_joined(load, draw):
+    done, rows = load(draw({"1": "a"}) + draw(ROWS))
+    assert (done.returncode, rows) == (0, {"1": "a"} | ROWS), done.stderr
+
+
+def test_psql_prints_one_column_with_no_bars(load):
+    done, rows = load('  id\n------\n "a"\n # 7\n 12"\n(3 rows)\n')
+    assert (done.returncode, set(rows)) == (0, {'"a"', "# 7", '12"'}), done.stderr
+
+
+@pytest.mark.parametrize("draw", [psql, mysql])
+@pytest.mark.parametrize("note", ["Hull | Leeds", "Hull|"])
+def test_a_bar_that_a_shell_printed_inside_a_cell_is_refused(load, draw, note):
+    done, rows = load(draw({"# 7": note}))
+    assert (done.returncode, rows) == (2, {})
+    assert "more bars" in done.stderr
+
+
+def test_a_skipped_remark_that_turns_out_to_be_like_the_keys_stops_the_import(load):
+    done, _ = load("id,note\nMSKU 305438,\nMSKU 305440,held\n")
+    assert done.returncode == 2
+    assert "line 2, which was skipped" in done.stderr
