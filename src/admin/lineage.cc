@@ -80,7 +80,10 @@ Task<Result<Timestamp>> PinOldest(client::Client& client, client::Pin& pin, Time
     const Result<Timestamp> pinned = co_await pin.Take(fmt::to_string(ts.value));
     if (!pinned.Is(ErrorCode::kTooOld)) co_return pinned;
     CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-    ts = {info.Integer("varve_horizon_ts")};
+    const Timestamp horizon{info.Integer("varve_horizon_ts")};
+    // A cluster that release 0.3.0 upgraded may refuse its own horizon.
+    if (horizon == ts) co_return co_await pin.Take("LATEST");
+    ts = horizon;
   }
 }
 
@@ -200,15 +203,31 @@ Error NotTheHeir(Lineage lineage, const Checkpoint& backups, ClusterId source) {
       lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
 }
 
-Epoch ReignMarkIn(const client::Info& info, Timestamp ts) {
-  Epoch mark;
-  const std::vector<std::string> words =
-      absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
-  for (size_t i = 0; i + 1 < words.size(); i += 2) {
-    if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
-                     absl::SimpleAtoi(words[i + 1], &reign.after_ts.value) && reign.after_ts < ts) {
-      mark = {ts.value, reign.nonce};
+// The reigns that the cluster remembers, oldest first, from a node that has reached `ts`.
+Task<Result<std::vector<Reign>>> FetchReigns(client::Client& client, Timestamp ts) {
+  std::vector<Reign> reigns;
+  // The node in use may have changed since `ts` was read, to one that is behind.
+  for (const Instant deadline = Now() + kMaxLag; Now() < deadline; co_await Sleep(20ms)) {
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+    if (info.Integer("varve_applied_ts") < ts.value) continue;
+    const std::vector<std::string> words =
+        absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
+    for (size_t i = 0; i + 1 < words.size(); i += 2) {
+      if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
+                       absl::SimpleAtoi(words[i + 1], &reign.after_ts.value)) {
+        reigns.push_back(reign);
+      }
     }
+    break;
+  }
+  co_return reigns;
+}
+
+// Empty if `ts` is older than all of them.
+Epoch LeaderAt(const std::vector<Reign>& reigns, Timestamp ts) {
+  Epoch mark;
+  for (const Reign& reign : reigns) {
+    if (reign.after_ts < ts) mark = {ts.value, reign.nonce};
   }
   return mark;
 }
@@ -238,9 +257,11 @@ Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkp
   if (recorded.number != ts.value) {
     co_return not_a_copy ? kOk : co_await CheckSameRows(client, lineage, backups);
   }
-  CO_ASSIGN_OR_RETURN(const Epoch own, co_await ReignMarkOf(client, ts));
-  if (own == recorded || (own == Epoch{} && not_a_copy)) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const std::vector<Reign> reigns, co_await FetchReigns(client, ts));
+  const Epoch own = LeaderAt(reigns, ts);
+  if (own == recorded) co_return kOk;
   if (own == Epoch{}) {
+    if (not_a_copy || std::ranges::count(reigns, recorded.nonce, &Reign::nonce) > 0) co_return kOk;
     co_return MakeError(
         ErrorCode::kInvalid,
         "the cluster does not know who led it at {}, the last backup, as after {} changes of "
@@ -257,12 +278,13 @@ Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkp
 }  // namespace
 
 Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts) {
-  // The node in use may have changed since `ts` was read, to one that is behind.
-  for (const Instant deadline = Now() + kMaxLag; Now() < deadline; co_await Sleep(20ms)) {
-    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-    if (info.Integer("varve_applied_ts") >= ts.value) co_return ReignMarkIn(info, ts);
-  }
-  co_return Epoch{};
+  CO_ASSIGN_OR_RETURN(const std::vector<Reign> reigns, co_await FetchReigns(client, ts));
+  const Epoch leader = LeaderAt(reigns, ts);
+  const bool knows_all = !reigns.empty() && reigns.size() < kReignsRemembered;
+  // Nobody led then. A later leader will do, since clusters that have both had it share all that
+  // came before.
+  if (leader == Epoch{} && knows_all) co_return Epoch{ts.value, reigns.back().nonce};
+  co_return leader;
 }
 
 Result<Lineage> ParseLineage(const client::Info& info) {

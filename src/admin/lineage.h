@@ -19,7 +19,8 @@ struct Lineage {
 Result<Lineage> ParseLineage(const client::Info& info);
 
 // What a backup at `ts` records of who led the cluster then: `ts` as the number, and that epoch's
-// nonce. It is empty if the cluster does not remember.
+// nonce. Before its first leader, the nonce is its newest. It is empty if the cluster does not
+// remember.
 Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts);
 
 // Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.

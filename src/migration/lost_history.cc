@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/limits.h"
+#include "catalog/roots.h"
 #include "log/batch.h"
 #include "table/run_cursor.h"
 
@@ -88,6 +89,11 @@ Task<Status> MarkLostHistory(const Checkpoint& checkpoint, std::span<varve::Reco
   }
   begun = std::min(begun, BegunBy(manifest, state));
   if (begun <= state.horizon) co_return kOk;
+  // It remembers only its latest leaders, but its roots have an owner if 0.2.0 made it.
+  const Storage& storage = checkpoint.storage();
+  CO_ASSIGN_OR_RETURN(const RootOwner owner,
+                      co_await LoadRootOwner(*storage.store, storage.cluster));
+  if (owner) co_return kOk;
 
   // The first checkpoint shows whether `init` made it.
   const bool is_first = manifest.ref.id.value == 0;

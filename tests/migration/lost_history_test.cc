@@ -1,5 +1,6 @@
 // Stores that a release before 0.2.0 may have restored, and then served (G3).
 #include "base/envelope.h"
+#include "catalog/format2.h"
 #include "table/table_builder.h"
 #include "tests/migration/old_cluster.h"
 
@@ -13,7 +14,8 @@ class ServedRestore : public testing::Test {
  protected:
   // One table, which a compaction has made of the restored row and two later ones. Only reading it
   // shows when the first of those was written.
-  TestNode& Upgrade(Timestamp horizon, std::vector<format2::Pin> pins = {}) {
+  TestNode& Upgrade(Timestamp horizon, std::vector<format2::Pin> pins = {},
+                    bool made_by_0_2 = false) {
     cluster_.WriteCheckpoint();
     const ClusterId id = cluster_.cluster_id();
     const Storage storage{.cluster = id};
@@ -33,7 +35,20 @@ class ServedRestore : public testing::Test {
     manifest.row_runs = {{.tables = {{table.id, table.size, table.root_size, "k", "k",
                                       table.oldest_ts, table.newest_ts, table.rows}}}};
     cluster_.store().Write(name, Seal(id, name, manifest, 1));
+    if (!made_by_0_2) MakeItTheFirstReleases();
     return cluster_.AddNode();
+  }
+
+  // Release 0.1.0 sealed the id under version 1, and left it out of the names of roots.
+  void MakeItTheFirstReleases() {
+    const ClusterId id = cluster_.cluster_id();
+    auto& store = cluster_.store();
+    store.Write(std::string(kIdentityName),
+                Seal({}, kIdentityName, format2::Identity{id, "secret"}, 1));
+    const std::string owned = RootName(2, id);
+    const auto root = *Unseal<format2::Root>(id, owned, store.Read(owned).value_or(Bytes()));
+    store.Remove(owned);
+    store.Write(RootName(2), Seal(id, RootName(2), root, 2));
   }
 
   OldCluster cluster_;
@@ -50,6 +65,17 @@ TEST_F(ServedRestore, RefusesFromItsHorizonToItsFirstWriteAndNoMore) {
     cluster_.Cycle();
     node.Restart();
   }
+}
+
+TEST_F(ServedRestore, SoonHasAHorizonThatCanBeRead) {
+  TestNode& node = Upgrade(kBackup + 1min);
+  cluster_.Cycle();
+  EXPECT_EQ(node.Get("k", node.view()->horizon()), "first");
+}
+
+TEST_F(ServedRestore, RefusesNothingIfALaterReleaseMadeTheStore) {
+  TestNode& node = Upgrade(kBackup + 1min, {}, /*made_by_0_2=*/true);
+  EXPECT_EQ(node.Get("k", kBackup + 1min), "restored");
 }
 
 TEST_F(ServedRestore, RefusesNothingIfAPinShowsThatItWasRunning) {

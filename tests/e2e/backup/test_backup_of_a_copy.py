@@ -12,6 +12,20 @@ def change_leaders(cluster):
         wait_until(lambda: cluster.leader().call("PUT", "other", "value"), "a write")
 
 
+def test_a_backup_from_before_the_first_leader_is_followed_by_its_cluster_alone(
+    start_cluster, tmp_path
+):
+    store, backups = tmp_path / "store", tmp_path / "backups"
+    varve("init", "--store", store, "--retention=1h")
+    copy = start_cluster(1, store=shutil.copytree(store, tmp_path / "copy")).leader()
+    original = start_cluster(1, store=store).leader()
+    for node in (original, copy):
+        node.call("PUT", "key", "value")
+    back_up(original, backups, "--at=-30m")
+    assert back_up(copy, backups, check=False).returncode == 2
+    back_up(original, backups)
+
+
 def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_path):
     store, backups = tmp_path / "store", tmp_path / "backups"
     varve("init", "--store", store)
