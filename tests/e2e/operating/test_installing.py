@@ -55,3 +55,12 @@ def test_the_packaged_service_runs_a_node(tmp_path, free_port):
         finally:
             node.terminate()
     assert node.returncode == 0
+
+
+def test_a_purge_leaves_nothing_of_a_node(start_cluster):
+    [node] = start_cluster(1).nodes
+    wait_until((node.cache_dir / "confirmed").exists, "the node's note")
+    node.stop()
+    script = (ROOT / "packaging/postrm").read_text()
+    run("sh", "-c", script.replace("/var/cache/varve", str(node.cache_dir)), "postrm", "purge")
+    assert not node.cache_dir.exists()
