@@ -34,7 +34,7 @@ NodeReport ReportOf(const client::NodeEntry& node, const std::string& cluster_id
 
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
-  bool full = false;
+  std::set<std::string> store_states;
   std::string awaited;
   std::set<std::string_view> names;
   for (const NodeReport& node : report.nodes) {
@@ -50,12 +50,13 @@ void Diagnose(ClusterReport& report) {
     if (node.lagging()) report.problems.push_back(node.name + " is lagging");
     if (node.info->Text("varve_role") == "leader") ++leaders;
     if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
-    full = full || (node.info->Text("varve_store") == "full" && !node.lagging());
+    if (!node.lagging()) store_states.insert(node.info->Text("varve_store"));
     // A node that has never been fresh has a lag that means nothing.
     const Duration unheard = std::min(Lag(*node.info), kMaxLag);
     report.now = std::max(report.now, Timestamp{node.info->Integer("varve_applied_ts")} + unheard);
   }
-  if (full) report.problems.emplace_back("the store is full");
+  if (store_states.contains("full")) report.problems.emplace_back("the store is full");
+  if (store_states.contains("stalled")) report.problems.emplace_back("the store takes no writes");
   if (leaders == 0) report.problems.emplace_back("there is no leader");
   if (leaders == 0 && !awaited.empty()) report.problems.push_back(WhyNoTakeover(awaited));
   if (leaders > 1) report.problems.emplace_back("the leader is changing");
@@ -116,6 +117,7 @@ Task<ClusterReport> Surveyor::Survey(std::string cluster_id, std::vector<client:
   TaskScope asking;
   std::vector<Future<Result<client::Info>>> answers;
   for (const client::NodeEntry& node : nodes) {
+    credentials_.advertised.insert(node.address);
     auto& connection =
         connections_.try_emplace(node.address, node.address, credentials_).first->second;
     answers.push_back(Start(asking, client::FetchInfo(connection, kSurveyTimeout)));

@@ -35,7 +35,7 @@ struct ClusterReport {
   std::optional<std::vector<PinReport>> pins;
   // The cluster's clock, as well as the nodes know it.
   Timestamp now;
-  // Empty if there is one leader, and every node answers and is fresh, and the store has room.
+  // Empty if there is one leader, and every node answers and is fresh, and writes commit.
   std::vector<std::string> problems;
 };
 
@@ -54,7 +54,7 @@ class Surveyor {
  private:
   Task<Result<std::vector<PinReport>>> FetchPins(const std::vector<NodeReport>& nodes);
 
-  const client::Credentials credentials_;
+  client::Credentials credentials_;
   std::map<std::string, client::Connection> connections_;
 };
 

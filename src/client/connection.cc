@@ -4,18 +4,31 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/async.h"
 #include "base/prefetch.h"
 #include "base/quantities.h"
 #include "client/info.h"
+#include "net/login.h"
 
 namespace varve::client {
 namespace {
 
 // A node that has all the clients that it allows says this, as Redis does, and reads nothing.
 constexpr std::string_view kNoRoom = "-ERR max number of clients reached";
+// Whatever answers at an address must not fill the memory before it has proved itself.
+constexpr size_t kMostGreetingBytes = 1 * kMiB;
+
+// What a failed greeting means for the requests behind it, none of which has left.
+Error RefusalOf(Error error, const Credentials& credentials) {
+  // Falling back to AUTH would give the password to anything that says this.
+  if (!credentials.password.empty() && error.message.starts_with("NOAUTH")) {
+    return {ErrorCode::kUnavailable,
+            "it has no LOGIN. If it runs Varve 0.3.0 or older, upgrade it"};
+  }
+  if (error.code != ErrorCode::kInvalid) error.code = ErrorCode::kUnavailable;
+  return error;
+}
 
 }  // namespace
 
@@ -59,32 +72,68 @@ void Connection::Dial() {
   }
   Stream::Handler& handler = *this;
   stream_ = std::make_unique<Stream>(handler, *address, credentials_.tls);
-  if (!credentials_.password.empty()) {
-    const std::array<std::string_view, 2> login{"AUTH", credentials_.password};
-    Send(login, [this](const Result<std::string_view>& reply) {
-      if (reply.Is(ErrorCode::kInvalid)) refusal_ = reply.error();
-    });
-  }
-  if (!credentials_.cluster_id.empty()) {
-    const std::array<std::string_view, 2> ask{"INFO", "varve"};
-    Send(ask, [this](const Result<std::string_view>& info) { CheckCluster(info); });
-    held_.emplace();
-  }
+  held_.emplace();
+  LogIn();
 }
 
-void Connection::CheckCluster(const Result<std::string_view>& info) {
-  if (!stream_) return;  // It was dropped first.
-  if (!info.ok()) {
-    refusal_ = Error{info.Is(ErrorCode::kInvalid) ? ErrorCode::kInvalid : ErrorCode::kUnavailable,
-                     info.error().message};
-  } else if (info->find("varve_cluster_id:" + credentials_.cluster_id) == std::string_view::npos) {
-    refusal_ = MakeError(ErrorCode::kInvalid, "it now belongs to another cluster than {}",
-                         credentials_.cluster_id);
-  } else {
-    if (const auto fields = ParseInfo(*info); fields.ok()) node_name_ = fields->Text("varve_name");
-    stream_->Write(*held_);
-    held_.reset();
-  }
+void Connection::Greet(const Request& request,
+                       absl::AnyInvocable<Status(std::string_view)> on_reply) {
+  std::string bytes;
+  AppendRequest(bytes, std::vector<std::string_view>(request.begin(), request.end()));
+  stream_->Write(bytes);
+  auto handler = [this,
+                  on_reply = std::move(on_reply)](const Result<std::string_view>& reply) mutable {
+    if (!stream_) return;  // It was dropped first.
+    const Status taken = reply.ok() ? on_reply(*reply) : reply.error();
+    if (!taken.ok()) refusal_ = RefusalOf(taken.error(), credentials_);
+  };
+  waiting_.push_front({std::move(handler), kReplyTimeout, /*end=*/0});
+}
+
+void Connection::LogIn() {
+  if (credentials_.password.empty()) return CheckCluster();
+  Greet({"LOGIN"}, [this](std::string_view reply) { return Prove(reply); });
+}
+
+Status Connection::Prove(std::string_view challenge_reply) {
+  ASSIGN_OR_RETURN(const std::string_view challenge, ParseText(challenge_reply));
+  const LoginTerms terms{std::string(challenge), NewChallenge(),
+                         credentials_.advertised.contains(address_) ? address_ : ""};
+  const auto check = [this, terms](std::string_view reply) -> Status {
+    const Result<std::string_view> proof = ParseText(reply);
+    if (!proof.ok() || *proof != terms.NodeProof(credentials_.password)) {
+      return Error{ErrorCode::kUnavailable,
+                   "it does not know the password, so it is none of the nodes"};
+    }
+    CheckCluster();
+    return kOk;
+  };
+  Greet({"LOGIN", terms.client_challenge, terms.address, terms.ClientProof(credentials_.password)},
+        check);
+  return kOk;
+}
+
+void Connection::CheckCluster() {
+  if (credentials_.cluster_id.empty()) return SendHeld();
+  Greet({"INFO", "varve"}, [this](std::string_view info) -> Status {
+    if (info.find("varve_cluster_id:" + credentials_.cluster_id) == std::string_view::npos) {
+      return MakeError(ErrorCode::kInvalid, "it now belongs to another cluster than {}",
+                       credentials_.cluster_id);
+    }
+    if (const auto fields = ParseInfo(info); fields.ok()) node_name_ = fields->Text("varve_name");
+    SendHeld();
+    return kOk;
+  });
+}
+
+void Connection::SendHeld() {
+  if (!held_->empty()) stream_->Write(*held_);
+  held_.reset();
+}
+
+void Connection::OnClose(const Error& reason) {
+  if (!open_ || !held_ || credentials_.tls || !credentials_.advertised.empty()) return Drop(reason);
+  Drop(MakeError(reason.code, "{}. If it uses TLS, give --tls or --tls-ca", reason.message));
 }
 
 void Connection::OnOpen() {
@@ -145,6 +194,9 @@ void Connection::OnData(std::string_view bytes) {
     partial_reply_.erase(0, *delivered);
   } else {
     partial_reply_ = bytes.substr(*delivered);
+  }
+  if (held_ && partial_reply_.size() > kMostGreetingBytes) {
+    return Drop({ErrorCode::kUnavailable, "it is not a Varve node"});
   }
   if (partial_reply_.size() < kHeadBytes || waiting_.empty()) return;
   if (const auto head = std::exchange(waiting_.front().head, std::nullopt)) {

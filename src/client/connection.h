@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,9 +21,11 @@ using Request = std::vector<std::string>;
 inline constexpr Duration kReplyTimeout = 6s;
 
 struct Credentials {
-  std::string password;  // Empty if the cluster has none.
+  std::string password;  // Empty if the cluster has none. It is proved, and never sent.
   TlsContextPtr tls;
   std::string cluster_id;  // If not empty, no request is sent to a node of another cluster.
+  // Addresses that nodes have given as their own. No other node takes a login at one of them.
+  std::set<std::string> advertised;
 };
 
 // Pipelined requests to one node, answered in order. It dials and logs in when it is first used,
@@ -71,7 +74,12 @@ class Connection : private Stream::Handler {
   };
 
   void Dial();
-  void CheckCluster(const Result<std::string_view>& info);
+  // Sends a request ahead of those that are held, which all fail if it does.
+  void Greet(const Request& request, absl::AnyInvocable<Status(std::string_view)> on_reply);
+  void LogIn();
+  Status Prove(std::string_view challenge_reply);
+  void CheckCluster();
+  void SendHeld();
   Task<> Watch();
   Status CheckProgress();
   Task<> Ping(Duration timeout);
@@ -82,7 +90,7 @@ class Connection : private Stream::Handler {
   void OnOpen() override;
   void OnReadable() const override { Prefetch(); }
   void OnData(std::string_view bytes) override;
-  void OnClose(const Error& reason) override { Drop(reason); }
+  void OnClose(const Error& reason) override;
 
   const std::string address_;
   Credentials credentials_;
@@ -93,7 +101,7 @@ class Connection : private Stream::Handler {
   uint64_t queued_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;       // Of those, as far as is known.
   std::optional<Error> refusal_;     // Why this connection can never work.
-  std::optional<std::string> held_;  // Requests that wait for the check of the node's cluster.
+  std::optional<std::string> held_;  // Requests that wait for the login, and the cluster's check.
   ReplyFramer framer_;
   std::string partial_reply_;
   bool open_ = false;

@@ -51,7 +51,9 @@ size_t NodeList::BestAfter(size_t node) const {
 
 Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout) {
   // A connection of its own waits behind no page, and keeps none of the node's places for long.
-  Connection connection(address(node), {credentials_.password, credentials_.tls});
+  Credentials any_cluster = credentials_;
+  any_cluster.cluster_id.clear();
+  Connection connection(address(node), std::move(any_cluster));
   const Future<Result<Bytes>> about = connection.Call({"INFO", "varve"}, timeout);
   const Result<Bytes> listed = co_await connection.Call({"NODES"}, timeout);
   nodes_[node].health = Health::kSilent;
@@ -65,7 +67,10 @@ Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout
   }
   CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> members, ParseNodes(listed->view()));
   nodes_[node].health = info.lagging() ? Health::kLagging : Health::kFresh;
-  for (const NodeEntry& member : members) Learn(member.address);
+  for (const NodeEntry& member : members) {
+    Learn(member.address);
+    credentials_.advertised.insert(member.address);
+  }
   co_return members;
 }
 

@@ -105,6 +105,15 @@ const char* ReadProof(const Node& node, const View& view) {
   return view.panel ? "deputies" : "store";
 }
 
+// Deputies keep a leader and its followers fresh without the store, so no lag shows its loss. But
+// even an idle leader adds to the log.
+std::string StoreState(const View& view) {
+  if (view.state->store_full) return "full";
+  const Instant now = Now();
+  return view.Unvouched(now) <= kMaxLag && Elapsed(view.applied_by, now) > kMaxLag ? "stalled"
+                                                                                   : "ok";
+}
+
 void AddNode(const Service& service, std::vector<InfoField>& fields) {
   const Node& node = service.node;
   const ViewPtr view = node.view();
@@ -152,8 +161,7 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
   varve.Add("varve_checkpoints_adopted", node.checkpoints_adopted(), "Pickups", true);
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
-  varve.Add("varve_store", view->state->store_full ? "full" : "ok",
-            "Whether the store has room for writes");
+  varve.Add("varve_store", StoreState(*view), "Whether the store takes writes");
   AddBudget(node.allowance(), varve);
   AddPins(*view, varve);
 }

@@ -13,6 +13,7 @@
 #include "client/pin.h"
 #include "client/scan.h"
 #include "net/listener.h"
+#include "net/login.h"
 
 namespace varve::client {
 namespace {
@@ -21,6 +22,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr const char* kHangUp = "hang up";
+constexpr const char* kChallenge = "+challenge\r\n";
+constexpr const char* kProve = "prove the password 'secret'";
 constexpr const char* kStaySilent = "";
 
 // Answers each request with its set answer or else the next reply of its script, and notes what it
@@ -75,6 +78,9 @@ class ScriptedNode {
     ASSERT_FALSE(script_.empty()) << requests_.back();
     if (script_.front() == kHangUp) {
       stream.Close();
+    } else if (script_.front() == kProve) {
+      const LoginTerms terms{"challenge", words.at(1), words.at(2)};
+      stream.Write(fmt::format("+{}\r\n", terms.NodeProof("secret")));
     } else {
       stream.Write(script_.front());
     }
@@ -119,11 +125,19 @@ TEST_F(ClientTest, PipelinedRequestsAreAnsweredInOrderWhateverTheirSize) {
 }
 
 TEST_F(ClientTest, BrokenConnectionLeavesARequestInDoubtAndLogsInAgain) {
-  const ScriptedNode node({"+OK\r\n", kHangUp, "+OK\r\n", ":2\r\n"});
+  const ScriptedNode node({kChallenge, kProve, kHangUp, kChallenge, kProve, ":2\r\n"});
   Connection connection(node.address(), {.password = "secret"});
   EXPECT_TRUE(Await(connection.Call({"INCR", "k"})).Is(ErrorCode::kUnknown));
   EXPECT_TRUE(Await(connection.Call({"NOW"})).ok());
-  EXPECT_THAT(node.requests(), ElementsAre("AUTH secret", "INCR k", "AUTH secret", "NOW"));
+  const auto proof = testing::MatchesRegex("LOGIN [0-9a-f]{64}  [0-9a-f]{64}");
+  EXPECT_THAT(node.requests(), ElementsAre("LOGIN", proof, "INCR k", "LOGIN", proof, "NOW"));
+}
+
+TEST_F(ClientTest, NoRequestGoesToWhatCannotProveThePassword) {
+  const ScriptedNode node({kChallenge, "+OK\r\n"});
+  Connection connection(node.address(), {.password = "secret"});
+  EXPECT_TRUE(Await(connection.Call({"INCR", "k"})).Is(ErrorCode::kUnavailable));
+  EXPECT_THAT(node.requests(), testing::Each(testing::StartsWith("LOGIN")));
 }
 
 TEST_F(ClientTest, AnswerFromAnotherClusterIsNeverTaken) {
@@ -202,7 +216,7 @@ TEST_F(ClientTest, AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne) {
 }
 
 TEST_F(ClientTest, WrongPasswordOrAddressFailsWithoutRetrying) {
-  const ScriptedNode node({"-WRONGPASS try again\r\n", "-NOAUTH log in\r\n"});
+  const ScriptedNode node({kChallenge, "-WRONGPASS try again\r\n"});
   Client client({node.address()}, {.password = "wrong"});
   EXPECT_THAT(Await(client.Call({"NOW"})).error().message, HasSubstr("WRONGPASS"));
   Client lost({"no port"}, {});

@@ -65,6 +65,7 @@ struct Client {
   std::string_view last_command = "NULL";
   const Instant connected_at = Now();
   Instant last_input = connected_at;  // A request's wait counts from this.
+  std::string challenge;              // For the next LOGIN with a proof.
   bool logged_in = false;
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/counter.h"
+#include "net/login.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
 #include "server/commands/redis/inspection.h"
@@ -28,15 +29,43 @@ bool SameSecret(std::string_view a, std::string_view b) {
 }
 
 // Replies only if it fails.
-bool LogIn(const Call& call, std::string_view user, std::string_view password) {
-  const std::string& secret = call.client.service.options.password;
-  if ((secret.empty() || SameSecret(password, secret)) && user == "default") {
+bool LogInIf(bool right, const Call& call) {
+  if (right) {
     call.client.logged_in = true;
     return true;
   }
   failed_logins.Add();
   call.reply.Fail("WRONGPASS invalid username-password pair or user is disabled.");
   return false;
+}
+
+bool LogIn(const Call& call, std::string_view user, std::string_view password) {
+  const std::string& secret = call.client.service.options.password;
+  return LogInIf((secret.empty() || SameSecret(password, secret)) && user == "default", call);
+}
+
+Status RunLogin(Call call) {
+  const Request& request = call.request;
+  Client& client = call.client;
+  const std::string& password = client.service.options.password;
+  if (request.size() != 1 && request.size() != 4) return WrongArity("login");
+  if (password.empty()) return Invalid("a password was given, but this node has none");
+  if (request.size() == 1) {
+    client.challenge = NewChallenge();
+    call.reply.Bulk(client.challenge);
+    return kOk;
+  }
+  const LoginTerms terms{std::exchange(client.challenge, {}), std::string(request[1]),
+                         std::string(request[2])};
+  if (terms.node_challenge.empty()) return Invalid("send LOGIN alone first, for a challenge");
+  if (!terms.address.empty() && terms.address != client.service.node.self().client_address) {
+    return MakeError(ErrorCode::kUnavailable, "this is not the node that advertises {}",
+                     Quoted(terms.address));
+  }
+  if (LogInIf(SameSecret(request[3], terms.ClientProof(password)), call)) {
+    call.reply.Bulk(terms.NodeProof(password));
+  }
+  return kOk;
 }
 
 Status RunAuth(Call call) {
@@ -223,6 +252,7 @@ Status RunCommand(Call call) {
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"auth", -2, RunAuth, kBeforeLogin},
+    {"login", -1, RunLogin, kBeforeLogin},
     {"hello", -1, RunHello, kBeforeLogin},
     {"quit", -1, SetFlag<&Client::quitting, true>, kBeforeLogin | kSkipsQueue},
     {"reset", 1, RunReset, kBeforeLogin | kSkipsQueue},

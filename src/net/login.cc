@@ -1,0 +1,29 @@
+#include "net/login.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "net/signature.h"
+
+namespace varve {
+namespace {
+
+std::string Prove(std::string_view side, const LoginTerms& terms, std::string_view password) {
+  const std::string statement =
+      fmt::format("{} {} {} {}", side, terms.node_challenge, terms.client_challenge, terms.address);
+  return absl::BytesToHexString(Sign(password, statement));
+}
+
+}  // namespace
+
+std::string NewChallenge() { return absl::BytesToHexString(NewSecret()); }
+
+std::string LoginTerms::ClientProof(std::string_view password) const {
+  return Prove("client", *this, password);
+}
+
+std::string LoginTerms::NodeProof(std::string_view password) const {
+  return Prove("node", *this, password);
+}
+
+}  // namespace varve
