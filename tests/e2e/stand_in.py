@@ -6,6 +6,7 @@ import threading
 import time
 
 from rig.resp import frame
+from varve._login import proof
 
 
 class Relay(socketserver.StreamRequestHandler):
@@ -20,6 +21,11 @@ class Relay(socketserver.StreamRequestHandler):
             elif words[0] == b"NODES":
                 nodes = b"".join(frame(*node) for node in self.server.nodes)
                 reply = (b"*%d\r\n" % len(self.server.nodes) + nodes).removesuffix(b"\r\n")
+            elif words == [b"LOGIN"]:
+                reply = b"+challenge"
+            elif words[0] == b"LOGIN":
+                terms = b" ".join([b"challenge", *words[1:3]]).decode()
+                reply = b"+" + proof(b"sesame", "node", terms).encode()
             elif words[0] == b"INFO":
                 info = b"varve_cluster_id:1\r\nvarve_name:" + self.server.name.encode()
                 info += b"\r\nvarve_applied_ts:%d" % self.server.clock()
@@ -44,10 +50,14 @@ def stand_in(name="a"):
         yield server
 
 
+class _Server(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+
+
 @contextlib.contextmanager
-def serving(handler):
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler) as server:
-        server.daemon_threads = True
+def serving(handler, port=0):
+    with _Server(("127.0.0.1", port), handler) as server:
         server.address = f"127.0.0.1:{server.server_address[1]}"
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:

@@ -313,3 +313,69 @@ def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay, 
         was_reset = resets.poll(10_000)
         given_up.set()
     assert was_reset
+
+
+def test_a_setting_in_doubt_is_not_sent_again(relay):
+    relay.script = lambda _: None if len(relay.copies) == 1 else b"+OK"
+    with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
+        db.config_set("retention", "20s")
+    assert len(relay.copies) == 1
+
+
+def test_a_write_in_doubt_is_waited_out_though_another_thread_closes_the_client(relay):
+    db = varve.connect(relay.address, timeout=3)
+    relay.script = lambda _: db.close()
+    with pytest.raises(varve.UnknownOutcomeError):
+        db.put("k", "v")
+    assert relay.clock() > int(relay.copies[0][-1])
+
+
+def test_a_connection_is_not_used_again_after_a_protocol_error(relay):
+    handlers = []
+
+    def refuse_the_first(_):
+        handlers.append(threading.current_thread())
+        return b"-ERR Protocol error: too big" if len(handlers) == 1 else b":1"
+
+    relay.script = refuse_the_first
+    with varve.connect(relay.address) as db:
+        with pytest.raises(varve.InvalidRequestError):
+            db.put("k", "v")
+        db.put("k", "v")
+    assert handlers[0] is not handlers[1]
+
+
+def test_a_snapshot_pins_again_after_its_pin_has_lapsed(start_cluster, monkeypatch):
+    def cut_off(*_):
+        raise varve.UnreachableError
+
+    [node] = start_cluster(1).nodes
+    with varve.connect(node.address) as db, db.snapshot(pin_seconds=3) as snapshot:
+        for _ in range(2):
+            with monkeypatch.context() as outage:
+                outage.setattr(db._session, "repin", cut_off)
+                wait_until(lambda: not db.pins(), "the pin to lapse")
+            assert wait_until(db.pins, "a new pin")[0].ts == snapshot.ts
+
+
+def test_an_operators_unpin_is_final_and_logged(start_cluster, caplog):
+    [node] = start_cluster(1).nodes
+    with varve.connect(node.address) as db, db.snapshot():
+        db.unpin(db.pins()[0].id)
+        wait_until(lambda: "has lost its pin" in caplog.text, "a warning")
+        assert not db.pins()
+
+
+def test_an_unexpected_error_is_logged_and_does_not_end_a_renewal(start_cluster, caplog):
+    [node] = start_cluster(1).nodes
+    tries = []
+
+    def fail(*_):
+        tries.append(1)
+        raise ValueError("a garbled reply")
+
+    with varve.connect(node.address) as db:
+        db._session.repin = fail
+        with db.snapshot(pin_seconds=1):
+            wait_until(lambda: len(tries) > 1, "a second renewal")
+    assert "a garbled reply" in caplog.text

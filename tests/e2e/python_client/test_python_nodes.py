@@ -49,7 +49,7 @@ READS = {
 
 
 @pytest.mark.parametrize("read", READS)
-@pytest.mark.parametrize("seen_by", ["put", "history"])
+@pytest.mark.parametrize("seen_by", ["put", "execute", "history"])
 def test_recent_sees_what_the_client_has_at_a_node_that_is_behind(start_cluster, seen_by, read):
     """The node answers the first RECENT read as if it had not yet applied the write."""
     [node] = start_cluster(1).nodes
@@ -57,6 +57,8 @@ def test_recent_sees_what_the_client_has_at_a_node_that_is_behind(start_cluster,
         behind = db.put("k", "old")
         if seen_by == "put":
             db.put("k", "new")
+        elif seen_by == "execute":
+            db.execute("SET", "k", "new")
         else:
             node.call("PUT", "k", "new")
             assert db.history("k")[0].value == b"new"

@@ -49,10 +49,25 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     assert report() == [*hull, "Leeds loaded 3", "None booked 1"]
 
 
-def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
+def newest_python():
     python = os.environ.get("VARVE_NEW_PYTHON")
     if not python:
         missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         missing("set VARVE_NEW_PYTHON to a Python that has conda-forge's redis-py and pytest")
-    files = [HERE / f"test_python_{name}.py" for name in ("client", "failures", "forks", "nodes")]
+    return python
+
+
+@pytest.mark.parametrize("redis_py", ["Debian's", "the newest"])
+def test_writes_are_sent_whole_without_hiredis(tmp_path, redis_py):
+    python = newest_python() if redis_py == "the newest" else "/usr/bin/python3"
+    main = "import sys, pytest; sys.modules['hiredis'] = None; sys.exit(pytest.main())"
+    options = ("-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests")
+    run(python, "-c", main, *options, HERE / "test_python_packing.py")
+
+
+def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
+    python = newest_python()
+    names = ("client", "failures", "forks", "nodes", "packing")
+    files = [HERE / f"test_python_{name}.py" for name in names]
+    files.append(HERE.parent / "protocol/test_login.py")
     run(python, "-m", "pytest", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests", *files)

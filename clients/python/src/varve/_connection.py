@@ -2,21 +2,28 @@
 
 import math
 import os
+import selectors
 import socket
 import ssl
 import struct
 import sys
 from dataclasses import dataclass, field
+from typing import Any
 
 import redis
 
 from ._forks import in_child
+from ._login import log_in
 
 _NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 # Whatever the timeout, the kernel gives up bytes that go unacknowledged for this long, plus a large
 # write's extra time.
 _DELIVERY_SECONDS = 10
-_TCP_USER_TIMEOUT = 18  # Linux's number.
+# A request is handed to the kernel in slices of this size, and it keeps about one of them unsent.
+SLICE_BYTES = 16 << 10
+# Linux's numbers.
+_TCP_USER_TIMEOUT = 18
+_TCP_NOTSENT_LOWAT = 25
 
 
 @dataclass(frozen=True)
@@ -39,16 +46,38 @@ class Connection(redis.Connection):
         self, host: str, port: int, access: Access, greeting_seconds: float, extra_seconds: float
     ) -> None:
         timeout = access.timeout + extra_seconds
-        super().__init__(host=host, port=port, password=access.password, socket_timeout=timeout)
+        super().__init__(host=host, port=port, socket_timeout=timeout)
         self._extra_seconds = extra_seconds
         self._access = access
         self._greeting_seconds = greeting_seconds
+
+    def open(self, advertised: str) -> None:
+        """Connects and logs in, at the node that advertises that address, or at any if empty."""
+
+        def log_in_first(connection: Any) -> None:
+            # redis-py's own greeting may include HELLO, which a node refuses before a login.
+            connection._parser.on_connect(connection)
+            log_in(connection, connection.encoder.encode(self._access.password), advertised)
+            connection.on_connect()
+
+        self.redis_connect_func = log_in_first if self._access.password else None
+        self.connect()
 
     def limit(self, seconds: float = math.inf) -> None:
         """Waits no longer than `seconds` from now on, nor than its timeout."""
         if seconds <= 0:
             raise redis.TimeoutError("no time is left to deliver it")
         self._sock.settimeout(min(seconds, self._access.timeout + self._extra_seconds))
+
+    def await_departure(self) -> None:
+        """Waits until the kernel has put nearly all that was sent on the network."""
+        try:
+            with selectors.DefaultSelector() as selector:
+                selector.register(self._sock, selectors.EVENT_WRITE)
+                if not selector.select(self._sock.gettimeout()):
+                    raise redis.TimeoutError("the network takes no more of the request")
+        except OSError as error:
+            raise redis.ConnectionError(str(error)) from None
 
     def _connect(self) -> socket.socket:
         opened = socket.create_connection((self.host, self.port), self._greeting_seconds)
@@ -58,6 +87,7 @@ class Connection(redis.Connection):
         if sys.platform == "linux":
             milliseconds = int(1000 * (_DELIVERY_SECONDS + self._extra_seconds))
             opened.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, milliseconds)
+            opened.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, SLICE_BYTES)
         if self._access.tls:
             context = ssl.create_default_context(cafile=self._access.tls_ca)
             opened = context.wrap_socket(opened, server_hostname=self.host)

@@ -14,6 +14,8 @@ _MOST_SPREAD_MICROSECONDS = 200_000_000
 _LONGEST_SECONDS = 45
 # Whatever the timeout. An idle node's newest timestamp can be 0.5 s old.
 _SHORTEST_SECONDS = 1
+# A leader that was frozen for less than this cannot tell, since S3's dates are whole seconds.
+_SLACK_SECONDS = 3
 
 
 class _Copy(NamedTuple):
@@ -50,9 +52,9 @@ class Deadlines:
             raise
 
     def outwait(self) -> None:
-        """Returns once no copy can commit any more."""
+        """Returns once a LATEST read settles whether any copy has committed."""
         for copy in self._in_doubt:
-            time.sleep(max(copy.passed_by - time.monotonic(), 0))
+            time.sleep(max(copy.passed_by + _SLACK_SECONDS - time.monotonic(), 0))
 
     def _fit(self, deadline: int) -> int:
         """Whichever copy commits, its token must outlive the deadlines of all the others."""

@@ -1,6 +1,7 @@
 """Keeps RECENT from going back. A node does that for one connection, and a client has many."""
 
 import threading
+from collections.abc import Callable
 
 from ._forks import in_child
 from .values import Word
@@ -11,6 +12,8 @@ class HighWater:
 
     def __init__(self) -> None:
         self._ts = 0
+        self._untold = 0  # How many replies gave no timestamp,
+        self._covered = 0  # and how many of those `_ts` is known to have reached.
         self._make_lock()
         in_child(self, HighWater._make_lock)
 
@@ -19,10 +22,21 @@ class HighWater:
             self._ts = max(self._ts, ts)
         return ts
 
-    def least(self, when: Word) -> int:
-        """The oldest timestamp that will do for a read at `when` that begins now."""
-        recent = isinstance(when, str | bytes) and when.upper() in ("RECENT", b"RECENT")
-        return self._ts if recent else 0
+    def reach_present(self) -> None:
+        """For a reply that does not say at which timestamp it wrote or read."""
+        with self._lock:
+            self._untold += 1
+
+    def least(self, when: Word, now: Callable[[], int]) -> int:
+        """The oldest timestamp that will do for a read at `when`. `now` asks the cluster."""
+        if not (isinstance(when, str | bytes) and when.upper() in ("RECENT", b"RECENT")):
+            return 0
+        untold = self._untold
+        if untold > self._covered:
+            self.reach(now())
+            with self._lock:
+                self._covered = max(self._covered, untold)
+        return self._ts
 
     def _make_lock(self) -> None:
         self._lock = threading.Lock()

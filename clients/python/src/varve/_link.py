@@ -4,7 +4,7 @@ import contextlib
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,15 +13,13 @@ import redis
 from . import errors
 from ._clock import ClusterClock
 from ._connection import Access, Connection
+from ._packing import Deadline, pack
 from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
-_SLICE_BYTES = 128 << 10
-_EMPTY_WORD = b"$0\r\n\r\n"
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
-Deadline = Callable[[], int]  # Gives a write's NOTAFTER.
 
 
 class NoReplyError(errors.UnreachableError):
@@ -57,6 +55,7 @@ class Link:
         if parts.netloc != address or not parts.hostname or not parts.port:
             raise ValueError(f"a node's address is HOST:PORT, not {address!r}")
         self.address = address
+        self.advertised = False  # Whether a node has given it as its own, unlike a balancer's.
         self.clock = ClusterClock()  # As this node tells it.
         self._place = parts.hostname, parts.port
         self._access = access
@@ -80,7 +79,7 @@ class Link:
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(connection.disconnect)
             try:
-                connection.connect()
+                connection.open(self.address if self.advertised else "")
                 self._greet(connection)
             except redis.RedisError as error:
                 raise self._translate(error, errors.UnreachableError) from None
@@ -119,7 +118,7 @@ class Link:
         """Follow it with `receive`, or else disconnect."""
         sent = False
         try:
-            for piece in _pack(connection, words, deadline):
+            for piece in pack(connection, words, deadline):
                 if limit:
                     connection.limit(limit())
                 connection.send_packed_command([piece])
@@ -156,7 +155,9 @@ class Link:
             reply = connection.read_response()
             reusable = True
         except redis.RedisError as error:
-            reusable = isinstance(error, redis.ResponseError)
+            # A node closes the connection after a request that it cannot parse.
+            closing = str(error).startswith("Protocol error")
+            reusable = isinstance(error, redis.ResponseError) and not closing
             raise self._translate(error, NoReplyError) from None
         finally:
             if reusable and not self._closed and connection.socket_timeout == self._access.timeout:
@@ -205,27 +206,6 @@ class Link:
         if isinstance(error, redis.ResponseError):
             return errors.from_reply(str(error))
         return broken(f"no answer from {self.address}: {error}")
-
-
-def _pack(
-    connection: Any, words: Sequence[Word], deadline: Deadline | None
-) -> Iterator[memoryview | bytes]:
-    """A deadline is chosen as the last slice leaves, since the others may take any time."""
-    if deadline is None:
-        yield from _in_slices(connection.pack_command(*words))
-        return
-    *pieces, end = connection.pack_command(*words, "NOTAFTER", "")
-    *slices, last = _in_slices([*pieces, memoryview(end)[: -len(_EMPTY_WORD)]])
-    yield from slices
-    digits = b"%d" % deadline()
-    yield b"%s$%d\r\n%s\r\n" % (last, len(digits), digits)
-
-
-def _in_slices(pieces: Iterable[bytes | memoryview]) -> Iterator[memoryview]:
-    """A socket's timeout is for a whole `sendall`, and must end only a silence."""
-    for piece in map(memoryview, pieces):
-        for start in range(0, len(piece), _SLICE_BYTES):
-            yield piece[start : start + _SLICE_BYTES]
 
 
 def is_own(connection: Any) -> bool:

@@ -1,11 +1,14 @@
 """Keeps a snapshot's pin alive for one process."""
 
 import contextlib
+import logging
 import os
 import threading
 from collections.abc import Callable
 
+from ._attempts import Attempts
 from ._forks import in_child
+from ._router import ClosedError
 from ._session import Session
 from ._sharers import Sharers
 from .errors import NoPinError, TooOldError, VarveError
@@ -14,6 +17,8 @@ from .values import Pin
 _RENEWALS_PER_LIFETIME = 6
 # How long a pin outlasts a process that has done with it, if another may still use it.
 _LINGER_SECONDS = 60
+
+_log = logging.getLogger("varve")
 
 
 def _start(work: Callable[[], object]) -> None:
@@ -29,16 +34,17 @@ class Renewal:
     """A thread that renews a pin. It does nothing in a process that has inherited it.
 
     After a fork the pin is shared, since one for each child would use up the cluster's. It is
-    removed when its last sharer leaves, and expires if none of them renews it. Only a child that
-    finds it gone at its first renewal takes one of its own.
+    removed when its last sharer leaves, and expires if none of them renews it. A process that
+    finds it gone takes one of its own, unless it cannot have lapsed: an operator's UNPIN is final.
     """
 
     def __init__(self, session: Session, pin: Pin, sharers: Sharers, *, borrowed: bool) -> None:
         self.pin = pin
         self._session = session
-        self._borrowed = borrowed  # And not yet renewed.
+        self._borrowed = borrowed
         self._own: Pin | None = None
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
+        self._surely_alive = Attempts(0 if borrowed else self._linger_seconds / 2)
         self._process = os.getpid()
         # Cheaper than `inherited`, but blind to a fork that Python was not told of.
         self.forked = False
@@ -85,18 +91,25 @@ class Renewal:
             wait = interval
             try:
                 self._renew()
-            except (NoPinError, TooOldError, ValueError):  # It is gone, or the client is closed.
+            except (NoPinError, TooOldError) as error:
+                if not self._stopped.is_set():
+                    _log.warning("the snapshot at %d has lost its pin: %s", self.pin.ts, error)
+                return
+            except ClosedError:
                 return
             except VarveError:
                 continue
+            except Exception:
+                _log.exception("cannot renew a snapshot's pin; trying again")
 
     def _renew(self) -> None:
+        since_asking = Attempts(self._linger_seconds / 2)
         try:
             self._session.repin((self._own or self.pin).id, self.pin.seconds_left)
         except NoPinError:
-            if not self._borrowed:
+            if self._stopped.is_set() or not self._surely_alive.over():
                 raise
             self._own = self._session.pin(self.pin.ts, self.pin.seconds_left)
             if self._stopped.is_set():
                 _remove(self._session, self._own)
-        self._borrowed = False
+        self._surely_alive = since_asking

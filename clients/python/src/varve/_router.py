@@ -35,6 +35,10 @@ _CURABLE = (
 )
 
 
+class ClosedError(ValueError):
+    """The client was closed, and no copy of the request is in doubt."""
+
+
 class Router:
     """Stays with one node for as long as it answers. Any thread may use it."""
 
@@ -84,7 +88,9 @@ class Router:
         refusing: set[Link] = set()
         while True:
             if self._closed:
-                raise ValueError("the client is closed")
+                # A copy in doubt must end as it would after any other failure.
+                kind = errors.UnreachableError if attempts.doubtful else ClosedError
+                raise kind("the client is closed")
             link = self._current
             connection = None
             try:
@@ -204,7 +210,7 @@ class Router:
             for node in nodes:
                 with contextlib.suppress(ValueError):  # One bad address costs only its own node.
                     found = Link(node.address, self._access, self._identity)
-                    self._links.setdefault(node.address, found)
+                    self._links.setdefault(node.address, found).advertised = True
             left_out = self._links.keys() - listed - self._given - {self._current.address}
             if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
                 left_out.clear()

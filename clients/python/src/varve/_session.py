@@ -35,6 +35,9 @@ class Session:
         busy_seconds = SLOW_SECONDS if slow else LONGEST_READ_SECONDS
         return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)
 
+    def now(self) -> int:
+        return self.seen.reach(int(self.call("NOW")))
+
     def send_ahead(
         self, words: Sequence[Word], can_shrink: bool
     ) -> contextlib.AbstractContextManager[Callable[[], Any]]:
@@ -42,7 +45,7 @@ class Session:
 
     def read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
         """For a command whose reply begins with the timestamp that it was read at."""
-        least = self.seen.least(when)
+        least = self.seen.least(when, self.now)
         reply = self.call(command, when, *words, slow=slow)
         if reply[0] < least:
             reply = self.call(command, least, *words, slow=slow)
@@ -75,7 +78,7 @@ class Session:
         ]
 
     def pin(self, at: When, seconds: int) -> Pin:
-        least = self.seen.least(when_word(at))
+        least = self.seen.least(when_word(at), self.now)
         try:
             pin_id, ts = self.call("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
         except errors.InvalidRequestError as error:

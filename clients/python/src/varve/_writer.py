@@ -21,7 +21,7 @@ _SECONDS_PER_MIB = 40 / 64
 
 
 def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
-    """The commit timestamp. Whatever it returns or raises, no copy commits afterwards."""
+    """The commit timestamp. Whatever it raises, no copy lands after a later LATEST read."""
     own_token = token is None
     token = secrets.token_hex(16) if token is None else token
     words = [*words, "TOKEN", token]

@@ -31,7 +31,7 @@ from .values import (
 
 _ALL_KEYS = KeyRange()
 # These would change a connection that later requests share.
-_STATEFUL = {"AUTH", "HELLO", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
+_STATEFUL = {"AUTH", "HELLO", "LOGIN", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
 
 
 def connect(
@@ -84,7 +84,7 @@ class Client:
         return Snapshot(self._session, self.pin(at, pin_seconds))
 
     def now(self) -> int:
-        return self._session.seen.reach(int(self._session.call("NOW")))
+        return self._session.now()
 
     def get(self, key: Data, at: When = "LATEST") -> Row | None:
         return self.get_many([key], at)[0]
@@ -199,7 +199,8 @@ class Client:
         return {name.decode(): value.decode() for name, value in pairs}
 
     def config_set(self, name: str, duration: str) -> None:
-        self._session.change(["CONFIG", "SET", name, duration], repeatable=True)
+        # If a second copy succeeded, the first could still land on a later change.
+        self._session.change(["CONFIG", "SET", name, duration], repeatable=False)
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
@@ -207,9 +208,11 @@ class Client:
         name = os.fsdecode(command)
         if _STATEFUL.intersection(name.upper().split()[:1]):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
-        return self._session.change(
+        reply = self._session.change(
             [command, *arguments], repeatable=False, busy_seconds=LONGEST_READ_SECONDS
         )
+        self._session.seen.reach_present()
+        return reply
 
     def _write(
         self, words: list[Word], if_version: int | None, read_at: int | None, token: Data | None

@@ -1,0 +1,107 @@
+"""The status page, the tools and the Python client prove the password, and never send it."""
+
+import contextlib
+import hmac
+import json
+import socketserver
+
+import pytest
+import varve
+from harness import fetch, wait_until
+from harness import varve as run
+from rig.delay import delayed
+from rig.ports import LOOPBACK
+from stand_in import serving
+
+PASSWORD = "correct-horse"
+ANSWERS = {"agreeable": b"+OK\r\n", "like an old node": b"-NOAUTH Authentication required.\r\n"}
+
+
+@pytest.fixture
+def password_file(tmp_path):
+    (tmp_path / "password").write_text(PASSWORD)
+    return tmp_path / "password"
+
+
+@pytest.fixture
+def nodes(start_cluster, password_file):
+    """A node that runs, and one for the test to stop."""
+    cluster = start_cluster(2, password_file=password_file, client_options={"password": PASSWORD})
+    wait_until(lambda: all(len(node.call("NODES")) == 2 for node in cluster.nodes), "both to join")
+    return cluster.nodes
+
+
+@contextlib.contextmanager
+def stranger_at(port, answer):
+    """Gives the bytes that it hears."""
+    heard = bytearray()
+
+    class Listen(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(ConnectionError):
+                while chunk := self.request.recv(65536):
+                    heard.extend(chunk)
+                    self.request.sendall(answer)
+
+    with serving(Listen, port):
+        yield heard
+
+
+def status_page(node):
+    return json.loads(fetch(f"{node.url}/status.json")[1])
+
+
+@pytest.mark.parametrize("answer", ANSWERS)
+@pytest.mark.parametrize("caller", ["page", "tool", "python"])
+def test_a_stranger_at_a_stopped_nodes_address_gets_no_password_and_no_request(
+    nodes, password_file, caller, answer
+):
+    live, gone = nodes
+    with varve.connect(gone.address, password=PASSWORD) as db:
+        gone.stop()
+        with stranger_at(gone.port, ANSWERS[answer]) as heard:
+            if caller == "page":
+                assert not status_page(live)["healthy"]
+            elif caller == "tool":
+                both = f"{gone.address},{live.address}"
+                run("scan", "--node", both, "--password-file", password_file)
+            else:
+                db.put("k", "v")
+    assert PASSWORD.encode() not in heard
+    assert heard.count(b"*") == heard.count(b"LOGIN") > 0
+
+
+def test_a_proof_for_one_nodes_address_is_of_no_use_at_another(nodes):
+    live, gone = nodes
+    with varve.connect(gone.address, password=PASSWORD, patience=0) as db:
+        gone.stop()
+        with delayed((LOOPBACK, gone.port), (LOOPBACK, live.port), lambda: 0):
+            with pytest.raises(varve.UnavailableError, match="not the node that advertises"):
+                db.now()
+            assert "not the node that advertises" in status_page(live)["nodes"][1]["error"]
+
+
+def test_a_challenge_is_good_for_one_proof(nodes, connect):
+    db = connect(nodes[0])
+
+    def proof(side, challenge, password=PASSWORD):
+        statement = b"%s %s mine " % (side, challenge)
+        return hmac.new(password.encode(), statement, "sha256").hexdigest().encode()
+
+    assert db("LOGIN", "mine", "", proof(b"client", b"")).word == "ERR"
+    assert db("LOGIN", "mine", "", proof(b"client", db("LOGIN"), "wrong")).word == "WRONGPASS"
+    assert db("PING").word == "NOAUTH"
+    challenge = db("LOGIN")
+    right = ("LOGIN", "mine", "", proof(b"client", challenge))
+    assert db.pipeline(right, ["PING"], ["RESET"]) == [proof(b"node", challenge), "PONG", "RESET"]
+    assert db(*right).word == "ERR"
+    assert db.pipeline(["LOGIN"], right)[1].word == "WRONGPASS"
+    assert db("PING").word == "NOAUTH"
+
+
+def test_a_password_for_a_node_that_has_none_is_refused(start_cluster, password_file):
+    [node] = start_cluster(1).nodes
+    done = run("scan", "--node", node.address, "--password-file", password_file, check=False)
+    assert (done.returncode, "has none" in done.stderr) == (2, True)
+    with pytest.raises(varve.WrongPasswordError, match="has none"):
+        varve.connect(node.address, password=PASSWORD)
