@@ -2,14 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/backup_commit.h"
 #include "admin/backup_store.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
 #include "base/limits.h"
 #include "base/quantities.h"
-#include "catalog/roots.h"
 #include "client/pin.h"
-#include "compaction/jobs.h"
 #include "custody/owned_store.h"
 #include "store/date.h"
 
@@ -33,20 +32,6 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
   co_return settings;
 }
 
-// Each root closes this many tickets. An attempt draws one of them at random, so it can tell its
-// own uploads from those of others, and the attempt that succeeds sweeps up after them all.
-constexpr Duration kTicketsToARoot{int64_t{1} << 32};
-
-// The same backups, under the next checkpoint's id.
-Manifest Successor(Manifest manifest) {
-  manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
-  manifest.closed_job_ticket = manifest.closed_job_ticket + kTicketsToARoot;
-  manifest.cut.state.closed_blob_ticket = manifest.closed_job_ticket;
-  // A backup that is taken during an upgrade must still be of use if the upgrade is undone.
-  manifest.cut.state.format = kFirstExtensibleFormat;
-  return manifest;
-}
-
 struct Request {
   ClusterId source;
   Timestamp ts;
@@ -65,22 +50,6 @@ Manifest WithBackup(Manifest manifest, const Request& request) {
   while (state.pins.size() > keep) state.pins.erase(state.pins.begin());
   state.horizon = state.pins.front().ts;
   return manifest;
-}
-
-Error Overtaken() {
-  return {ErrorCode::kConflict, "another backup to this store finished first; try again"};
-}
-
-// Makes a saved manifest the one after `last`'s, which fails every other attempt that began there.
-Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
-  const Storage& storage = last.checkpoint->storage();
-  const CheckpointRef ref = manifest.ref;
-  Roots roots(*storage.store, storage.cluster, last.root);
-  CO_ASSIGN_OR_RETURN(const Root standing, co_await roots.Publish({.checkpoint = ref}));
-  if (standing.checkpoint != ref) co_return Overtaken();
-  const Backups next{standing, std::make_shared<const Checkpoint>(storage, std::move(manifest))};
-  CO_RETURN_IF_ERROR(co_await Sweep(next.checkpoint));
-  co_return next;
 }
 
 // The tables and blobs with tickets from `first` to `last`.
@@ -161,7 +130,7 @@ Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ti
 Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups before, Stage stage,
                               CopyTally& tally) {
   const Checkpoint& last = *before.checkpoint;
-  Manifest next = WithBackup(Successor(last.manifest()), request);
+  Manifest next = WithBackup(Renumbered(last.manifest()), request);
   const Timestamp ticket =
       next.closed_job_ticket - Duration(Executor::Current().Random() % kTicketsToARoot.count());
   const CopyCounts earlier = tally.counts;
@@ -178,7 +147,7 @@ Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups b
 // makes sure that it fails. That is why this waits until the store is full.
 Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
   const Checkpoint& last = *before.checkpoint;
-  const Manifest next = Successor(last.manifest());
+  const Manifest next = Renumbered(last.manifest());
   CO_ASSIGN_OR_RETURN(
       const auto leftovers,
       co_await ListUploads(last, last.manifest().closed_job_ticket + 1us, next.closed_job_ticket));
@@ -199,7 +168,7 @@ Task<Result<Backups>> ResumeOrStartOver(client::Client& client, Timestamp ts, Ba
     if (own == leader) co_return before;
   }
   spdlog::warn("the store's unfinished backup is not of this cluster's past, so it is deleted");
-  Manifest next = Successor(last);
+  Manifest next = Renumbered(last);
   next.tree = {};
   CO_RETURN_IF_ERROR(co_await SaveManifest(before.checkpoint->storage(), next));
   co_return co_await Commit(before, std::move(next));
@@ -233,7 +202,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   CO_RETURN_IF_ERROR(descends);
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   // The last backup may have been killed between its root and its sweep.
-  CO_RETURN_IF_ERROR(co_await Sweep(before.checkpoint));
+  CO_RETURN_IF_ERROR(co_await SweepIfUnrivalled(before));
   CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
   const Duration lead = Timestamp{now} - EarlierDate(*last.storage().store);
   if (lead > 2 * kClockTolerance) {
