@@ -177,9 +177,10 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
+  identity.origin = OriginOf(source, at);
   CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kCluster, store, ClaimStore(store, identity)));
   OwnedStore owned(store, kIdentityName, identity.id);
-  CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, OriginOf(source, at)));
+  CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, *identity.origin));
 
   const OfflineStorage storage(owned, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});

@@ -6,6 +6,7 @@
 #include "catalog/format2.h"
 #include "catalog/roots.h"
 #include "layers/checkpoint.h"
+#include "store/absence.h"
 #include "store/create.h"
 #include "store/date.h"
 
@@ -24,15 +25,18 @@ Task<Error> ExplainAbsence(Store& store) {
   if (objects.empty()) {
     co_return Error{ErrorCode::kNotFound, "the store is empty; make a cluster with `varve init`"};
   }
-  // Another process may have just made the identity.
-  const bool named = std::ranges::any_of(objects, [](const ObjectInfo& object) {
-    return object.name == kIdentityName || object.name == kBackupIdName;
-  });
-  if (!named && std::ranges::any_of(objects, under("roots/"))) {
-    co_return MakeError(ErrorCode::kCorrupt,
-                        "the store has roots, but has lost the object `{}`, or `{}` if it holds "
-                        "backups. Put that back from a copy, or use another store",
-                        kIdentityName, kBackupIdName);
+  const auto lists = [&](std::string_view name) {
+    return std::ranges::count(objects, name, &ObjectInfo::name) > 0;
+  };
+  if (lists(kIdentityName)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the store lists `{}`, but does not give it",
+                        kIdentityName);
+  }
+  if (!lists(kBackupIdName) && std::ranges::any_of(objects, under(kRootPrefix))) {
+    co_return MissingFrom(
+        store, fmt::format("the store has roots, but has lost the object `{}`, or `{}` if it holds "
+                           "backups. Put that back from a copy, or use another store",
+                           kIdentityName, kBackupIdName));
   }
   co_return MakeError(ErrorCode::kInvalid,
                       "the store holds no Varve cluster, but is not empty: it has {}",
@@ -89,9 +93,15 @@ Result<Identity> UnsealIdentity(const Bytes& object) {
 }
 
 Task<Result<Identity>> LoadIdentity(Store& store) {
-  const Result<Bytes> object =
-      co_await store.Get(std::string(kIdentityName), {.lane = Lane::kLog, .durable = true});
-  if (object.Is(ErrorCode::kNotFound)) co_return co_await ExplainAbsence(store);
+  const GetOptions options{.lane = Lane::kLog, .durable = true};
+  Result<Bytes> object = co_await store.Get(std::string(kIdentityName), options);
+  if (object.Is(ErrorCode::kNotFound)) {
+    const Error why = co_await ExplainAbsence(store);
+    if (why.code != ErrorCode::kUnavailable) co_return why;
+    // Another process may have just made it.
+    object = co_await store.Get(std::string(kIdentityName), options);
+    if (object.Is(ErrorCode::kNotFound)) co_return why;
+  }
   CO_RETURN_IF_ERROR(object);
   co_return UnsealIdentity(*object);
 }

@@ -11,13 +11,6 @@
 
 namespace varve {
 
-struct Identity {
-  ClusterId id;
-  // Peers prove to each other that they know this.
-  std::string secret;
-  OptionalFields optional_fields;
-};
-
 // The backup that a cluster was restored from.
 struct Origin {
   ClusterId backup_store;
@@ -27,6 +20,15 @@ struct Origin {
   OptionalFields optional_fields;
 
   friend bool operator==(const Origin&, const Origin&) = default;
+};
+
+struct Identity {
+  ClusterId id;
+  // Peers prove to each other that they know this.
+  std::string secret;
+  OptionalFields optional_fields;
+  // A restore repeats its origin here, since the store could miss the other object unnoticed.
+  std::optional<Origin> origin;
 };
 
 // The names of a cluster's Identity and Origin, and of a backup store's id.
@@ -54,8 +56,8 @@ Task<Status> InitCluster(Store& store, Identity identity, Settings settings);
 // Reads the object `cluster`, of any format. Fails with kCorrupt.
 Result<Identity> UnsealIdentity(const Bytes& object);
 
-// Fails with kNotFound if the store is empty, kCorrupt if it has a cluster's objects but has lost
-// its identity, and kInvalid if it holds something else.
+// Fails with kNotFound if the store is empty, as MissingFrom does if it has a cluster's objects but
+// not its identity, and with kInvalid if it holds something else.
 Task<Result<Identity>> LoadIdentity(Store& store);
 
 Task<Status> SaveOrigin(Store& store, ClusterId cluster, Origin origin);

@@ -10,8 +10,10 @@
 #include "base/async.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
+#include "catalog/anchors.h"
 #include "catalog/format2.h"
 #include "catalog/identity.h"
+#include "store/absence.h"
 #include "store/create.h"
 #include "store/object_id.h"
 
@@ -19,6 +21,8 @@ namespace varve {
 namespace {
 
 constexpr int64_t kMarkedRoot = 2;
+// A search is repeated at each end of the log, and a listing costs more than a look.
+constexpr Duration kAnchorInterval = 2s;
 
 // Like a root that a late create has brought back, it names a checkpoint that is long gone, and the
 // next milestone hides it (L7).
@@ -48,9 +52,15 @@ Task<Result<size_t>> FindFirstRefused(Store& store, ClusterId cluster,
   co_return first;
 }
 
-// Fails with kNotFound if the store has no cluster's id.
+// Fails with kNotFound if the store is proved to have no cluster's id.
 Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
   const Result<Bytes> object = co_await store.Get(std::string(kIdentityName), {Lane::kLog});
+  if (object.Is(ErrorCode::kNotFound) && AbsenceIn(store) == Absence::kReported) {
+    CO_ASSIGN_OR_RETURN(const bool holds_backups,
+                        co_await store.Exists(std::string(kBackupIdName), Lane::kLog));
+    if (holds_backups) co_return std::nullopt;
+    co_return MissingFrom(store, object.error().message);
+  }
   CO_RETURN_IF_ERROR(object);
   // The caller has read it whole before, so the next reading may be sound again.
   if (const auto identity = UnsealIdentity(*object); !identity.ok()) {
@@ -176,11 +186,22 @@ Task<Result<Root>> Roots::LastListed() {
   if (later.empty()) co_return co_await Newest();
   const Result<Root> last = co_await LoadRoot(store_, cluster_, later.back(), owner_);
   if (!last.ok()) co_return co_await Newest();
-  if (last->number > known_.number) known_ = *last;
+  Take(*last);
   co_return known_;
 }
 
 Task<Result<Root>> Roots::Advance() {
+  if (AbsenceIn(store_) == Absence::kProved || Now() < anchors_due_) co_return co_await Search();
+  anchors_due_ = Now() + kAnchorInterval;
+  TaskScope scope;
+  const auto anchor = Start(scope, FindAnchor(store_, cluster_, known_.checkpoint.id));
+  CO_RETURN_IF_ERROR(co_await Search());
+  if (const std::optional<Root> later = co_await anchor) Take(*later);
+  anchors_due_ = Now() + kAnchorInterval;
+  co_return known_;
+}
+
+Task<Result<Root>> Roots::Search() {
   CO_RETURN_IF_ERROR(co_await LearnOwner());
   // Gallop, then bisect. A deleted root looks like one that is yet to be written, and a late create
   // can bring one back. So the search ends only by finding the next milestone missing too (L7).
@@ -219,8 +240,17 @@ Status Roots::Learn(int64_t number, Result<Root> newest) {
     return MakeError(ErrorCode::kUnavailable, "{} was found, but cannot be read", NameOf(number));
   }
   RETURN_IF_ERROR(newest);
-  if (newest->number > known_.number) known_ = *newest;
+  Take(*newest);
   return kOk;
+}
+
+void Roots::Take(const Root& root) {
+  const int64_t number = std::max(known_.number, root.number);
+  if (std::pair(root.checkpoint.id, root.number) > std::pair(known_.checkpoint.id, known_.number)) {
+    known_ = root;
+  }
+  // The next leader must write roots above one that names an older checkpoint.
+  if (std::exchange(known_.number, number) != number) known_.settled = false;
 }
 
 Task<Status> Roots::Create(Root root) {

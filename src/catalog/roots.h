@@ -70,7 +70,8 @@ class Roots {
 
   // A root at least as new as any that existed when the call began. If the store has lost roots, it
   // may be an older one whose checkpoint and log have not been collected. Fails with kNotFound if
-  // there is none.
+  // there is none. Where absence is only reported it may be any older one, until the store shows
+  // the rest.
   Task<Result<Root>> Newest();
 
   // The newest root that comes before a lost one, or root 0. It takes two round trips if nothing
@@ -96,13 +97,17 @@ class Roots {
 
  private:
   Task<Status> LearnOwner();
+  Task<Result<Root>> Search();
   Status Learn(int64_t number, Result<Root> newest);
+  // Keeps the highest number and the latest checkpoint, of roots and anchors alike.
+  void Take(const Root& root);
 
   Store& store_;
   ClusterId cluster_;
   Root known_;
   int64_t found_ = 0;  // The highest number that the store is known to have held.
   Instant answered_at_ = kLongAgo;
+  Instant anchors_due_ = kLongAgo;
   bool owner_known_ = false;
   RootOwner owner_;
 };

@@ -114,7 +114,7 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
 }
 
 Task<Status> NodeProcess::CheckNote() {
-  return OutwaitOutage<Done>(*store_, [this] { return note_->Check(*store_, format2::HasLost); });
+  return OutwaitMisses<Done>(*store_, [this] { return note_->Check(*store_, format2::HasLost); });
 }
 
 // A disk that hangs must not keep the node down, but a note that comes late still stops it.
@@ -130,8 +130,12 @@ Task<Status> NodeProcess::KeepTryingStore() {
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
-  CO_ASSIGN_OR_RETURN(const Identity identity,
-                      co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }));
+  const auto check = [this] { return CheckStore(); };
+  // A node that has never served may have been given the wrong store, and must say so.
+  Task<Result<Identity>> checked = ConfirmedNote::IsIn(options_.cache.directory)
+                                       ? OutwaitMisses<Identity>(*store_, check)
+                                       : OutwaitOutage<Identity>(*store_, check);
+  CO_ASSIGN_OR_RETURN(const Identity identity, co_await checked);
   owned_store_.emplace(*store_, kIdentityName, identity.id);
   watches_.Spawn(WatchIdentity(*owned_store_, failure_));
   const Tuning tuning{
@@ -175,12 +179,13 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
+  if (!server.origin) server.origin = identity.origin;
   if (!cache.directory.empty()) {
     note_.emplace(cache.directory, identity.id, server.origin.value_or(Origin{}).source);
   }
   const bool note_is_read = note_ && co_await note_->Read();
   if (note_is_read) CO_RETURN_IF_ERROR(co_await CheckNote());
-  CO_RETURN_IF_ERROR(co_await OutwaitOutage<Done>(
+  CO_RETURN_IF_ERROR(co_await OutwaitMisses<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));

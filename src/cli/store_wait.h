@@ -1,12 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
 #include "catalog/roots.h"
+#include "store/absence.h"
 #include "store/store.h"
 
 namespace varve {
@@ -30,7 +32,8 @@ inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   const auto is_a_clusters = [](const ObjectInfo& object) {
     const std::string top = object.name.substr(0, object.name.find('/'));
     return absl::StrContains(
-        " blobs cluster complaints deltas log manifests origin probes reserve roots tables ",
+        " anchors blobs cluster complaints deltas epochs log manifests origin probes reserve roots "
+        "tables ",
         " " + top + " ");
   };
   co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);
@@ -45,16 +48,19 @@ Result<T> BlameSettings(Store& store, Result<T> result) {
   return result;
 }
 
-// Awaits `attempt()`, and does so again for as long as it fails because the store is down.
+// Awaits `attempt()`, and does so again for as long as it fails because the store is down, or
+// with an error for which `may_pass` holds.
 template <typename T, typename Attempt>
-Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt) {
+Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt,
+                              std::function<bool(const Error&)> may_pass = {}) {
   constexpr Duration kReportInterval = 10s;
   const Instant began = Now();
   Instant reported_at = kLongAgo;
   for (Backoff backoff(50ms, 250ms);; co_await backoff.Wait()) {
     std::ignore = store.TakeRefusal();
     Result<T> result = co_await attempt();
-    if (!result.Is(ErrorCode::kUnavailable) || !store.outage()) {
+    const bool is_down = result.Is(ErrorCode::kUnavailable) && store.outage();
+    if (!is_down && (result.ok() || !may_pass || !may_pass(result.error()))) {
       if (reported_at != kLongAgo) {
         spdlog::info("the store answered after {:.1f} s", (Now() - began) / 1.0s);
       }
@@ -64,6 +70,16 @@ Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt) {
     reported_at = Now();
     spdlog::warn("waiting for the store: {}", result.error().message);
   }
+}
+
+// The same for a store that is known to hold this node's cluster. If it can miss an object that it
+// has, it is waited for until it refuses the node (O6).
+template <typename T, typename Attempt>
+Task<Result<T>> OutwaitMisses(Store& store, Attempt attempt) {
+  return OutwaitOutage<T>(store, std::move(attempt), [&store](const Error& error) {
+    return (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kNotFound) &&
+           AbsenceIn(store) == Absence::kReported && store.TakeRefusal() == Refusal::kNone;
+  });
 }
 
 }  // namespace varve

@@ -13,6 +13,7 @@
 #include "cluster/leading/checkpoint_watch.h"
 #include "cluster/leading/leader.h"
 #include "cluster/old_log.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -34,10 +35,11 @@ Task<Status> LoadFirstCheckpoint(NodeContext& context) {
   if (!(co_await LoadManifest(storage, root.checkpoint)).Is(ErrorCode::kNotFound)) co_return loaded;
   CO_ASSIGN_OR_RETURN(const Root newest, co_await context.roots.Newest());
   if (newest.number != root.number) co_return loaded;
-  co_return MakeError(
-      ErrorCode::kCorrupt,
-      "the store has lost {}, which {} names, or one of its deltas, or else a later root",
-      ManifestName(root.checkpoint), context.roots.NameOf(root.number));
+  co_return MissingFrom(
+      *storage.store,
+      fmt::format(
+          "the store has lost {}, which {} names, or one of its deltas, or else a later root",
+          ManifestName(root.checkpoint), context.roots.NameOf(root.number)));
 }
 
 template <typename T>

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "catalog/anchors.h"
 #include "compaction/jobs.h"
 #include "migration/collect.h"
 
@@ -180,6 +181,7 @@ Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, S
   const Status swept = co_await Sweep(oldest_kept, &mark->swept);
   CO_RETURN_IF_ERROR(
       co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, mark->log));
+  CO_RETURN_IF_ERROR(co_await CollectAnchors(*storage.store, oldest_kept->id()));
   co_return swept;
 }
 

@@ -4,17 +4,21 @@
 #include <mutex>
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "base/async.h"
 #include "base/envelope.h"
 #include "catalog/identity.h"
 #include "catalog/roots.h"
+#include "custody/record_chain.h"
 #include "custody/rollback.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
 
 constexpr Duration kWatchInterval = 1s;
+constexpr Duration kWarningInterval = 10s;
 // A reading of the id that is older than this dates from before a pause or an outage.
 constexpr Duration kStaleAfter = 3s;
 // A request that is this late may have been sent again, to a store that has changed meanwhile.
@@ -72,6 +76,9 @@ class OwnedStore::Claim {
     const bool check_after = root || self->store_.may_misplace();
     const Instant sent_at = Now();
     const Instant check_due = sent_at + self->check_time_.load();
+    const std::optional<LogPosition> record = ParseRecordName(name);
+    const std::vector<LogPosition> earlier =
+        record ? self->chain_.OnSend(*record) : std::vector<LogPosition>();
     const Future<Status> creation = once ? self->store_.CreateOnce(name, std::move(bytes))
                                          : self->store_.Create(name, std::move(bytes), lane);
     Status owned = kOk;
@@ -81,8 +88,18 @@ class OwnedStore::Claim {
     const Status created = co_await creation;
     const Instant answered_at = Now();
     if (created.ok()) stored.Set({});
+    TaskScope scope;
+    std::vector<Future<Status>> looks;
+    if (record && (created.ok() || created.Is(ErrorCode::kExists))) {
+      self->chain_.OnStored(*record);
+      for (const LogPosition position : earlier)
+        looks.push_back(Start(scope, self->LookFor(position)));
+    }
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
       owned = co_await self->Check(quick_lane);
+    }
+    for (const Future<Status>& look : looks) {
+      if (owned.ok()) owned = co_await look;
     }
     const Owner owner = self->owner_;
     // In a store that was rolled back, a record would lie beyond a gap, where no node could pass.
@@ -118,6 +135,20 @@ class OwnedStore::Claim {
     if (object.ok()) co_return kOk;
     co_return MakeError(ErrorCode::kUnavailable, "{} was created, but cannot be read: {}", name,
                         object.error().message);
+  }
+
+  // For a record that this process wrote. It may lie beyond a seal, and have been collected there.
+  Task<Status> LookFor(LogPosition written) {
+    CO_ASSIGN_OR_RETURN(const bool held, co_await store_.Exists(RecordName(written), Lane::kLog));
+    if (held) co_return kOk;
+    Roots roots(store_, id_);
+    CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Advance());
+    if (written.slot <= root.cut_slot) co_return kOk;
+    CO_RETURN_IF_ERROR(IsLostIfMissing(store_, written));
+    // A store that was emptied or replaced lacks it too.
+    CO_RETURN_IF_ERROR(co_await Check(Lane::kLog));
+    owner_ = Owner::kThisInThePast;
+    co_return co_await Check(Lane::kLog);
   }
 
   Task<Status> Examine(Lane lane) {
@@ -160,6 +191,11 @@ class OwnedStore::Claim {
   Task<Status> ReadId(Lane lane) {
     const Result<Bytes> object = co_await store_.Get(id_name_, {.lane = lane});
     if (object.Is(ErrorCode::kNotFound)) {
+      if (AbsenceIn(store_) == Absence::kReported) {
+        co_return MissingFrom(
+            store_, fmt::format("the object `{}` is missing, so the store may have been emptied",
+                                id_name_));
+      }
       owner_ = Owner::kNobody;
       co_return kOk;
     }
@@ -186,6 +222,7 @@ class OwnedStore::Claim {
   std::atomic<int> creates_ = 0;  // Under way.
   std::mutex mutex_;
   Noted noted_;
+  RecordChain chain_;
 };
 
 OwnedStore::OwnedStore(Store& store, std::string_view id_name, ClusterId id)
@@ -196,10 +233,14 @@ void OwnedStore::Note(LogPosition position) { claim_->Note(position); }
 Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 
 Task<Error> OwnedStore::AwaitLoss() {
-  for (;; co_await Sleep(kWatchInterval)) {
+  for (Instant warn_at = kLongAgo;; co_await Sleep(kWatchInterval)) {
     if (answers()) answers_until_ = Now() + kStaleAfter;
     const Status owned = co_await Check();
     answers_until_ = owned.ok() ? Instant::max() : kLongAgo;
+    if (owned.Is(ErrorCode::kUnavailable) && !outage() && Now() >= warn_at) {
+      warn_at = Now() + kWarningInterval;
+      spdlog::warn("this node writes nothing to the store for now: {}", owned.error().message);
+    }
     if (!owned.Is(ErrorCode::kCorrupt) || !claim_->lost()) continue;
     co_await claim_->AwaitTakingBack();
     co_return owned.error();

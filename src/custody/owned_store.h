@@ -12,12 +12,13 @@ namespace varve {
 
 // A store for as long as it is one cluster's, or one chain of backups' (O4). It reads the store's
 // id back for every create and delete. Once that is missing or another, or the store has lost a
-// record that was noted, they all fail for good with kCorrupt. Callers must be on an executor.
+// record that was noted, they all fail for good with kCorrupt. Where a miss is only reported, they
+// fail with kUnavailable while it lasts (O6). Callers must be on an executor.
 //
 // A create succeeds only if the id was read after the call began, or after the store's answer if it
 // may misplace an object. A delete reads it first, which shows that the caller listed the names in
 // its own store. Each holds a nonce or the id, so it is no other store's, however long the delete
-// is held up.
+// is held up. The create of a log record also looks for the records before it (RecordChain).
 class OwnedStore : public Store {
  public:
   // `id_name` is kIdentityName or kBackupIdName. It must go on naming `id`.

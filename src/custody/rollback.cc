@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "catalog/roots.h"
 #include "log/epochs.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -17,17 +18,25 @@ Task<Result<bool>> IsLeftOutBySeal(Store& store, ClusterId cluster, LogPosition 
     }
     if (!start.Is(ErrorCode::kNotFound)) co_return start.error();
   }
-  co_return true;
+  co_return IsLostIfMissing(store, confirmed);
 }
 
 }  // namespace
+
+Result<bool> IsLostIfMissing(const Store& store, LogPosition confirmed) {
+  if (AbsenceIn(store) == Absence::kProved) return true;
+  return MissingFrom(
+      store,
+      fmt::format("{} was written, but is missing from the store, which may have been rolled back",
+                  RecordName(confirmed)));
+}
 
 Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirmed) {
   CO_ASSIGN_OR_RETURN(const bool held, co_await store.Exists(RecordName(confirmed), Lane::kLog));
   if (held || PLANTED_BUG("rollback_unnoticed")) co_return false;
   Roots roots(store, cluster);
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
-  if (confirmed.slot > root.cut_slot) co_return true;
+  if (confirmed.slot > root.cut_slot) co_return IsLostIfMissing(store, confirmed);
   if (root.cut_epoch == confirmed.epoch) co_return false;
   co_return co_await IsLeftOutBySeal(store, cluster, confirmed, root.cut_epoch);
 }

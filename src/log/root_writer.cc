@@ -1,6 +1,7 @@
 #include "log/root_writer.h"
 
 #include "base/hooks.h"
+#include "catalog/anchors.h"
 #include "log/epochs.h"
 
 namespace varve {
@@ -13,6 +14,7 @@ Task<Result<Root>> RootWriter::Publish(const Manifest& manifest, Slot confirmed)
 }
 
 Task<Result<Root>> RootWriter::Settle(Root root) {
+  CO_RETURN_IF_ERROR(co_await SaveAnchor(store_, cluster_, root));
   for (;;) {
     CO_ASSIGN_OR_RETURN(const Root newest, co_await roots_.Advance());
     const bool is_own = last_written_ == newest.number;

@@ -21,7 +21,11 @@ Task<Result<Slot>> FindFence(Store& store, ClusterId cluster, const Directory& d
   for (const LogPosition position : directory | std::views::keys | std::views::reverse) {
     const auto held = co_await ReadSlot(store, cluster, position);
     CO_RETURN_IF_ERROR(held);
-    if (*held && (*held)->record.fence() != nullptr) co_return position.slot;
+    // It may be the fence, which must stay.
+    if (!*held)
+      co_return MakeError(ErrorCode::kUnavailable, "{} was listed, but is missing",
+                          RecordName(position));
+    if ((*held)->record.fence() != nullptr) co_return position.slot;
   }
   co_return last;
 }

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "log/epochs.h"
 #include "migration/old_batch.h"
+#include "store/absence.h"
 
 namespace varve::format2 {
 namespace {
@@ -91,7 +92,8 @@ Task<Status> OldLog::CheckIsEnd(Sequel sequel) const {
   if (is_listed) {
     co_return MakeError(ErrorCode::kUnavailable, "the store lists {}, but does not give it", name);
   }
-  co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store", name);
+  co_return MissingFrom(store_,
+                        fmt::format("{} was confirmed, but is missing from the store", name));
 }
 
 Task<Result<bool>> OldLog::ShowsMore(EpochRecords listed) const {

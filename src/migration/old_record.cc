@@ -3,6 +3,7 @@
 #include "base/async.h"
 #include "base/envelope.h"
 #include "catalog/identity.h"
+#include "store/absence.h"
 #include "store/find.h"
 
 namespace varve::format2 {
@@ -19,6 +20,18 @@ Task<Result<std::optional<StoredRecord>>> ReadNamed(Store& store, ClusterId clus
   CO_RETURN_IF_ERROR(object);
   CO_ASSIGN_OR_RETURN(Record record, UnsealOldRecord(cluster, position, *object));
   co_return StoredRecord{std::move(record), *object};
+}
+
+// An old epoch keeps its last records, or else its fence.
+Task<Result<bool>> HasOldRecord(Store& store, ClusterId cluster, Epoch epoch) {
+  constexpr ptrdiff_t kMostRead = 8;
+  CO_ASSIGN_OR_RETURN(const auto epochs,
+                      co_await ListLog(store, RecordName({epoch, {}}), Lane::kLog));
+  if (epochs.empty() || epochs.front().front().epoch != epoch) co_return false;
+  const EpochRecords& listed = epochs.front();
+  const EpochRecords last(listed.end() - std::min(kMostRead, std::ssize(listed)), listed.end());
+  CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundSlot(store, cluster, last));
+  co_return record.has_value();
 }
 
 }  // namespace
@@ -112,7 +125,12 @@ Task<Result<bool>> IsOld(Store& store, ClusterId cluster, Epoch epoch) {
   }
   if (EnvelopeVersion(identity) >= kFirstExtensibleFormat) co_return false;
   CO_ASSIGN_OR_RETURN(const bool has_start, co_await look);
-  co_return !has_start;
+  if (has_start) co_return false;
+  if (AbsenceIn(store) == Absence::kProved || epoch.number == 0 || IsClosing(epoch)) co_return true;
+  // To take a later epoch for an old one would close its log by the old protocol.
+  CO_ASSIGN_OR_RETURN(const bool has_old_record, co_await HasOldRecord(store, cluster, epoch));
+  if (has_old_record) co_return true;
+  co_return MissingFrom(store, fmt::format("{} is missing", StartName(cluster, epoch.number)));
 }
 
 }  // namespace varve::format2

@@ -18,10 +18,11 @@ Task<Result<bool>> HasLost(Store& store, ClusterId cluster, LogPosition confirme
   if (*held && (*held)->record.fence() == nullptr) co_return false;
   Roots roots(store, cluster);
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots.Newest());
-  if (confirmed.slot > root.cut_slot) co_return true;
+  if (confirmed.slot > root.cut_slot) co_return IsLostIfMissing(store, confirmed);
   // If it was only collected, its epoch still has the records after the cut, or else its fence.
   CO_ASSIGN_OR_RETURN(const auto later, co_await ListLog(store, RecordName(confirmed), Lane::kLog));
-  co_return later.empty() || later.front().front().epoch != confirmed.epoch;
+  if (!later.empty() && later.front().front().epoch == confirmed.epoch) co_return false;
+  co_return IsLostIfMissing(store, confirmed);
 }
 
 }  // namespace varve::format2

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/context/context.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -390,7 +391,7 @@ void ReadPipeline::EndTry(Read& read, Status status) {
     const CheckpointId id = tried.checkpoint->id();
     const bool missing = status.Is(ErrorCode::kNotFound);
     read.tripped_ = {missing ? tried.misses->Report(id) : Misses::Miss{.checkpoint = id},
-                     {ErrorCode::kCorrupt, status.error().message}};
+                     missing ? MissingFrom(store_, status.error().message) : status.error()};
     again = missing || !IsStranded(read, *gateway_.TakeView());
   }
   if (!again) return Finish(read, std::move(status));

@@ -135,6 +135,32 @@ TEST_F(Rollback, IsNotHiddenByARecordThatWasConfirmedAfterIt) {
   EXPECT_TRUE(box_.Run(store_.Check()).Is(ErrorCode::kCorrupt));
 }
 
+TEST_F(Rollback, OfOneRecordFailsTheVeryNextCreate) {
+  for (const int64_t slot : {1, 2})
+    ASSERT_TRUE(box_.Run(store_.Create(Name(slot), {}, Lane::kLog)).ok());
+  objects_.Remove(Name(2));
+  EXPECT_TRUE(box_.Run(store_.Create(Name(3), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+  EXPECT_FALSE(objects_.Read(Name(3)));
+}
+
+TEST_F(Rollback, OfARecordThatLandedAfterTheNextIsSeen) {
+  SimStore::Trap slow(objects_, {StoreOp::kCreate, Name(1)}, Fate::kHold);
+  Future<Status> first = store_.Create(Name(1), {}, Lane::kLog);
+  ASSERT_TRUE(box_.Run(store_.Create(Name(2), {}, Lane::kLog)).ok());
+  slow.Release();
+  ASSERT_TRUE(box_.Run(std::move(first)).ok());
+  objects_.Remove(Name(1));
+  EXPECT_TRUE(box_.Run(store_.Create(Name(3), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Rollback, IsNotSuspectedByAWriterWhoseRecordsWereCollected) {
+  ASSERT_TRUE(box_.Run(store_.Create(Name(1), {}, Lane::kLog)).ok());
+  SealAt(1);
+  Checkpoint(5, kNew);
+  objects_.Remove(Name(1));
+  EXPECT_TRUE(box_.Run(store_.Create(Name(2), {}, Lane::kLog)).ok());
+}
+
 TEST_F(Rollback, IsNotSuspectedOfACollectedRecord) {
   Confirm(1);
   Checkpoint(3);
@@ -191,7 +217,38 @@ TEST_F(VanishedDrive, FailsACreateThatLandedInTheBareMountPoint) {
   box_.RunFor(20ms);
   objects_.Remove(std::string(kIdentityName));
   slow.Release();
-  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kCorrupt));
+  EXPECT_TRUE(box_.Run(std::move(created)).Is(ErrorCode::kUnavailable));
+}
+
+TEST_F(VanishedDrive, StopsCreatesAndDeletesOnlyWhileItHidesTheIdOrANotedRecord) {
+  Confirm(1);
+  owned_.Note({kOld, {1}});
+  for (const std::string& hidden : {std::string(kIdentityName), Name(1)}) {
+    box_.RunFor(200ms);
+    const Bytes kept = *objects_.Read(hidden);
+    objects_.Remove(hidden);
+    EXPECT_TRUE(box_.Run(owned_.Create("tables/a", {}, Lane::kLog)).Is(ErrorCode::kUnavailable));
+    EXPECT_TRUE(box_.Run(owned_.Delete({RootName(1)})).Is(ErrorCode::kUnavailable));
+    objects_.Write(hidden, kept);
+    EXPECT_TRUE(box_.Run(owned_.Delete({"tables/a"})).ok());
+  }
+}
+
+TEST_F(VanishedDrive, MakesNoRollbackOfACollectedRecord) {
+  objects_.Remove(std::string(kIdentityName));
+  EXPECT_TRUE(box_.Run(HasLost(minio_, kCluster, {kOld, {1}})).Is(ErrorCode::kUnavailable));
+}
+
+TEST_F(VanishedDrive, HidesNoRollbackThatAStartShows) {
+  SealAt(2);
+  Checkpoint(9, kNew);
+  EXPECT_TRUE(*box_.Run(HasLost(minio_, kCluster, {kOld, {2}})));
+}
+
+TEST_F(VanishedDrive, LeavesNoStrayRoot) {
+  objects_.Remove(std::string(kIdentityName));
+  EXPECT_TRUE(box_.Run(CollectRoots(minio_, kCluster, 257)).Is(ErrorCode::kUnavailable));
+  EXPECT_FALSE(objects_.Read(RootName(2)));
 }
 
 TEST_F(VanishedDrive, DoesNotHideTheRootsOnceItIsBack) {
