@@ -15,8 +15,8 @@ with db.pipeline() as pipe:
     try:
         pipe.set("stock", 9).execute()
         print("applied")
-    except redis.WatchError:
-        print("aborted")
+    except redis.ResponseError as error:
+        print(str(error).split()[0])
     pipe.watch("stock")
     pipe.multi()
     pipe.set("retried", 1).execute()

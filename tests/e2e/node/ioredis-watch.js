@@ -8,7 +8,11 @@ db.on("error", () => {});
 await db.watch("stock");
 console.log("watching");
 await once(process.stdin, "data");
-console.log((await db.multi().set("stock", 9).exec()) ? "applied" : "aborted");
+try {
+  console.log((await db.multi().set("stock", 9).exec()) ? "applied" : "aborted");
+} catch (error) {
+  console.log(error.message.split(" ")[0]);
+}
 await db.watch("stock");
 await db.multi().set("retried", 1).exec();
 await db.quit();

@@ -93,7 +93,7 @@ def transact_across_a_crash(node, library, name):
     assert (client.returncode, node.call("GET", "retried")) == (0, b"1")
     if node.call("GET", "stock") != b"50":
         raise LostUpdateError
-    assert said == b"aborted\n"
+    assert said == b"UNKNOWN\n"
 
 
 @pytest.mark.parametrize("library", ["ioredis", "redis-py"])
@@ -105,10 +105,17 @@ def test_the_name_requires_a_watch_of_each_transaction(port, connect, key):
     wire, transaction = connect(port), [["MULTI"], ("INCR", key), ["EXEC"]]
     assert wire("CLIENT", "SETNAME", "require-watch") == "OK"
     assert wire.pipeline(("WATCH", key), *transaction)[-1] == [1]
-    assert wire.pipeline(*transaction)[-1] is None
-    assert wire.pipeline(("WATCH", key), ["UNWATCH"], *transaction)[-1] is None
+    assert wire.pipeline(*transaction)[-1].word == "UNKNOWN"
+    assert wire.pipeline(("WATCH", key), ["UNWATCH"], *transaction)[-1].word == "UNKNOWN"
     assert wire("INCR", key) == 2
     assert wire.pipeline(("CLIENT", "SETNAME", "other"), *transaction)[-1] == [3]
+
+
+def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, connect, key):
+    name = ("CLIENT", "SETNAME", "require-watch")
+    transaction = [["MULTI"], ("SET", key, 9), ["EXEC"]]
+    assert connect(port).pipeline(name, ("WATCH", key), *transaction)[-1] == ["OK"]
+    assert connect(port).pipeline(name, *transaction)[-1].word == "UNKNOWN"
 
 
 @pytest.mark.xfail(

@@ -37,7 +37,8 @@ bool Merge(Op op, std::map<std::string, Op>& ops) {
 
 std::optional<BlindExec> PlanBlindExec(const Client& client) {
   const Multi& multi = client.multi.value();
-  if (multi.failed || !MayCommit(client, client.watches) || !HasOnlyAFewPlanners(multi)) return {};
+  const bool doomed = multi.failed || client.watches.failed || HasLostWatch(client, client.watches);
+  if (doomed || !HasOnlyAFewPlanners(multi)) return {};
   BlindExec exec;
   std::map<std::string, Op> ops;
   int used_bits = 0;

@@ -51,11 +51,18 @@ Task<Status> Execute(Call call, Multi& multi, Watches watches) {
     call.reply.Fail("EXECABORT Transaction discarded because of previous errors.");
     co_return kOk;
   }
+  // Nil would say that it was not applied, but a library also resends what it had no reply to.
+  if (HasLostWatch(call.client, watches)) {
+    co_return Error{ErrorCode::kUnknown,
+                    "this connection's name requires a WATCH, and it has none, so this copy of the "
+                    "transaction was not applied. If the client has reconnected, an earlier copy "
+                    "may have been: read the keys before you try again"};
+  }
   const std::vector<Step> steps(std::move_iterator(multi.steps.begin()),
                                 std::move_iterator(multi.steps.end()));
   multi.steps.clear();
   std::optional<Reply> replies;
-  if (MayCommit(call.client, watches)) {
+  if (!watches.failed) {
     CO_ASSIGN_OR_RETURN(replies, co_await Transact(call.client, steps, watches));
   }
   if (replies) {

@@ -265,8 +265,8 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
 
 // Some libraries reconnect by themselves, and send a transaction without its WATCH. They do send
 // the connection's name again, so a program can say there that it always watches.
-bool MayCommit(const Client& client, const Watches& watches) {
-  return !watches.failed && !(watches.since.empty() && client.name.ends_with("require-watch"));
+bool HasLostWatch(const Client& client, const Watches& watches) {
+  return !watches.failed && watches.since.empty() && client.name.ends_with("require-watch");
 }
 
 // A watch that the horizon has passed counts as broken.

@@ -10,8 +10,8 @@ namespace varve::resp {
 inline constexpr size_t kStepsPerTurn = 256;
 inline constexpr size_t kWordsPerTurn = 4'096;
 
-// False if EXEC must give nil whatever has become of the keys.
-bool MayCommit(const Client& client, const Watches& watches);
+// Whether EXEC must be refused, because the connection's name requires a watch that it lacks.
+bool HasLostWatch(const Client& client, const Watches& watches);
 // Whether the commit was refused because a key that it watched or read has changed.
 bool IsBroken(const Result<Receipt>& verdict);
 
