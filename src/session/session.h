@@ -85,6 +85,9 @@ class Session {
   // The client may have given up. It is taken to have, should this node have to reach a leader
   // anew.
   void AbandonIfLeaderIsLost() { writes_.AbandonIfLeaderIsLost(); }
+  // As in WritePipeline.
+  void YieldToNewerWrites() { writes_.YieldToNewerWrites(); }
+  void OnClientWaits() { writes_.OnClientWaits(); }
   bool may_be_abandoned() const { return writes_.may_be_abandoned(); }
   bool abandoned() const { return writes_.abandoned(); }
   // A write is waiting for memory. One that is submitted now would use up its time behind it.

@@ -43,9 +43,9 @@ std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view
 }
 
 // A write that is given up runs out of time at once, for which neither leader nor load is to blame.
-Result<Receipt> Explained(Result<Receipt> verdict, bool abandoned) {
+Result<Receipt> Explained(Result<Receipt> verdict, bool abandoned, bool yields) {
   const bool too_late = verdict.Is(ErrorCode::kOverloaded) || verdict.Is(ErrorCode::kNoLeader);
-  if (abandoned && too_late) return GivenUp();
+  if ((abandoned && too_late) || (yields && verdict.Is(ErrorCode::kConflict))) return GivenUp();
   return verdict;
 }
 
@@ -67,6 +67,11 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
     return Future<Result<Receipt>>::Ready(valid.error());
   }
   return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
+}
+
+void WritePipeline::YieldToNewerWrites() {
+  yields_after_ = gateway_.TakeView()->applied_ts();
+  let_go_before_yielding_ = taken_ - turns_.size();
 }
 
 Task<> WritePipeline::Drain() {
@@ -140,7 +145,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   Release();
   Result<Receipt> verdict = co_await answer;
   if (is_commit) NoteVerdict(number, verdict);
-  co_return Explained(std::move(verdict), abandoned());
+  co_return Explained(std::move(verdict), abandoned(), Yields(number));
 }
 
 void WritePipeline::NoteVerdict(uint64_t place, const Result<Receipt>& verdict) {
@@ -186,6 +191,10 @@ void WritePipeline::Release() {
   while (!turns_.empty() && turns_.front().prepared) {
     if (std::optional<Submission>& submission = turns_.front().submission) {
       submission->deadline = turns_.front().Deadline();
+      auto* commit = std::get_if<Commit>(&submission->proposal.command);
+      if (yields_after_ && commit != nullptr) {
+        commit->read_at = std::min(*yields_after_, commit->read_at.value_or(Timestamp::Max()));
+      }
       gateway_.Submit(*std::move(submission));
     }
     turns_.pop_front();

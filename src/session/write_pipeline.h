@@ -45,6 +45,10 @@ class WritePipeline {
 
   void Abandon() { client_wait_->gave_up = true; }
   void AbandonIfLeaderIsLost() { client_wait_->closed_at = Now(); }
+  // Until the client is known to wait, a commit that leaves is refused if its keys have been
+  // written since now, as the client may have done after a timeout.
+  void YieldToNewerWrites();
+  void OnClientWaits() { yields_after_.reset(); }
   bool may_be_abandoned() const { return client_wait_->closed_at.load() != Instant::max(); }
   bool abandoned() const { return client_wait_->gave_up; }
 
@@ -86,6 +90,7 @@ class WritePipeline {
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
+  bool Yields(uint64_t place) const { return yields_after_ && place > let_go_before_yielding_; }
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);
   // Hands on the prepared commands that have no unprepared one before them.
   void Release();
@@ -98,6 +103,8 @@ class WritePipeline {
   // Places in that count, of commits.
   uint64_t last_unknown_ = 0;
   uint64_t last_committed_ = 0;
+  std::optional<Timestamp> yields_after_;
+  uint64_t let_go_before_yielding_ = 0;
   std::list<Turn> turns_;
   std::optional<Instant> arrived_;
   Instant last_deadline_ = kLongAgo;

@@ -65,7 +65,7 @@ void Connection::OnPause(Duration length, bool is_long) {
 
 void Connection::HeedGuard() {
   Client& client = interpreter_.client();
-  if (guard_.holds_writes() && !client.may_be_gone) tasks_.Spawn(AwaitLateClose());
+  if ((guard_.holds_writes() || close_in_doubt_) && !client.may_be_gone) tasks_.Spawn(HoldWrites());
   const Instant end = guard_.gives_up_at();
   if (end != Instant::max() && Now() >= end) client.session.Abandon();
 }
@@ -182,7 +182,12 @@ void Connection::OnHangUp(Duration quiet) {
                                     .just_resumed = worker_.pauses().JustResumed(),
                                     .requests_unread = input_.empty() && stream_.UnreadBytes() > 0};
   guard_.OnClose(Now(), close);
-  if (guard_.may_have_given_up()) interpreter_.client().session.AbandonIfLeaderIsLost();
+  if (guard_.may_have_given_up()) {
+    Session& session = interpreter_.client().session;
+    session.AbandonIfLeaderIsLost();
+    session.YieldToNewerWrites();
+    close_in_doubt_ = true;
+  }
   tasks_.Spawn(WatchPatience());
 }
 
@@ -375,14 +380,22 @@ Task<> Connection::PumpNextTurn() {
 }
 
 // Reads on, and holds back writes, for as long as the guard says.
-Task<> Connection::AwaitLateClose() {
+// A reply resets a connection that was closed whole, and is acknowledged if only half was. So after
+// a close that may be a timeout, further writes wait until the replies before them have arrived.
+Task<> Connection::HoldWrites() {
   Client& client = interpreter_.client();
   client.may_be_gone = true;
   stream_.ResumeReading();
-  while (guard_.holds_writes()) {
-    co_await Sleep(LateWriteGuard::kLateCloseTime);
-    guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));
+  for (Backoff backoff(1ms, 20ms); guard_.holds_writes() || close_in_doubt_;) {
+    if (guard_.holds_writes()) {
+      co_await Sleep(LateWriteGuard::kLateCloseTime);
+      guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));
+    } else {
+      co_await backoff.Wait();
+      close_in_doubt_ = !interpreter_.done() || stream_.UndeliveredBytes() > 0;
+    }
   }
+  client.session.OnClientWaits();
   client.may_be_gone = false;
   NoteIfSocketDrained();
   Pump();

@@ -57,7 +57,7 @@ class Connection final : private Stream::Handler {
   void HeedGuard();
   void NoteIfSocketDrained();
   Task<> PumpNextTurn();
-  Task<> AwaitLateClose();
+  Task<> HoldWrites();
   Task<> WatchPatience();
   Task<> Finish();
 
@@ -97,6 +97,7 @@ class Connection final : private Stream::Handler {
   bool deadlocked_ = false;  // The client reads nothing until it has sent more than can be held.
   bool draining_ = false;
   bool input_ended_ = false;
+  bool close_in_doubt_ = false;  // Whether the client still waits for its replies.
   bool finished_ = false;
 
   bool silent_ = false;  // At the last look. Each cut is counted once.

@@ -507,6 +507,30 @@ def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(lone, connect):
     assert [wire.read() for _ in range(30)][2::3] == [[count] for count in range(1, 11)]
 
 
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [("GET", "a"), ("SET", "k", "abandoned")],
+        [["MULTI"], ("GET", "a"), ("SET", "k", "abandoned"), ["EXEC"]],
+        [("SET", "k", bytes(8192))],
+    ],
+    ids=["behind a read", "in a transaction", "in its upload"],
+)
+def test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one(
+    start_cluster, connect, requests
+):
+    [node] = start_cluster(nodes=1, lease="10s", store_delay="400ms").nodes
+    wait_until(lambda: node.call("SET", "k", "old"))
+    wire, elsewhere = connect(node), connect(node)
+    wire.send(frames(requests))
+    time.sleep(0.2)  # Shorter than any wait that counts as giving up by itself.
+    wire.socket.shutdown(socket.SHUT_RDWR)
+    assert elsewhere("SET", "k", "newer") == "OK"
+    for _ in range(2):  # Time for a write that was on its way.
+        assert elsewhere("SET", "other", 1) == "OK"
+    assert elsewhere("GET", "k") == b"newer"
+
+
 def test_a_pause_casts_no_doubt_on_a_connection_that_has_since_been_heard_from(lone, connect):
     idle, talking = connect(lone), connect(lone)
     assert idle("PING") == "PONG"
