@@ -15,7 +15,7 @@ struct TokenUse {
 
   uint64_t fingerprint = 0;
   Receipt receipt;
-  Timestamp deadline;  // The write's NOTAFTER, or zero.
+  Timestamp deadline;  // The latest NOTAFTER that a copy of the write may have, or zero.
 };
 
 Result<TokenUse> DecodeTokenUse(std::string_view payload);

@@ -40,6 +40,12 @@ Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
   return kOk;
 }
 
+// A later copy of the write may have this deadline, and never arrive to say so.
+Timestamp LatestDeadline(const Commit& commit) {
+  if (!commit.not_after) return {};
+  return std::min(*commit.not_after, Timestamp::Max() - kDeadlineSpread) + kDeadlineSpread;
+}
+
 // Adds what an op whose condition holds does to the verdict.
 Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
   switch (op.kind) {
@@ -146,8 +152,8 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
     verdict.receipt.number = static_cast<int64_t>(deleted);
   }
   if (!commit.token.empty()) {
-    kept.token_use = Encode(
-        TokenUse{proposal.fingerprint, verdict.receipt, commit.not_after.value_or(Timestamp{})});
+    kept.token_use =
+        Encode(TokenUse{proposal.fingerprint, verdict.receipt, LatestDeadline(commit)});
     verdict.mutations.push_back(
         {Space::kTokens, commit.token, RowKind::kInline, kept.token_use.view()});
   }

@@ -22,7 +22,7 @@ TEST(Token, OutlivesItsDeadlineHoweverFarThatIs) {
   commit.not_after = cluster.leader().Now() + 10min;
   const Timestamp first = cluster.follower().Submit(commit)->ts;
   // At first the token's table is left alone, and later it is merged with others.
-  for (int minute = 1; minute <= 13; ++minute) {
+  for (int minute = 1; minute <= 16; ++minute) {
     for (int step = 0; step < 6; ++step, cluster.RunFor(10s)) {
       const std::string token = minute > 5 ? fmt::format("{}:{}", minute, step) : "";
       ASSERT_EQ(Outcome(cluster.leader().Submit(Increment("other", token))), "OK");
@@ -35,6 +35,18 @@ TEST(Token, OutlivesItsDeadlineHoweverFarThatIs) {
   cluster.Cycle();
   EXPECT_EQ(Outcome(cluster.follower().Submit(commit)), "LATE");
   EXPECT_EQ(cluster.follower().Get("n"), "1");
+}
+
+TEST(Token, SettlesACopyWithALaterDeadlineThatNeverArrived) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 2s}});
+  Commit commit = Increment("n", "token");
+  commit.not_after = cluster.leader().Now() + 2s;
+  const Timestamp first = cluster.follower().Submit(commit)->ts;
+  commit.not_after = *commit.not_after + 200s;
+  cluster.RunFor(2s + 200s + 199s);
+  const Result<Receipt> settled = cluster.follower().Submit(commit);
+  ASSERT_EQ(Outcome(settled), "OK");
+  EXPECT_EQ(settled->ts, first);
 }
 
 TEST(Deadline, HoldsForAWriteThatWaitsThroughAFailover) {
