@@ -47,6 +47,7 @@ class ErrorChecker {
   void Check(const Operation& operation) {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
+    if (operation.presumed_late()) return;  // CheckWrites holds it to the truth.
     if (IsFailedHandover(operation)) return CheckHandover(operation);
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
     const ErrorRule* closest = nullptr;

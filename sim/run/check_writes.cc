@@ -7,6 +7,9 @@
 namespace varve::sim {
 namespace {
 
+// How far past a reading of the cluster's clock the Python client sets a deadline.
+constexpr Duration kFurthestDeadline = 55s;
+
 void CheckOutcome(History& history, const Write& write) {
   for (const Operation* copy : write.copies) {
     history.Expect(!copy->ok() || copy->ts() == write.committed, *copy,
@@ -19,17 +22,55 @@ void CheckOutcome(History& history, const Write& write) {
                  "a token serves one write");
 }
 
+// Whether the cluster's clock would be near the deadline by `when`, had it lost no time. A leader
+// allows for a second of the store's, and for another by which its clock may be behind.
+bool WouldBeDue(const History& history, Timestamp deadline, WorldTime when) {
+  return std::ranges::any_of(history.clocks, [&](const ClockSighting& seen) {
+    const auto since = std::chrono::ceil<Duration>(when - seen.when);
+    return since >= 0s && seen.clock + since + 2 * kClockTolerance >= deadline;
+  });
+}
+
 void CheckDeadline(History& history, const Truth& truth, const Write& write) {
   const Timestamp deadline = write.commit.not_after.value_or(Timestamp::Max());
   history.Expect(write.committed <= deadline, *write.copies.front(),
                  "a write commits by its deadline");
   for (const Operation* copy : write.copies) {
+    history.Expect(!copy->presumed_late() || WouldBeDue(history, deadline, copy->answered), *copy,
+                   "a write is presumed late only for time that the clock has lost");
     if (!copy->Is(ErrorCode::kLate)) continue;
     const Timestamp judged_by = truth.UpperBound(copy->answered);
     history.Expect(judged_by > deadline, *copy, "a write is late only after its deadline");
     const bool remembered = write.committed && judged_by - kTokenLifetime < deadline;
     history.Expect(!remembered && write.token_owner == nullptr, *copy,
                    "tokens come before deadlines");
+  }
+}
+
+// When a client that counts from some answer, as Varve's do, may say that the deadline has passed.
+WorldTime PassedFor(const History& history, Timestamp deadline) {
+  WorldTime passed = kForever;
+  for (const Operation& operation : history.operations) {
+    const std::optional<Timestamp> ts = operation.ok() ? operation.ts() : std::nullopt;
+    if (!ts || deadline > *ts + kFurthestDeadline) continue;
+    const Duration left = std::max<Duration>(deadline - *ts, 0s) * 100 / 95;
+    passed = std::min<WorldTime>(passed, operation.answered + left + kDeadlineSlack);
+  }
+  return passed;
+}
+
+void CheckLanding(History& history, const Write& write) {
+  if (!write.committed || !write.commit.not_after) return;
+  const WorldTime passed = PassedFor(history, *write.commit.not_after);
+  for (const Operation& later : history.operations) {
+    if (!later.ok() || later.sent <= passed || !later.ts() || later.ts() >= write.committed)
+      continue;
+    const auto* commit = later.As<CommitCall>();
+    const bool must_follow =
+        later.when() == When::Latest() ||
+        (later.when() == When::Recent() && later.sent > passed + kMostStaleness) ||
+        (commit != nullptr && commit->write->copies.front() == &later);
+    history.Expect(!must_follow, later, "no write takes effect after its deadline has passed");
   }
 }
 
@@ -95,6 +136,7 @@ void CheckWrites(History& history, const Truth& truth) {
   for (const Write& write : history.writes) {
     CheckOutcome(history, write);
     CheckDeadline(history, truth, write);
+    CheckLanding(history, write);
     if (!write.committed) continue;
     history.Expect(used.insert(*write.committed).second, *write.copies.front(),
                    "each commit has its own timestamp");

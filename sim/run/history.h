@@ -94,6 +94,11 @@ struct Operation {
   // For a write: it took no effect, and never will.
   bool refused() const { return error && error->code != ErrorCode::kUnknown; }
 
+  // For a write: the leader took its deadline to have passed, though its own clock said otherwise.
+  bool presumed_late() const {
+    return Is(ErrorCode::kOverloaded) && error->message.find("NOTAFTER") != std::string::npos;
+  }
+
   // Whether it is a read that found no place between two writes, because of this error.
   bool Unplaced(ErrorCode cause) const;
 

@@ -48,10 +48,13 @@ inline constexpr Duration kInspectionInterval = 1s;
 inline constexpr Duration kTokenLifetime = kResendWindow + kDeliveryTime + kPortTime +
                                            kBacklogTime + 2 * (kInspectionInterval + kLongPause) +
                                            kTransferTimeout;
-// A token lives as long past its write's NOTAFTER. So a write applies once, however long its copies
-// are held up, if their deadlines are no further apart than this.
+// The NOTAFTERs of a write's copies are no further apart than this, and its token lives as long
+// past the latest that they may have. So it applies once, however long its copies are held up.
 inline constexpr Duration kDeadlineSpread = 200s;
 static_assert(kDeadlineSpread < kTokenLifetime);
+// A leader cannot see a shorter freeze of its machine, so a client that counts a deadline on its
+// own clock waits this much longer for it to pass (W8).
+inline constexpr Duration kDeadlineSlack = 3s;
 
 // Within this, the cluster's clock counts as showing the date.
 inline constexpr Duration kClockTolerance = 1s;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/async.h"
 #include "base/limits.h"
 
@@ -82,11 +84,13 @@ Task<Result<Bytes>> Client::SendCopy(Request& write, Tries& tries) {
   }
   write.back() = fmt::to_string(deadline.value);
 
+  const Instant earlier_until = tries.live_until;
+  tries.live_until = std::max(earlier_until, end + kDeadlineSlack);
   Result<Bytes> reply = co_await node.Call(write, tries.timeout);
+  if (!reply.Is(ErrorCode::kUnknown) || deadline == Timestamp{}) tries.live_until = earlier_until;
   if (reply.Is(ErrorCode::kUnknown)) {
     if (deadline == Timestamp{}) co_return NotApplied(reply.error());
-    if (!doubt) doubt = {.since = began, .until = end, .first_deadline = deadline};
-    doubt->until = std::max(doubt->until, end);
+    if (!doubt) doubt = {.since = began, .first_deadline = deadline};
     doubt->last_deadline = deadline;
   }
   if (reply.ok() || reply.Is(ErrorCode::kLate)) {
@@ -152,9 +156,14 @@ Task<Result<Timestamp>> Client::Commit(Request ops) {
   const Duration timeout = kReplyTimeout + kTransferTimeout * static_cast<int64_t>(bytes) /
                                                static_cast<int64_t>(kMaxValueBytes);
   Tries tries{.timeout = timeout, .write = true};
+  absl::Cleanup if_cancelled = [this, &tries] {
+    cancelled_until_ = std::max(cancelled_until_, tries.live_until);
+  };
   const Result<Bytes> reply = co_await Retry(std::move(ops), tries);
-  if (!reply.ok() && tries.doubt) {
-    co_await SleepUntil(tries.doubt->until);
+  const bool unknown = !reply.ok() && tries.doubt;
+  if (unknown) co_await SleepUntil(tries.live_until);
+  std::move(if_cancelled).Cancel();
+  if (unknown) {
     co_return MakeError(ErrorCode::kUnknown,
                         "the write may or may not have committed; its last try got {}",
                         reply.error());

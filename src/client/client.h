@@ -59,12 +59,13 @@ class Client {
   // kUnknown means that nothing was applied. Each copy has a NOTAFTER, and kUnknown is returned
   // only once those have passed, so the write never commits after the call has ended.
   Task<Result<Timestamp>> Commit(Request ops);
+  // By then no Commit that was cancelled can commit any more.
+  Instant cancelled_until() const { return cancelled_until_; }
 
  private:
   // The copies of a write that may have taken effect without saying so.
   struct Doubt {
     Instant since;
-    Instant until;  // By then their deadlines have passed.
     Timestamp first_deadline;
     Timestamp last_deadline;
   };
@@ -76,6 +77,8 @@ class Client {
     std::optional<Promise<Bytes>> head;
     Shrink shrink;
     std::optional<Doubt> doubt;
+    // By then no copy that is in doubt or under way can commit.
+    Instant live_until = kLongAgo;
   };
 
   Client(std::shared_ptr<NodeList> nodes, size_t current)
@@ -92,6 +95,7 @@ class Client {
   ClockReading clock_;
   // How long the last write took to be judged. On a narrow link, deadlines must allow for that.
   Duration write_time_{};
+  Instant cancelled_until_ = kLongAgo;
 };
 
 }  // namespace varve::client

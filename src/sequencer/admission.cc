@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "catalog/identity.h"
 #include "sequencer/judge.h"
 
 namespace varve {
@@ -12,10 +13,18 @@ namespace {
 
 // For the lookups of all connections together.
 constexpr size_t kMostLookupBytes = 64 * kMiB;
+// A request for the store's date that is unanswered for this long gets another beside it.
+constexpr Duration kDatePatience = 100ms;
+constexpr Duration kDateRetryPause = 2ms;
 
 }  // namespace
 
-void Admission::Add(Proposal proposal) {
+Admission::Admission(Store& store, const ViewCell& views, size_t limit_bytes, Handlers handlers)
+    : store_(store), views_(views), limit_bytes_(limit_bytes), handlers_(std::move(handlers)) {
+  tasks_.Spawn(KeepDated());
+}
+
+void Admission::Add(Proposal proposal, bool needs_date) {
   if (bytes_ >= limit_bytes_) {
     REACHED("admission.full");
     handlers_.refuse(
@@ -26,10 +35,44 @@ void Admission::Add(Proposal proposal) {
   }
   bytes_ += proposal.bytes();
   queue_.push_back(std::move(proposal));
+  ++added_;
+  if (!needs_date) return;
+  needing_date_ = added_;
+  date_wanted_.Notify();
+}
+
+bool Admission::FrontAwaitsDate() const {
+  return dated_ < needing_date_ && added_ - queue_.size() >= dated_ &&
+         std::get<Commit>(queue_.front().command).not_after.has_value();
+}
+
+Task<> Admission::KeepDated() {
+  for (;;) {
+    co_await date_wanted_.Wait();
+    for (Duration patience = kDatePatience; dated_ < needing_date_ && bytes_ > 0;) {
+      const uint64_t before = dated_;
+      tasks_.Spawn(ReadDate());
+      co_await date_read_.WaitUntil(Now() + patience);
+      patience = dated_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
+    }
+  }
+}
+
+Task<> Admission::ReadDate() {
+  const uint64_t covered = added_;
+  const Result<bool> answer = co_await store_.Exists(std::string(kIdentityName), Lane::kLog)
+                                  .OrAt(Now() + kRequestTimeout, TimedOut());
+  if (answer.ok()) {
+    dated_ = std::max(dated_, covered);
+    handlers_.on_ready();
+  } else {
+    co_await Sleep(kDateRetryPause);
+  }
+  date_read_.Notify();
 }
 
 std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
-  for (Expire(now); !queue_.empty(); Expire(now)) {
+  for (Expire(now); !queue_.empty() && !FrontAwaitsDate(); Expire(now)) {
     const Connection connection(queue_.front().id.origin, queue_.front().session);
     const bool parked = parked_.contains(connection);
     if (!parked && Judge::CanDecide(queue_.front(), view)) return TakeFront();

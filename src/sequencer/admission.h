@@ -5,9 +5,11 @@
 #include <map>
 #include <utility>
 
+#include "base/async.h"
 #include "base/task.h"
 #include "layers/view_cell.h"
 #include "proposal/proposal.h"
+#include "store/store.h"
 
 namespace varve {
 
@@ -22,10 +24,10 @@ class Admission {
     std::function<void()> on_ready;
   };
 
-  Admission(const ViewCell& views, size_t limit_bytes, Handlers handlers)
-      : views_(views), limit_bytes_(limit_bytes), handlers_(std::move(handlers)) {}
+  Admission(Store& store, const ViewCell& views, size_t limit_bytes, Handlers handlers);
 
-  void Add(Proposal proposal);
+  // If it `needs_date`, it and those behind it wait until the store has given its date anew (W8).
+  void Add(Proposal proposal, bool needs_date);
 
   // The next commit that the judge CanDecide in `view`, if any.
   std::optional<Proposal> Next(const View& view, ClusterTime now);
@@ -44,7 +46,11 @@ class Admission {
   Task<Status> RenewEvidence(Proposal& proposal, Instant overdue_at);
   Task<Result<Evidence>> LookUp(const Commit& commit);
   Proposal TakeFront();
+  bool FrontAwaitsDate() const;
+  Task<> KeepDated();
+  Task<> ReadDate();
 
+  Store& store_;
   const ViewCell& views_;
   size_t limit_bytes_;
   Handlers handlers_;
@@ -53,6 +59,13 @@ class Admission {
   std::deque<Proposal> queue_;
   // Commits set aside for a lookup. They come before any of the same connection in `queue_`.
   std::map<Connection, std::deque<Proposal>> parked_;
+  // Counts of commits: all so far, up to the last that needs a date, and up to the last that has
+  // one.
+  uint64_t added_ = 0;
+  uint64_t needing_date_ = 0;
+  uint64_t dated_ = 0;
+  Signal date_wanted_;
+  Signal date_read_;
   TaskScope tasks_;
 };
 

@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/quantities.h"
 #include "sequencer/retention.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -48,7 +49,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       throttle_(tuning),
       window_(tuning, pace.least()),
       admission_(
-          views, tuning.queue_bytes,
+          *storage.store, views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
                             Error error) { AddVerdict({.id = id, .refusal = std::move(error)}); },
            .on_ready = [this] { Wake(); }}),
@@ -71,6 +72,8 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   // Before the first batch there is no history for a step to put at risk.
   const Duration gained = clock_.Read().gained;
   if (view->last_batch.slot == Slot{}) inherited.steady = {-gained, -gained};
+  lost_time_.Inherit(Now(), state_);
+  HearStore();
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_changed_ = true;
 }
@@ -127,8 +130,9 @@ void Sequencer::WarnIfTooSlow() {
 
 void Sequencer::Propose(Proposal proposal) {
   if (successor_) return;  // Its origin will send it to the next leader.
-  if (std::holds_alternative<Commit>(proposal.command)) {
-    admission_.Add(std::move(proposal));
+  if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
+    const bool needs_date = commit->not_after && handlers_.may_have_thawed();
+    admission_.Add(std::move(proposal), needs_date);
   } else if (proposal.steady_deadline < clock_.Read().steady()) {
     AddVerdict(
         {.id = proposal.id,
@@ -218,10 +222,40 @@ Instant Sequencer::Admit() {
   while (open_bytes_ < window_.batch_bytes() && window_.has_room()) {
     std::optional<Proposal> proposal = admission_.Next(*view, now);
     if (!proposal) break;
-    AddVerdict(judge_.Decide(*std::move(proposal), clock_.Next().ts, *view, state_));
+    AddVerdict(Decide(*std::move(proposal), *view));
   }
   throttle_.Charge(open_bytes_ - bytes_before, *view, now.ts);
   return Instant::max();
+}
+
+Verdict Sequencer::Decide(Proposal proposal, const View& view) {
+  const std::optional<Timestamp> not_after = std::get<Commit>(proposal.command).not_after;
+  if (const Timestamp now = not_after ? clock_.Read().ts : Timestamp::Max(); not_after > now) {
+    HearStore();
+    const Duration lost = lost_time_.most();
+    const Timestamp deadline = *not_after - lost;
+    if (deadline <= now) {
+      return {.id = proposal.id,
+              .refusal = MakeError(ErrorCode::kOverloaded,
+                                   "by the store's clock the leader's has lost up to {} ms, so the "
+                                   "write's NOTAFTER may have passed; nothing was applied. Send it "
+                                   "again later",
+                                   lost / 1ms)};
+    }
+    // Before the write has its timestamp, since this thread may be held up at any point.
+    if (!open_deadline_ || deadline < *open_deadline_) {
+      open_deadline_ = deadline;
+      // A client may name any deadline, and a far one would overflow an Instant.
+      const Instant read_at = Now();
+      handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts));
+    }
+  }
+  return judge_.Decide(std::move(proposal), clock_.Next().ts, view, state_);
+}
+
+void Sequencer::HearStore() {
+  const Timestamp date = DateOf(store_);  // First, so that a pause here only lowers the reading.
+  lost_time_.Hear(Now(), date - clock_.Read().ts);
 }
 
 void Sequencer::AddVerdict(Verdict verdict) {
@@ -284,6 +318,7 @@ void Sequencer::Seal() {
   in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
   in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
+  open_deadline_.reset();
   if (successor_) {
     sealed_last_ = true;
     handlers_.on_handover();
@@ -350,6 +385,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   const auto& [batch, closed_at, flight] = in_flight_.front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   clock_.OnConfirmed(batch.closed);
+  HearStore();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
   in_flight_bytes_ -= part.bytes.size();
   reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);

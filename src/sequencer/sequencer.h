@@ -14,6 +14,7 @@
 #include "sequencer/cluster_clock.h"
 #include "sequencer/flight_window.h"
 #include "sequencer/judge.h"
+#include "sequencer/lost_time.h"
 #include "sequencer/reserve.h"
 #include "sequencer/throttle.h"
 
@@ -34,6 +35,10 @@ class Sequencer {
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Whether reads would rely on a lease, so that records must state one (F11).
     std::function<bool()> takes_leases;
+    // Whether the monotonic clock may lately have missed a freeze.
+    std::function<bool()> may_have_thawed;
+    // As DueWrites::Add. Not called if an earlier write of the batch is due as soon.
+    std::function<void(Timestamp after, Instant due)> on_deadline;
   };
 
   // The newest View must have applied the start just before `first`. `pace` is what the election
@@ -79,6 +84,8 @@ class Sequencer {
   Result<Receipt> Administer(const Command& command);
   // Judges the commits that may go now, and says when more may go.
   Instant Admit();
+  Verdict Decide(Proposal proposal, const View& view);
+  void HearStore();
   void AddVerdict(Verdict verdict);
   Instant SealTime() const;
   void Seal();
@@ -101,6 +108,7 @@ class Sequencer {
   Handlers handlers_;
 
   ClusterClock clock_;
+  LostTime lost_time_;
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
   Judge judge_;
@@ -109,6 +117,7 @@ class Sequencer {
 
   Batch open_;
   size_t open_bytes_ = 0;
+  std::optional<Timestamp> open_deadline_;  // The first to pass.
   std::deque<Sent> in_flight_;
   size_t stored_batches_ = 0;  // Of those, from the first on.
   size_t in_flight_bytes_ = 0;

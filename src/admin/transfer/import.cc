@@ -90,6 +90,9 @@ class Window {
     const Batch& batch = flights_.front().batch;
     const Result<Timestamp> ts = co_await flights_.front().verdict;
     if (!ts.ok()) {
+      // The later commits are not sent again, but none may land after the import has ended.
+      commits_.Cancel();
+      for (const client::Client& client : clients_) co_await SleepUntil(client.cancelled_until());
       co_return MakeError(ts.error().code,
                           "{}\nRows imported: the {} before line {}, and perhaps some later ones. "
                           "It is safe to import the file again.",

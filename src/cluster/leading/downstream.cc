@@ -201,8 +201,13 @@ void Downstream::Reply(Peer& peer) {
     REACHED("downstream.probe_waits_for_store");
     return;
   }
-  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id, node_.replica.applied_slot(),
-                                          view->EstimateTime(now), TimeAt(now), BackedUp()})));
+  Send(peer, Encode(ToFollower(ProbeReply{peer.report->id,
+                                          node_.replica.applied_slot(),
+                                          view->EstimateTime(now),
+                                          TimeAt(now),
+                                          BackedUp(),
+                                          {},
+                                          Elapsed(handlers_.settled_until(now), now)})));
 }
 
 void Downstream::LookAtLinks() {

@@ -25,6 +25,8 @@ class Downstream : public Census {
     std::function<void(Forward)> on_forward;
     // Has a record written, at the slot that it gives or a later one.
     std::function<Slot()> write_soon;
+    // As DueWrites::SettledUntil.
+    std::function<Instant(Instant)> settled_until;
   };
 
   Downstream(NodeContext& node, Handlers handlers);

@@ -6,13 +6,22 @@
 #include "cluster/leading/succession.h"
 
 namespace varve {
+namespace {
+
+bool MayHaveThawed(Freezes& freezes) {
+  freezes.CheckHostClock();
+  return !freezes.counted() || Now() < freezes.noticed_at() + LostTime::kMemory;
+}
+
+}  // namespace
 
 Leader::Leader(NodeContext& node)
     : node_(node),
       epoch_(node.replica.view().leadership->epoch),
       downstream_(
           node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
-                 .write_soon = [this] { return sequencer_.WriteSoon(); }}),
+                 .write_soon = [this] { return sequencer_.WriteSoon(); },
+                 .settled_until = [this](Instant now) { return due_writes_->SettledUntil(now); }}),
       reserve_(node.shared.views, downstream_, node.shared.tuning,
                *node.shared.environment.background, [this] { OnLayersChanged(); }),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
@@ -27,7 +36,9 @@ Leader::Leader(NodeContext& node)
                       },
                   .look_at_gate = [this] { return prover_.Look(); },
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
-                  .takes_leases = [this] { return node_.shared.freezes.counted(); }}),
+                  .takes_leases = [this] { return node_.shared.freezes.counted(); },
+                  .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },
+                  .on_deadline = std::bind_front(&Leader::OnDeadline, this)}),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
                   node.roots, epoch_},
                  downstream_, reserve_, *node.shared.environment.flush, epoch_,
@@ -78,7 +89,16 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   // It replaces the lease before it, even a longer one (F1).
   if (node_.replica.view().leading) {
     const Instant from = confirmation.lease_from;
-    node_.replica.SetPromise({from, from + confirmation.record.lease});
+    node_.replica.SetPromise(
+        {from, std::min(from + confirmation.record.lease, due_writes_->first_due())});
+  }
+}
+
+void Leader::OnDeadline(Timestamp after, Instant due) {
+  due_writes_->Add(after, due);
+  if (const Freshness::Promise lease = node_.replica.view().freshness.promise; due < lease.until) {
+    node_.replica.SetPromise({lease.since, due});
+    node_.replica.Publish();
   }
 }
 
@@ -95,6 +115,7 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
   freezes.SetReference(closed, closed_at);
+  due_writes_->OnApplied(node_.replica.view().applied_ts(), node_.replica.applied_slot());
   prover_.OnConfirmed(confirmation.record.position.slot);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "cluster/context/context.h"
 #include "cluster/leading/downstream.h"
+#include "cluster/leading/due_writes.h"
 #include "cluster/leading/prover.h"
 #include "sequencer/checkpointer.h"
 #include "sequencer/collector.h"
@@ -30,6 +32,7 @@ class Leader : public Role {
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   // Takes the time and the lease that a confirmed record gives.
   void Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
+  void OnDeadline(Timestamp after, Instant due);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
   Task<> YieldToComplaints();
@@ -40,10 +43,12 @@ class Leader : public Role {
   // For each process that forwards commands, the last sequence taken, so that repeats are dropped
   // (W4).
   std::map<uint64_t, uint64_t> sequences_;
+  const std::shared_ptr<DueWrites> due_writes_ =
+      std::make_shared<DueWrites>(*node_.shared.environment.storage.store);
   Downstream downstream_;
   Reserve reserve_;
   Sequencer sequencer_;
-  Prover prover_{node_, sequencer_};
+  Prover prover_{node_, sequencer_, due_writes_};
   Collector collector_;
   Checkpointer checkpointer_;
   TaskScope tasks_;

@@ -24,10 +24,12 @@ constexpr Duration kLookPatience = 100ms;
 
 }  // namespace
 
-ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, Promise<Error> deposed)
+ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, const DueWrites& due_writes,
+                     Promise<Error> deposed)
     : shared_(shared),
       tuning_(shared.tuning.proofs),
       gate_(gate),
+      due_writes_(due_writes),
       deposed_(std::move(deposed)),
       proved_at_(shared.views.Load()->freshness.proved_at) {
   tasks_.Spawn(WatchOwnReads());
@@ -76,8 +78,9 @@ bool ProofDesk::Answer(Asker& asker, Instant proved_at, Timestamp store_date) {
   for (; !asker.open.empty() && asker.open.front().arrived < proved_at; asker.open.pop_front()) {
     newest = asker.open.front();
   }
-  if (newest) Send(asker, {newest->tag, newest->confirmed, store_date});
-  return newest.has_value();
+  if (!newest) return false;
+  Send(asker, {newest->tag, std::max(newest->confirmed, due_writes_.late_slot()), store_date});
+  return true;
 }
 
 void ProofDesk::Send(Asker& asker, ProofAnswer answer) const {
@@ -131,11 +134,11 @@ Task<> ProofDesk::Look() {
   if (!open.ok() && !PLANTED_BUG("closed_gate_taken_for_proof")) co_return;
 
   look_time_ = Elapsed(sent_at, Now());
-  proved_at_ = std::max(proved_at_, sent_at);
   const Instant moment = PLANTED_BUG("look_proves_later_reads") ? Now() : sent_at;
-  const Timestamp date = gate_.ProofDate();
-  shared_.views.Prove(moment, date);
-  for (Asker& asker : askers_) Answer(asker, moment, date);
+  const Proof proof = due_writes_.Limit({.moment = moment, .store_date = gate_.ProofDate()});
+  proved_at_ = std::max(proved_at_, std::min(sent_at, proof.moment));
+  shared_.views.Prove(proof.moment, proof.store_date);
+  for (Asker& asker : askers_) Answer(asker, proof.moment, proof.store_date);
 }
 
 }  // namespace varve

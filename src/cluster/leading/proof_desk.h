@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/leading/due_writes.h"
 #include "cluster/leading/gate.h"
 #include "cluster/messages/messages.h"
 
@@ -18,7 +19,7 @@ namespace varve {
 class ProofDesk {
  public:
   // `deposed` is set if a look finds the gate closed.
-  ProofDesk(NodeShared& shared, Gate& gate, Promise<Error> deposed);
+  ProofDesk(NodeShared& shared, Gate& gate, const DueWrites& due_writes, Promise<Error> deposed);
 
   // Takes a follower's link, on which it will ask.
   void Accept(std::unique_ptr<Link> link);
@@ -48,6 +49,7 @@ class ProofDesk {
   NodeShared& shared_;
   const ProofTuning& tuning_;
   Gate& gate_;
+  const DueWrites& due_writes_;
   Promise<Error> deposed_;
   std::list<Asker> askers_;
   Instant wanted_ = kLongAgo;   // When the newest read or question arrived that wants a look.

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kDeputiesInterval = 50ms;
 
 Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<Gate> gate,
-                      Promise<Error> deposed) {
-  ProofDesk desk(shared, *gate, std::move(deposed));
+                      std::shared_ptr<const DueWrites> due_writes, Promise<Error> deposed) {
+  ProofDesk desk(shared, *gate, *due_writes, std::move(deposed));
   {
     Transport& transport = *shared.environment.transport;
     transport.OnAccept(PeerService::kProof, std::bind_front(&ProofDesk::Accept, &desk));
@@ -26,10 +26,11 @@ Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<G
 
 }  // namespace
 
-Prover::Prover(NodeContext& node, Sequencer& sequencer)
+Prover::Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes)
     : node_(node),
       sequencer_(sequencer),
-      gate_(std::make_shared<Gate>(node.shared, node.replica.view().leadership->epoch)) {
+      gate_(std::make_shared<Gate>(node.shared, node.replica.view().leadership->epoch)),
+      due_writes_(std::move(due_writes)) {
   tasks_.Spawn(RunDesk());
 }
 
@@ -58,8 +59,9 @@ Task<> Prover::RunDeputies(Promise<Done> ended) {
 
 Task<> Prover::RunDesk() {
   const Promise<Error> deposed;
-  std::ignore = RunOn(*node_.shared.environment.proofs,
-                      std::bind_front(ServeUntil, ended_, std::ref(node_.shared), gate_, deposed));
+  std::ignore = RunOn(
+      *node_.shared.environment.proofs,
+      std::bind_front(ServeUntil, ended_, std::ref(node_.shared), gate_, due_writes_, deposed));
   sequencer_.OnDeposed(co_await deposed.future());
 }
 
@@ -74,8 +76,8 @@ Task<Status> Prover::Look() {
   frozen_at_ = std::max(frozen_at_, frozen_at);
   if (sequencer_.HasLoggedFreezes()) gate_->OnFreezesLogged(frozen_at_);
   node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
-  node_.replica.Prove(
-      {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()});
+  node_.replica.Prove(due_writes_->Limit(
+      {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()}));
   co_return kOk;
 }
 

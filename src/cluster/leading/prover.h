@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/leading/due_writes.h"
 #include "cluster/leading/gate.h"
 #include "sequencer/sequencer.h"
 
@@ -13,7 +14,7 @@ namespace varve {
 // on another thread, make those that reads need.
 class Prover {
  public:
-  Prover(NodeContext& node, Sequencer& sequencer);
+  Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes);
   ~Prover();
 
   // As LookAtGate.
@@ -30,6 +31,7 @@ class Prover {
   NodeContext& node_;
   Sequencer& sequencer_;
   const std::shared_ptr<Gate> gate_;
+  const std::shared_ptr<const DueWrites> due_writes_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
   Instant looked_at_ = kLongAgo;
   Promise<Done> ended_;

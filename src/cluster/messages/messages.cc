@@ -17,14 +17,13 @@ bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok
 bool IsSound(const Probe& probe) {
   return varve::IsSound(probe.wall_time) && varve::IsSound(probe.cluster_time);
 }
-bool IsSound(LeaderTime time) {
-  return time.since_start >= 0s && time.since_start <= std::chrono::years(100);
-}
+bool IsUptime(Duration time) { return time >= 0s && time <= std::chrono::years(100); }
+bool IsSound(LeaderTime time) { return IsUptime(time.since_start); }
 // The record is checked later, but a follower first adds to its slot, which must not overflow.
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
 bool IsSpacing(Duration spacing) { return spacing >= 0s && spacing <= 1min; }
 bool IsSound(const ProbeReply& reply) {
-  return varve::IsSound(reply.clock) && IsSound(reply.sent_at);
+  return varve::IsSound(reply.clock) && IsSound(reply.sent_at) && IsUptime(reply.unsettled);
 }
 bool IsSound(const ProofAnswer& answer) {
   return answer.tag.value_or(0) >= 0 && varve::IsSound(answer.store_date) &&

@@ -100,6 +100,8 @@ struct ProbeReply {
   // Pushes are waiting to leave the leader, so a relay that is late may not be at fault.
   bool backed_up = false;
   OptionalFields optional_fields;
+  // A write that was judged this long ago is overdue, so the reply counts as that much older (F13).
+  Duration unsettled{};
 };
 
 struct Roster {

@@ -13,11 +13,13 @@ from rig.clocks import Clock
 from rig.delay import delayed
 from rig.nodes import BINARY
 from rig.ports import LOOPBACK
+from rig.resp import frame
 from stand_in import stand_in
 
 SECOND = 1_000_000
 HOUR = 3600 * SECOND
 TOKEN_LIFE = 210 * SECOND
+DEADLINE_SPREAD = 200 * SECOND
 
 
 @pytest.fixture
@@ -89,7 +91,7 @@ def test_a_copy_that_a_proxy_holds_past_its_tokens_life_is_not_applied_again(
         with varve.connect(address) as db:
             db.put("python", "loaded")
         last = node.call("COMMIT", "PUT", "tool", "delivered", "PUT", "python", "delivered")
-        forgotten = last + TOKEN_LIFE + 10 * SECOND
+        forgotten = last + DEADLINE_SPREAD + TOKEN_LIFE + 10 * SECOND
         while wait_until(lambda: node.call("PUT", "other", 1)) < forgotten:
             time.sleep(1)
         node.call("CHECKPOINT")
@@ -109,6 +111,50 @@ def test_a_write_that_the_python_client_gave_up_never_lands(node, key, monkeypat
             db.put(key, "abandoned")
         assert deliver() == {b"-LATE"}
         db.insert(key, "newer")
+
+
+def test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before(
+    start_cluster, connect, tmp_path
+):
+    clock = Clock(tmp_path / "clock")
+    node = start_cluster(0).add_node(prefix=clock.prefix)
+    deadline = wait_until(lambda: node.call("PUT", "k", "old")) + 2 * SECOND
+    wire = connect(node)
+    node.pause()
+    began = time.monotonic()
+    wire.send(frame("PUT", "k", "late", "NOTAFTER", deadline))
+    time.sleep(5)
+    length = time.monotonic() - began
+    clock.miss(length)
+    clock.set_wall_error(-length)
+    node.resume()
+    wire.read()
+    assert wait_until(lambda: node.call("GET", "k")) == b"old"
+
+
+def test_an_import_that_fails_outwaits_the_commits_that_it_drops(tmp_path):
+    rows = tmp_path / "rows.jsonl"
+    rows.write_text("".join(f'{{"key":"row/{i}","value":"v"}}\n' for i in range(30_000)))
+    held, ended = threading.Event(), threading.Event()
+
+    def refuse_the_first_and_hold_the_next(words):
+        if b"row/0" in words:
+            held.wait(PATIENCE)
+            return b"-CORRUPT refused"
+        held.set()
+        ended.wait()
+        return None
+
+    with stand_in("a") as first, stand_in("b") as second:
+        for relay in first, second:
+            relay.script = refuse_the_first_and_hold_the_next
+            relay.nodes = [("a", first.address, "leader"), ("b", second.address, "follower")]
+        status = subprocess.run([BINARY, "import", f"--node={first.address}", rows], check=False)
+        exited = second.clock()
+        ended.set()
+    [dropped] = [words for words in first.copies + second.copies if b"row/0" not in words]
+    assert status.returncode == 1
+    assert int(dropped[-1]) < exited
 
 
 @pytest.mark.parametrize("wall_error", [-3600, 3600])

@@ -1,0 +1,57 @@
+#include "cluster/leading/due_writes.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "base/limits.h"
+#include "store/date.h"
+
+namespace varve {
+
+void DueWrites::Add(Timestamp after, Instant due) {
+  const Instant now = Now();
+  const Duration left = Elapsed(now, due) + kClockTolerance;
+  const Entry entry{after, now, due, Executor::Current().WallTime() + left, DateOf(store_) + left};
+  const std::lock_guard lock(mutex_);
+  entries_.push_back(entry);
+}
+
+void DueWrites::OnApplied(Timestamp applied, Slot slot) {
+  const std::lock_guard lock(mutex_);
+  for (; !entries_.empty() && entries_.front().after < applied; entries_.pop_front()) {
+    if (IsOverdue(entries_.front())) late_slot_ = slot;
+  }
+}
+
+Instant DueWrites::first_due() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.empty() ? Instant::max() : std::ranges::min(entries_, {}, &Entry::due).due;
+}
+
+Instant DueWrites::SettledUntil(Instant moment) const {
+  const std::lock_guard lock(mutex_);
+  const auto oldest =
+      std::ranges::find_if(entries_, [this](const Entry& entry) { return IsOverdue(entry); });
+  return oldest == entries_.end() ? moment : std::min(moment, oldest->judged_at);
+}
+
+Slot DueWrites::late_slot() const {
+  const std::lock_guard lock(mutex_);
+  return late_slot_;
+}
+
+Proof DueWrites::Limit(Proof proof) const {
+  const Instant moment = SettledUntil(proof.moment);
+  if (proof.store_date != Timestamp{}) {
+    proof.store_date = proof.store_date - Elapsed(moment, proof.moment);
+  }
+  proof.moment = moment;
+  return proof;
+}
+
+bool DueWrites::IsOverdue(const Entry& entry) const {
+  return Now() >= entry.due || Executor::Current().WallTime() >= entry.due_by_wall ||
+         DateOf(store_) >= entry.due_by_store;
+}
+
+}  // namespace varve

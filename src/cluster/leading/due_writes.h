@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "cluster/replica/proofs.h"
+#include "store/store.h"
+
+namespace varve {
+
+// The writes with a NOTAFTER that a leader has judged, and not yet applied. Their records may land
+// at any time, so once a deadline has passed, no read may show that its write is absent (F13).
+// Any thread may call.
+class DueWrites {
+ public:
+  explicit DueWrites(const Store& store) : store_(store) {}
+
+  // A write is about to get a timestamp above `after`, and its deadline passes at `due`.
+  void Add(Timestamp after, Instant due);
+  // A published View has applied this timestamp, and the record at this slot.
+  void OnApplied(Timestamp applied, Slot slot);
+
+  // When the first deadline passes. No lease may last longer.
+  Instant first_due() const;
+  // When the oldest overdue write was judged, or `moment` if that is sooner.
+  Instant SettledUntil(Instant moment) const;
+  // Every write that was applied when it was overdue is at or below this slot.
+  Slot late_slot() const;
+  // As much of a proof as may be given. Call once its evidence is in.
+  Proof Limit(Proof proof) const;
+
+ private:
+  struct Entry {
+    Timestamp after;
+    Instant judged_at;
+    Instant due;
+    // The monotonic clock may stop with its machine, so either of these counts too.
+    Timestamp due_by_wall;
+    Timestamp due_by_store;
+  };
+
+  bool IsOverdue(const Entry& entry) const;
+
+  const Store& store_;
+  mutable std::mutex mutex_;
+  std::deque<Entry> entries_;
+  Slot late_slot_;
+};
+
+}  // namespace varve

@@ -1,0 +1,123 @@
+// Once a write's NOTAFTER has passed for its client, no read shows it absent and is then proved
+// wrong.
+#include "base/limits.h"
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+struct Kind {
+  std::string name;
+  uint32_t deputies = 0;
+  bool trust_clock = false;
+  bool host_clock = false;
+};
+
+class LateLanding : public testing::TestWithParam<Kind> {
+ protected:
+  // Only the first node may lead, so no successor settles what it leaves in doubt.
+  LateLanding() {
+    cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
+    for (int i = 0; i < 2; ++i) cluster_.AddNode(Options(/*may_lead=*/false));
+    cluster_.RunFor(8s);
+    cluster_.Put("k", "old");
+  }
+
+  static NodeOptions Options(bool may_lead) {
+    return {.may_lead = may_lead,
+            .host_clock = GetParam().host_clock,
+            .trust_clock = GetParam().trust_clock};
+  }
+
+  Commit Booking(Duration left) {
+    Commit commit = Write(OpKind::kPut, "k", "booked");
+    commit.not_after = cluster_.Put("other", "v") + left;
+    return commit;
+  }
+
+  void Freeze() { GetParam().trust_clock ? leader_.Freeze() : leader_.FreezeWithClock(); }
+
+  void ExpectOnEachNode(When when, const std::string& expected) {
+    std::vector<Pending<std::string>> reads;
+    for (TestNode& node : cluster_.nodes()) reads.push_back(node.GetAsync("k", when));
+    for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), expected);
+  }
+
+  TestCluster cluster_{{.nodes = 1,
+                        .settings = {.retention = 1h,
+                                     .checkpoint_interval = 1h,
+                                     .lease = 10s,
+                                     .deputies = GetParam().deputies},
+                        .node = Options(/*may_lead=*/true)}};
+  TestNode& leader_ = cluster_.leader();
+};
+
+TEST_P(LateLanding, HoldsUpLatestReadsFromTheDeadlineOn) {
+  const Commit booking = Booking(1s);
+  SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(500ms);
+  ExpectOnEachNode(When::Latest(), "old");
+  cluster_.RunFor(500ms);
+  ExpectOnEachNode(When::Latest(), "LAGGING");
+  stall.Release();
+  ExpectOnEachNode(When::Latest(), "booked");
+}
+
+TEST_P(LateLanding, EndsRecentReadsOnceTheDeadlineIsTooOld) {
+  const Commit booking = Booking(1s);
+  SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(1100ms + kMaxLag);
+  ExpectOnEachNode(When::Recent(), "LAGGING");
+  stall.Release();
+  cluster_.RunFor(1s);
+  ExpectOnEachNode(When::Recent(), "booked");
+}
+
+TEST_P(LateLanding, HoldsUpReadsOnALeaderThatWasFrozenPastTheDeadline) {
+  const Commit booking = Booking(5s);
+  const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(50ms);
+  Freeze();
+  cluster_.RunFor(5s + kDeadlineSlack);
+  leader_.Thaw();
+  ExpectOnEachNode(When::Latest(), "LAGGING");
+}
+
+TEST_P(LateLanding, IsRefusedByALeaderThatWasFrozenPastTheDeadline) {
+  const Commit booking = Booking(1s);
+  Freeze();
+  cluster_.RunFor(1s + kDeadlineSlack);
+  auto newer = leader_.SubmitAsync(Write(OpKind::kPut, "k", "newer"));
+  auto write = leader_.SubmitAsync(booking);
+  leader_.Thaw();
+  EXPECT_THAT(Outcome(write.get()), testing::AnyOf("LATE", "OVERLOADED"));
+  EXPECT_NE(leader_.Get("k"), "booked");
+  cluster_.RunFor(80s);
+  EXPECT_EQ(Outcome(leader_.Submit(Booking(1s))), "OK");
+}
+
+TEST_P(LateLanding, StarvesNoReadThoughEveryWriteIsOverdue) {
+  cluster_.store().conditions().least_latency = cluster_.store().conditions().most_latency = 100ms;
+  std::vector<Pending<Result<Receipt>>> writes;
+  std::vector<Pending<std::string>> reads;
+  for (int i = 0; i < 300; ++i, cluster_.RunFor(20ms)) {
+    Commit commit = Write(OpKind::kPut, "other", "v");
+    commit.not_after = leader_.view()->EstimateTime(leader_.process().Now()).ts + 250ms;
+    writes.push_back(leader_.SubmitAsync(commit));
+    reads.push_back(cluster_.nodes()[i % 3].GetAsync("k"));
+  }
+  for (auto& write : writes) EXPECT_EQ(Outcome(write.get()), "OK");
+  for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
+                         testing::Values(Kind{"Store"}, Kind{.name = "Deputies", .deputies = 2},
+                                         Kind{.name = "TrustedClock", .trust_clock = true},
+                                         Kind{.name = "HostClock", .host_clock = true}),
+                         [](const auto& kind) { return kind.param.name; });
+
+}  // namespace
+}  // namespace varve::sim
