@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "catalog/identity.h"
 #include "sequencer/judge.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -139,7 +140,7 @@ Task<Status> Admission::RenewEvidence(Proposal& proposal, Instant overdue_at) {
     const auto moved_on = [&] { return views_.Load()->checkpoint->id() > tried; };
     while (!moved_on() && behind() && Now() < deadline) co_await Sleep(10ms);
     if (moved_on()) continue;
-    co_return behind() ? TimedOut() : Error{ErrorCode::kCorrupt, evidence.error().message};
+    co_return behind() ? TimedOut() : MissingFrom(store_, evidence.error().message);
   }
   co_return kOk;
 }
