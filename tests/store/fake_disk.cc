@@ -21,10 +21,12 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDiskName = "/fake-disk";
 
+bool dies_at_failure = false;
+
 fs::path NotesOf(const std::string& disk) { return disk + ".synced"; }
 
 std::string InodeOf(const fs::path& path) {
-  struct stat status{};
+  struct stat status {};
   stat(path.c_str(), &status);
   return std::to_string(status.st_ino);
 }
@@ -109,6 +111,7 @@ extern "C" int fsync(int fd) {
   const fs::path notes = NotesFor(fs::read_symlink(handle));
   if (notes.empty()) return static_cast<int>(syscall(SYS_fsync, fd));
   if (Fails(notes, handle)) {
+    if (dies_at_failure) _exit(0);
     errno = EIO;
     return -1;
   }
@@ -119,6 +122,8 @@ extern "C" int fsync(int fd) {
 extern "C" void FailNextSync(const char* directory) {
   std::ofstream(NotesFor(directory) / (InodeOf(directory) + ".failing")).flush();
 }
+
+extern "C" void DieAtFailedSync() { dies_at_failure = true; }
 
 extern "C" int fdatasync(int fildes) { return fsync(fildes); }
 

@@ -8,6 +8,8 @@
 // Fails the next sync of this directory as Linux does: the names that it should have written count
 // as written, so no later sync writes them unless they change.
 extern "C" void FailNextSync(const char* directory);
+// From now on, such a failure ends this process with the code 0.
+extern "C" void DieAtFailedSync();
 
 // Puts the disk back to what was synced. Whatever used it must have ended.
 extern "C" void CutPower(const char* fake_disk);

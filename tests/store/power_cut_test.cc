@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "store/directory/directory.h"
 #include "store/file.h"
 #include "tests/store/fake_disk.h"
 #include "tests/store/harness.h"
@@ -31,6 +32,19 @@ class Machine {
     ::FailNextSync((url_ + '/' + folder).c_str());
   }
   void RestartNode() { Boot(); }
+
+  // As a node on a file system with no journal.
+  void DieInFailedSyncOf(const std::string& name) {
+    store_.reset();
+    const auto create = [&] {
+      Directory directory(*File::OpenDirectory(url_, false), /*unjournalled=*/true);
+      FailNextSync(std::filesystem::path(name).parent_path());
+      DieAtFailedSync();
+      std::ignore = directory.Create(name, name, Lane::kLog);
+    };
+    EXPECT_EXIT(create(), testing::ExitedWithCode(0), "");
+    Boot();
+  }
 
   // What another node leaves if it dies just after its object appears.
   void LeaveUnsynced(const std::string& name) const {
@@ -114,6 +128,15 @@ TEST(PowerCut, ObjectWhoseSyncFailedSurvivesOnceAnyNodeHasFoundIt) {
     machine.CutPower();
     EXPECT_THAT(machine.Lost({"blobs/a", "blobs/b"}), IsEmpty());
   }
+}
+
+TEST(PowerCut, RecordWhoseWriterDiedInAFailedSyncSurvivesOnceFound) {
+  Machine machine;
+  ASSERT_TRUE(machine->Create("log/1-a/1", "log/1-a/1").ok());
+  machine.DieInFailedSyncOf("log/1-a/2");
+  ASSERT_EQ(machine->Text("log/1-a/2", {.durable = true}), "log/1-a/2");
+  machine.CutPower();
+  EXPECT_THAT(machine.Lost({"log/1-a/1", "log/1-a/2"}), IsEmpty());
 }
 
 TEST(PowerCut, FolderWhoseSyncFailedIsNotTrusted) {

@@ -57,8 +57,8 @@ Status WriteDurably(const File& file, std::string_view bytes, Lane lane,
   return kOk;
 }
 
-// Marks an object's file, for every process to see, once a sync of its name has failed. Linux then
-// takes the folder's block for written, so later syncs succeed without writing it.
+// Marks an object's file, for every process to see, while a sync of its name may have failed. Linux
+// then takes the folder's block for written, so later syncs succeed without writing it.
 constexpr mode_t kNameInDoubt = S_ISVTX;
 
 Status SetNameInDoubt(const File& object, bool in_doubt) {
@@ -79,7 +79,7 @@ Status SyncName(const File& folder, const File& object) {
 // Such as squashfs, which has no sync at all. A writable file system that an error has made
 // read-only gives EROFS.
 bool IsReadOnlyImage(const File& root) {
-  struct statvfs status{};
+  struct statvfs status {};
   return fstatvfs(root.fd(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0 &&
          fsync(root.fd()) != 0 && errno == EINVAL;
 }
@@ -104,8 +104,11 @@ Timestamp KernelDate() {
 
 }  // namespace
 
-Directory::Directory(File root)
-    : root_(std::move(root)), read_only_(IsReadOnlyImage(root_)), local_(IsOnLocalMount(root_)) {}
+Directory::Directory(File root, std::optional<bool> unjournalled)
+    : root_(std::move(root)),
+      read_only_(IsReadOnlyImage(root_)),
+      local_(IsOnLocalMount(root_)),
+      unjournalled_(unjournalled.value_or(IsUnjournalled(root_))) {}
 
 Status Directory::Create(const std::string& name, std::string_view bytes, Lane lane,
                          const Pace& pace) {
@@ -113,15 +116,20 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
   RETURN_IF_ERROR(Establish(folder));
   // Linux reports a failed write to whoever had the folder open by then, and to only one other.
   ASSIGN_OR_RETURN(const File parent, OpenFolder(folder));
+  // With a journal, every sync after a failed one fails too. Without, only the mark tells whoever
+  // finds the object, and this process may not live to set it after the failure.
+  const bool marked = unjournalled_ && lane == Lane::kLog;
 
   for (int attempt = 1;; ++attempt) {
     const Duration asked_at = StoreClock::Uptime();
     ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
     SetClock(asked_at, temporary.file.Stat());
     Status placed = WriteDurably(temporary.file, bytes, lane, pace);
+    if (placed.ok() && marked) placed = SetNameInDoubt(temporary.file, true);
     if (placed.ok()) placed = Publish(temporary.name, name);
     if (placed.ok()) {
-      return PLANTED_BUG("skip_directory_sync") ? kOk : SyncName(parent, temporary.file);
+      if (!PLANTED_BUG("skip_directory_sync")) RETURN_IF_ERROR(SyncName(parent, temporary.file));
+      return marked ? SetNameInDoubt(temporary.file, false) : kOk;
     }
     // Another process takes the file for abandoned if this one stands still for long.
     const bool swept = temporary.file.Deleted();
@@ -217,7 +225,7 @@ bool Directory::IsKnownAbsent(const std::string& name) {
 
 Result<bool> Directory::Exists(const std::string& name) {
   ReadClock();
-  struct stat status{};
+  struct stat status {};
   if (fstatat(root_.fd(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
   // Other processes may have made the name in a directory that has taken this one's place.
   const Status absent = errno == ENOENT
@@ -247,7 +255,7 @@ std::optional<Bytes> Directory::GetIfResident(const std::string& name, const Get
 // that starts will. Its id then counts as gone, which stops whoever writes there (O4).
 Status Directory::CheckIsAtPath() const {
   ASSIGN_OR_RETURN(const struct stat open, root_.Stat());
-  struct stat named{};
+  struct stat named {};
   if (stat(root_.path().c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
     return SystemError("examine", root_.path());
   }
@@ -287,7 +295,7 @@ Status Directory::ListInto(const std::string& prefix, const NameRange& range,
     if (entry.is_directory) {
       RETURN_IF_ERROR(ListInto(name + '/', range, objects));
     } else if (range.Contains(name)) {
-      struct stat status{};
+      struct stat status {};
       if (fstatat(directory->fd(), entry.name.c_str(), &status, 0) == 0) {
         objects.push_back(
             {std::move(name), static_cast<uint64_t>(status.st_size), Modified(status)});

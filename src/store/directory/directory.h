@@ -20,7 +20,8 @@ namespace varve {
 // Store's, but calls block. Any thread may call.
 class Directory {
  public:
-  explicit Directory(File root);
+  // `unjournalled` is as IsUnjournalled says, unless it is given.
+  explicit Directory(File root, std::optional<bool> unjournalled = {});
 
   // Waits for a turn, and says how many of the bytes that are left to write in it.
   using Pace = std::function<size_t(size_t left)>;
@@ -63,6 +64,7 @@ class Directory {
   const File root_;
   const bool read_only_;
   const bool local_;
+  const bool unjournalled_;
   Staging staging_{root_};
   OpenFiles open_files_;
   StoreClock clock_;

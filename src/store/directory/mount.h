@@ -19,6 +19,9 @@ Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::strin
 // Whether only this machine's kernel can change the directory.
 bool IsOnLocalMount(const File& directory);
 
+// Whether the directory is on an ext file system with no journal.
+bool IsUnjournalled(const File& directory);
+
 // Refuses a directory on an ext file system with no journal, whose repair after a power cut can
 // destroy files that were synced, or with `nobarrier`, where a sync does not flush the disk.
 // VARVE_ACCEPT_NO_JOURNAL accepts both. A directory in /tmp is not refused, since nothing would
