@@ -92,18 +92,20 @@ Result<Identity> UnsealIdentity(const Bytes& object) {
   return Unseal<Identity, format2::Identity>({}, kIdentityName, object);
 }
 
+Task<Result<Identity>> ReadIdentity(Store& store) {
+  CO_ASSIGN_OR_RETURN(
+      const Bytes object,
+      co_await store.Get(std::string(kIdentityName), {.lane = Lane::kLog, .durable = true}));
+  co_return UnsealIdentity(object);
+}
+
 Task<Result<Identity>> LoadIdentity(Store& store) {
-  const GetOptions options{.lane = Lane::kLog, .durable = true};
-  Result<Bytes> object = co_await store.Get(std::string(kIdentityName), options);
-  if (object.Is(ErrorCode::kNotFound)) {
-    const Error why = co_await ExplainAbsence(store);
-    if (why.code != ErrorCode::kUnavailable) co_return why;
-    // Another process may have just made it.
-    object = co_await store.Get(std::string(kIdentityName), options);
-    if (object.Is(ErrorCode::kNotFound)) co_return why;
-  }
-  CO_RETURN_IF_ERROR(object);
-  co_return UnsealIdentity(*object);
+  Result<Identity> identity = co_await ReadIdentity(store);
+  if (!identity.Is(ErrorCode::kNotFound)) co_return identity;
+  const Error why = co_await ExplainAbsence(store);
+  // Another process may have just made it.
+  if (why.code == ErrorCode::kUnavailable) identity = co_await ReadIdentity(store);
+  co_return identity.ok() ? identity : why;
 }
 
 Task<Status> SaveOrigin(Store& store, ClusterId cluster, Origin origin) {

@@ -56,6 +56,8 @@ Task<Status> InitCluster(Store& store, Identity identity, Settings settings);
 // Reads the object `cluster`, of any format. Fails with kCorrupt.
 Result<Identity> UnsealIdentity(const Bytes& object);
 
+// Fails with kNotFound whenever the store misses it.
+Task<Result<Identity>> ReadIdentity(Store& store);
 // Fails with kNotFound if the store is empty, as MissingFrom does if it has a cluster's objects but
 // not its identity, and with kInvalid if it holds something else.
 Task<Result<Identity>> LoadIdentity(Store& store);

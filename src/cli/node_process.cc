@@ -85,7 +85,14 @@ NodeProcess::NodeProcess(ServeOptions options)
 }
 
 Task<Result<Identity>> NodeProcess::CheckStore() {
-  const Result<Identity> identity = co_await LoadIdentity(*store_);
+  // A node that has never served may have been given the wrong store, and must say so.
+  const bool has_served = ConfirmedNote::IsIn(options_.cache.directory);
+  Result<Identity> identity = co_await ReadIdentity(*store_);
+  const bool outwaits_misses = has_served && AbsenceIn(*store_) == Absence::kReported;
+  if (identity.Is(ErrorCode::kNotFound)) {
+    if (outwaits_misses) co_return identity;
+    identity = co_await LoadIdentity(*store_);
+  }
   if (identity.Is(ErrorCode::kNotFound)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "the store {} holds no cluster: make one with `varve init`",
@@ -95,11 +102,11 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
   // A refusal is a wrong setting, which a service does not try again, only if they never worked.
-  if (!identity.ok() && !ConfirmedNote::IsIn(options_.cache.directory)) {
+  if (!identity.ok() && !has_served) {
     co_return BlameSettings(*store_, identity);
   }
   CO_RETURN_IF_ERROR(identity);
-  CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
+  if (!outwaits_misses) CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
   const Status tried = co_await TryOutClusterStore(*store_);
   tried_out_ = tried.ok();
   std::ignore = store_->TakeRefusal();
@@ -130,12 +137,10 @@ Task<Status> NodeProcess::KeepTryingStore() {
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
-  const auto check = [this] { return CheckStore(); };
-  // A node that has never served may have been given the wrong store, and must say so.
-  Task<Result<Identity>> checked = ConfirmedNote::IsIn(options_.cache.directory)
-                                       ? OutwaitMisses<Identity>(*store_, check)
-                                       : OutwaitOutage<Identity>(*store_, check);
-  CO_ASSIGN_OR_RETURN(const Identity identity, co_await checked);
+  const auto is_miss = [](const Error& error) { return error.code == ErrorCode::kNotFound; };
+  CO_ASSIGN_OR_RETURN(
+      const Identity identity,
+      co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }, is_miss));
   owned_store_.emplace(*store_, kIdentityName, identity.id);
   watches_.Spawn(WatchIdentity(*owned_store_, failure_));
   const Tuning tuning{

@@ -49,6 +49,7 @@ Task<bool> LacksId(Store& store) {
 }  // namespace
 
 Task<Status> TryOutClusterStore(Store& store, TrialOptions trial) {
+  trial.passed_before = true;
   TaskScope scope;
   const Future<bool> lacked_id = Start(scope, LacksId(store));
   const Status tried = co_await TryOutStore(store, trial);

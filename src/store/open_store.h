@@ -40,6 +40,8 @@ struct TrialOptions {
   Lane lane = Lane::kLog;
   // Whether to check that listings show its objects, and lose them once they are deleted.
   bool lists = true;
+  // The store passed when its cluster was made, so a miss that is only reported is an outage (O6).
+  bool passed_before = false;
 };
 
 // Fails, saying why, unless the store can be written, listed and deleted from, and honours

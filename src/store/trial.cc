@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/async.h"
+#include "store/absence.h"
 #include "store/create.h"
 #include "store/open_store.h"
 
@@ -20,6 +21,11 @@ Error Unsafe(std::string_view fault) {
                    "the store {}, so two leaders could overwrite each other's commits: use a store "
                    "that lets only one create of a name succeed",
                    fault);
+}
+
+ErrorCode CodeForMiss(const Store& store, const TrialOptions& trial) {
+  const bool may_pass = trial.passed_before && AbsenceIn(store) == Absence::kReported;
+  return may_pass ? ErrorCode::kNotFound : ErrorCode::kInvalid;
 }
 
 // Makes up a name, and adds it to those that the trial must delete.
@@ -51,12 +57,13 @@ Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
 }
 
 // The first look would plant "missing" in any cache on the way to the store.
-Task<Status> CheckLooks(Store& store, Lane lane, std::string name) {
+Task<Status> CheckLooks(Store& store, TrialOptions trial, std::string name) {
+  const Lane lane = trial.lane;
   CO_ASSIGN_OR_RETURN(const bool before, co_await store.Exists(name, lane));
   CO_RETURN_IF_ERROR(co_await CreateExactly(store, name, Bytes::Copy("first"), lane, kPatience));
   CO_ASSIGN_OR_RETURN(const bool after, co_await store.Exists(name, lane));
   if (!before && after) co_return kOk;
-  co_return MakeError(ErrorCode::kInvalid,
+  co_return MakeError(before ? ErrorCode::kInvalid : CodeForMiss(store, trial),
                       "the store says that an object {}, so a leader could not tell whether it has "
                       "been replaced: remove any cache in front of the store, or use another store",
                       before ? "exists before it is made" : "is missing after it has been made");
@@ -107,10 +114,11 @@ Task<Result<size_t>> CountListed(Store& store, const std::vector<std::string>& n
   });
 }
 
-Task<Status> CheckAllAreListed(Store& store, const std::vector<std::string>& names) {
+Task<Status> CheckAllAreListed(Store& store, TrialOptions trial,
+                               const std::vector<std::string>& names) {
   CO_ASSIGN_OR_RETURN(const size_t listed, co_await CountListed(store, names));
   if (listed == names.size()) co_return kOk;
-  co_return MakeError(ErrorCode::kInvalid,
+  co_return MakeError(CodeForMiss(store, trial),
                       "the store lists only {} of {} objects that it has just made, so lost "
                       "records would go unnoticed: check the prefix, or use another store",
                       listed, names.size());
@@ -133,10 +141,10 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   std::vector<Future<Status>> checks;
   checks.push_back(Start(scope, CheckSecondCreateIsRefused(store, NewName(names))));
   checks.push_back(Start(scope, RunHeats(store, trial, names)));
-  checks.push_back(Start(scope, CheckLooks(store, trial.lane, NewName(names))));
+  checks.push_back(Start(scope, CheckLooks(store, trial, NewName(names))));
   Status verdict = co_await Worst(std::move(checks));
   const bool lists = trial.lists && verdict.ok();
-  if (lists) verdict = co_await CheckAllAreListed(store, names);
+  if (lists) verdict = co_await CheckAllAreListed(store, trial, names);
   const Status deleted = co_await store.Delete(names);
   if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(co_await store.CheckServer());
   CO_RETURN_IF_ERROR(verdict);

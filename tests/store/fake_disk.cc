@@ -26,7 +26,7 @@ bool dies_at_failure = false;
 fs::path NotesOf(const std::string& disk) { return disk + ".synced"; }
 
 std::string InodeOf(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   stat(path.c_str(), &status);
   return std::to_string(status.st_ino);
 }

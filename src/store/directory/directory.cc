@@ -79,7 +79,7 @@ Status SyncName(const File& folder, const File& object) {
 // Such as squashfs, which has no sync at all. A writable file system that an error has made
 // read-only gives EROFS.
 bool IsReadOnlyImage(const File& root) {
-  struct statvfs status {};
+  struct statvfs status{};
   return fstatvfs(root.fd(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0 &&
          fsync(root.fd()) != 0 && errno == EINVAL;
 }
@@ -225,7 +225,7 @@ bool Directory::IsKnownAbsent(const std::string& name) {
 
 Result<bool> Directory::Exists(const std::string& name) {
   ReadClock();
-  struct stat status {};
+  struct stat status{};
   if (fstatat(root_.fd(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
   // Other processes may have made the name in a directory that has taken this one's place.
   const Status absent = errno == ENOENT
@@ -255,7 +255,7 @@ std::optional<Bytes> Directory::GetIfResident(const std::string& name, const Get
 // that starts will. Its id then counts as gone, which stops whoever writes there (O4).
 Status Directory::CheckIsAtPath() const {
   ASSIGN_OR_RETURN(const struct stat open, root_.Stat());
-  struct stat named {};
+  struct stat named{};
   if (stat(root_.path().c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR) {
     return SystemError("examine", root_.path());
   }
@@ -295,7 +295,7 @@ Status Directory::ListInto(const std::string& prefix, const NameRange& range,
     if (entry.is_directory) {
       RETURN_IF_ERROR(ListInto(name + '/', range, objects));
     } else if (range.Contains(name)) {
-      struct stat status {};
+      struct stat status{};
       if (fstatat(directory->fd(), entry.name.c_str(), &status, 0) == 0) {
         objects.push_back(
             {std::move(name), static_cast<uint64_t>(status.st_size), Modified(status)});

@@ -21,7 +21,7 @@ namespace {
 
 // The name of the device, such as "sda1", if the directory is on an ext file system.
 std::optional<std::filesystem::path> ExtDevice(const File& directory) {
-  struct statfs file_system {};
+  struct statfs file_system{};
   const Result<struct stat> status = directory.Stat();
   if (!status.ok() || fstatfs(directory.fd(), &file_system) != 0 ||
       file_system.f_type != EXT4_SUPER_MAGIC) {
@@ -54,7 +54,7 @@ bool LacksBarriers(const std::filesystem::path& device) {
 bool IsTemporary(const File& directory) {
   std::error_code unknown;
   const Result<struct stat> status = directory.Stat();
-  struct stat temporary {};
+  struct stat temporary{};
   return std::filesystem::canonical(directory.path(), unknown).native().starts_with("/tmp/") &&
          status.ok() && stat("/tmp", &temporary) == 0 && temporary.st_dev == status->st_dev;
 }
@@ -99,7 +99,7 @@ std::vector<std::string> OptionsOf(std::string_view mountinfo, dev_t device) {
 }  // namespace
 
 Status CheckMount(const File& directory, bool only_reads) {
-  struct statfs file_system {};
+  struct statfs file_system{};
   if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("examine", directory.path());
   const auto type = static_cast<uint32_t>(file_system.f_type);
   // Nodes can be writing to NFS through better mounts, and a reader would miss their files.
@@ -111,7 +111,7 @@ Status CheckMount(const File& directory, bool only_reads) {
 }
 
 bool IsOnLocalMount(const File& directory) {
-  struct statfs file_system {};
+  struct statfs file_system{};
   return fstatfs(directory.fd(), &file_system) == 0 &&
          IsLocal(static_cast<uint32_t>(file_system.f_type));
 }
