@@ -34,7 +34,7 @@ The runs differ only in what the program meant, so the program must say that, in
 | **The connection's name** | Chosen. It is one option of the library, and Redis ignores it. |
 
 A name that ends in `require-watch` makes an `EXEC` with no watch give nil. That is what a changed key gives, so the program's own retry runs, where an error would need new code. Through a restart of the node, ioredis 6.2
-and the newest redis-py both lose the update under another name, and both abort under this one. A program that sends two `WATCH` commands can still lose the first.
+and the newest redis-py both lose the update under another name, and both abort under this one. Nil [proved wrong](bugs/require-watch-applies-twice.md), and is now `UNKNOWN`. A program that sends two `WATCH` commands can still lose the first.
 
 ## NOTAFTER
 
@@ -66,6 +66,7 @@ The first draft took the time from any node. One that had been cut off for ten m
 copy with `NOTAFTER 0`, which cannot commit and so casts no doubt, and which still brings back the node's own error.
 
 "Never twice" rests only on timestamps, within one call. "Never after the call has ended" also needs the cluster's clock to keep running, which fails if the leader's machine is frozen with all its clocks.
+It failed in a stall of the store too. [A later decision](when-a-write-lands.md) deals with both.
 
 A `put` costs the Python client 241 to 271 µs of CPU, against 231 to 238 before (three alternating runs of 3,000, on a busy machine). An import of 12 MiB over 2 Mbit/s took 56 to 60 s in three runs, and 62 s in one run before.
 

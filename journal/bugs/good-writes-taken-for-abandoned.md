@@ -2,7 +2,7 @@
 
 State: fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST`
 
-Cost: a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would
+Cost: a stock client that times out within 0.5 s, on a node that meets no fault, had its waiting writes applied, until [a later fix](quick-timeout-write-lands-on-newer.md)
 
 **Found by** an independent, model-made review of release 0.2.0.
 

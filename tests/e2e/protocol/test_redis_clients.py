@@ -118,6 +118,14 @@ def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, conne
     assert connect(port).pipeline(name, *transaction)[-1].word == "UNKNOWN"
 
 
+@pytest.mark.xfail(strict=True, raises=LostUpdateError, reason="it looks like a plain write")
+def test_the_rest_of_a_transaction_that_lost_its_multi_is_not_applied(port, connect, key):
+    wire = connect(port)
+    wire.pipeline(("CLIENT", "SETNAME", "require-watch"), ("SET", key, 9), ["EXEC"])
+    if wire("GET", key) is not None:
+        raise LostUpdateError
+
+
 @pytest.mark.xfail(
     strict=True, raises=LostUpdateError, reason="it reconnects, and does not watch again"
 )

@@ -113,23 +113,40 @@ def test_a_write_that_the_python_client_gave_up_never_lands(node, key, monkeypat
         db.insert(key, "newer")
 
 
+class LandedLateError(Exception):
+    pass
+
+
+LOSS_FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=LandedLateError, reason="lost time counts for only a minute"
+)
+
+
+@pytest.mark.parametrize(("ahead", "held"), [(2, 0), pytest.param(95, 75, marks=LOSS_FORGOTTEN)])
 def test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before(
-    start_cluster, connect, tmp_path
+    start_cluster, connect, tmp_path, ahead, held
 ):
     clock = Clock(tmp_path / "clock")
     node = start_cluster(0).add_node(prefix=clock.prefix)
-    deadline = wait_until(lambda: node.call("PUT", "k", "old")) + 2 * SECOND
+    deadline = wait_until(lambda: node.call("PUT", "k", "old")) + ahead * SECOND
     wire = connect(node)
     node.pause()
     began = time.monotonic()
-    wire.send(frame("PUT", "k", "late", "NOTAFTER", deadline))
-    time.sleep(5)
+    write = frame("PUT", "k", "late", "NOTAFTER", deadline)
+    if not held:
+        wire.send(write)
+    time.sleep(ahead + 3)
     length = time.monotonic() - began
     clock.miss(length)
     clock.set_wall_error(-length)
     node.resume()
+    if held:
+        time.sleep(held)
+        wire = connect(node)
+        wire.send(write)
     wire.read()
-    assert wait_until(lambda: node.call("GET", "k")) == b"old"
+    if wait_until(lambda: node.call("GET", "k")) != b"old":
+        raise LandedLateError
 
 
 def test_an_import_that_fails_outwaits_the_commits_that_it_drops(tmp_path):

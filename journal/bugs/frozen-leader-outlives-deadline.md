@@ -1,0 +1,21 @@
+# A thawed leader committed a write whose call had ended
+
+State: fixed for a loss that the store's clock shows, and deadlines of up to a minute
+
+Cost: unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown
+outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer deadlines get `OVERLOADED` for about a minute.
+
+**Found by** an independent, model-made test of release 0.3.0. The guarantees had assumed it away.
+
+**How it showed.** The only node was frozen with its clocks, with a `put` in its socket. The call raised, the machine thawed, and the write committed, in 3 of 3 trials.
+
+**Cause.** The client counts a deadline on its own clock. The cluster's had stood still, and learned of that only later, if at all.
+
+**Fix.** The leader reads the store's date after such a write has arrived. If the store's clock has lately gained on the cluster's, the deadline counts as that much earlier.
+
+**What failed.** The first version exempted a leader whose clock counts freezes. Seed 411 of the simulator then lost 11 s in a failover, with every node's wall clock set back. The loss now counts on any leader.
+
+**Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. Remembering it for good would refuse near deadlines for good.
+
+**Tests.** `LateLanding.IsRefusedByALeaderThatWasFrozenPastTheDeadline`, and `test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before` in `tests/e2e/writes/test_deadlines.py`,
+whose case with a far deadline is expected to fail.
