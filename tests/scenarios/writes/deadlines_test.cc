@@ -7,6 +7,8 @@ namespace varve::sim {
 namespace {
 
 struct Kind {
+  friend void PrintTo(const Kind& kind, std::ostream* out) { *out << kind.name; }
+
   std::string name;
   uint32_t deputies = 0;
   bool trust_clock = false;
@@ -117,7 +119,7 @@ INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
                          testing::Values(Kind{"Store"}, Kind{.name = "Deputies", .deputies = 2},
                                          Kind{.name = "TrustedClock", .trust_clock = true},
                                          Kind{.name = "HostClock", .host_clock = true}),
-                         [](const auto& kind) { return kind.param.name; });
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace varve::sim
