@@ -34,7 +34,8 @@ varve_library(base Boost::headers fmt::fmt spdlog::spdlog absl::any_invocable ab
 varve_library(flow varve_base)
 varve_library(heap varve_base)
 varve_library(net varve_flow OpenSSL::SSL)
-varve_library(store varve_flow CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
+varve_library(store varve_flow CURL::libcurl OpenSSL::Crypto pugixml::pugixml
+              nlohmann_json::nlohmann_json)
 varve_library(cache/pieces varve_store)
 varve_library(cache/memory varve_cache_pieces)
 varve_library(cache/disk varve_cache_pieces)

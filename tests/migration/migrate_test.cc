@@ -1,4 +1,7 @@
 // What a starting node makes of an old log.
+#include <gtest/gtest-spi.h>
+
+#include "cluster/takeover.h"
 #include "store/filler.h"
 #include "tests/migration/old_cluster.h"
 #include "tests/scenarios/captured_log.h"
@@ -37,6 +40,48 @@ std::string LogOfRefusal(OldCluster& cluster) {
     EXPECT_EQ(cluster.store().Names(), before);
     node.Kill();
   });
+}
+
+TEST(Migration, DoesNotTakeAnEpochForAnOldOneBecauseItsStartIsMissed) {
+  OldCluster cluster;
+  WriteStory(cluster);
+  const Epoch old = cluster.end().epoch;
+  cluster.AddNode().Put("e", "e");
+  const Epoch later = cluster.leader().view()->leadership->epoch;
+  cluster.leader().Kill();
+  cluster.store().conditions().may_misplace = true;
+  cluster.store().Remove(StartName(cluster.cluster_id(), later.number));
+  const auto is_old = [&](Epoch epoch) {
+    return cluster.Await(format2::IsOld(cluster.client(), cluster.cluster_id(), epoch));
+  };
+  EXPECT_EQ(Outcome(is_old(later)), "UNAVAILABLE");
+  EXPECT_TRUE(*is_old(old));
+}
+
+TEST(Migration, LeavesALogThatATakeoverCanRead) {
+  OldCluster cluster;
+  WriteStory(cluster);
+  const SimStore::Trap no_roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
+  EXPECT_EQ(Outcome(cluster.Await(TakeOver(cluster.client(), cluster.cluster_id()))), "OK");
+  cluster.AddNode().Put("e", "e");
+  cluster.leader().Kill();
+  EXPECT_EQ(Outcome(cluster.Await(TakeOver(cluster.client(), cluster.cluster_id()))), "OK");
+}
+
+// Expected to fail: nothing that an old release wrote vouches for the end of its log.
+TEST(Migration, KeepsALastRecordThatTheStoreMissesMeanwhile) {
+  OldCluster cluster;
+  cluster.store().conditions().may_misplace = true;
+  WriteStory(cluster);
+  const std::string last = RecordName(cluster.Append("e"));
+  const Bytes hidden = *cluster.store().Read(last);
+  cluster.store().Remove(last);
+  TestNode& node = cluster.StartNode();
+  cluster.RunFor(20s);
+  if (!cluster.store().Read(last)) cluster.store().Write(last, hidden);
+  cluster.RunFor(20s);
+  const std::string value = node.Get("e");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "e"), "absent");
 }
 
 TEST(Migration, KeepsUnconfirmedRecordsAndLeavesOutThoseBeyondAGap) {

@@ -260,6 +260,14 @@ TEST(Mount, OnlyKnownKindsAreAccepted) {
   EXPECT_THAT(verdict(AFS_FS_MAGIC), HasSubstr("does not know (type 0x6b414653)"));
 }
 
+TEST(Mount, AnOverlayMustSync) {
+  for (const char* option : {"volatile", "fsync=volatile"}) {
+    const std::string mounts = fmt::format("61 25 0:51 / /a rw - overlay overlay rw,{}\n", option);
+    EXPECT_THAT(Message(JudgeMount("/a/store", OVERLAYFS_SUPER_MAGIC, makedev(0, 51), mounts)),
+                HasSubstr("ignores every sync"));
+  }
+}
+
 TEST(Mount, AnyKindMayBeRead) {
   EXPECT_THAT(Message(OpenStore({.url = "/proc/self"})), HasSubstr("does not know"));
   EXPECT_EQ(Message(OpenStore({.url = "/proc/self", .only_reads = true})), "OK");

@@ -117,6 +117,15 @@ bool IsOnLocalMount(const File& directory) {
 }
 
 Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo) {
+  const auto has = [options = OptionsOf(mountinfo, device)](std::string_view option) {
+    return absl::c_linear_search(options, option);
+  };
+  if (type == OVERLAYFS_SUPER_MAGIC && (has("volatile") || has("fsync=volatile"))) {
+    return MakeError(ErrorCode::kInvalid,
+                     "{} is on an overlay that is mounted with `volatile`, which ignores every "
+                     "sync, so a power cut would lose acknowledged writes: use a volume",
+                     path);
+  }
   if (IsLocal(type)) return kOk;
   if (type != NFS_SUPER_MAGIC) {
     return MakeError(
@@ -125,9 +134,6 @@ Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::strin
         "create one: use a local file system such as ext4 or XFS, NFS or s3://",
         path, Describe(type));
   }
-  const auto has = [options = OptionsOf(mountinfo, device)](std::string_view option) {
-    return absl::c_linear_search(options, option);
-  };
   // The kernel shows "positive" as "pos". With nocto it lists a folder from its cache, and with
   // softreval it does so when the server is slow.
   if ((has("lookupcache=pos") || has("lookupcache=none")) && !has("nocto") && !has("softreval"))

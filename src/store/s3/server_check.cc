@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include <nlohmann/json.hpp>
+
 #include "base/async.h"
 #include "store/object_id.h"
+#include "store/open_store.h"
 #include "store/s3/listing.h"
 
 namespace varve {
@@ -28,6 +31,31 @@ Task<Status> CheckQuorums(S3Channel& channel) {
       "not kept, which loses acknowledged writes. Give it parity on fewer than half of its drives, "
       "with MINIO_STORAGE_CLASS_STANDARD=EC:{} and MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
       to_write, to_read, to_read - 1);
+}
+
+// Drives that are away can hide every object of a store, and a new one would then replace them.
+// Only MinIO's account of its drives can tell, which it gives to a key with admin:StorageInfo.
+Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel) {
+  constexpr int kMostProbes = 200;
+  CO_ASSIGN_OR_RETURN(const auto objects, co_await ListFirstObjects(channel, "", kMostProbes));
+  const auto is_probe = [](const ObjectInfo& object) {
+    return object.name.starts_with(kProbePrefix);
+  };
+  if (!std::ranges::all_of(objects, is_probe)) co_return kOk;
+  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
+  const S3Answer answer = co_await channel.Call(request);
+  std::ignore = channel.TakeRefusal();
+  const auto account =
+      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false);
+  if (!answer.ok() || !account.contains("Disks")) co_return kOk;
+  const auto away = std::ranges::count_if(account["Disks"], [](const nlohmann::json& drive) {
+    return drive.contains("state") && drive["state"] != "ok";
+  });
+  if (away == 0) co_return kOk;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the store looks empty, but {} of MinIO's drives are away, which can hide "
+                      "all that it holds. Bring them back, and try again",
+                      away);
 }
 
 Status CheckSyncs(const S3Settings& settings, ServerKind kind) {
@@ -77,6 +105,7 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   // A look that fails shows no rule, and the next trial looks again.
   for (const Future<Status>& look : looks) std::ignore = co_await look;
   CO_RETURN_IF_ERROR(quorums);
+  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckEmptyStoreIsWhole(channel));
   co_return channel.expiry().Check(Now());
 }
 

@@ -78,3 +78,33 @@ def test_a_restored_cluster_is_known_though_its_origin_is_missing(
     missed = hide(proxy, "/origin")
     node.start()
     assert (node.call("GET", "k"), bool(missed)) == (b"v", True)
+
+
+def init_over_hidden_store(proxy, store, drives):
+    """All but a trial's objects are out of sight. `drives` answers the question about them."""
+    written = []
+
+    def intercept(method, path):
+        if path.endswith("/storageinfo"):
+            return drives
+        if "probes" in path or path.startswith("/minio/") or method == "POST":
+            return None
+        if "list-type" in path:
+            return 200, b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+        if method == "PUT":
+            written.append(path)
+        return failure(403, "AccessDenied") if written else failure(404, "NoSuchKey")
+
+    proxy.intercept = intercept
+    return varve("init", "--store", store, check=False), written
+
+
+def test_no_store_is_made_while_drives_are_away(proxy, proxied_store):
+    drives = 200, b'{"Disks": [{"state": "ok"}, {"state": "ok"}, {"state": "offline"}]}'
+    result, written = init_over_hidden_store(proxy, proxied_store, drives)
+    assert (result.returncode, "drives are away" in result.stderr, written) == (1, True, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like an empty store")
+def test_no_store_is_made_over_a_hidden_one_by_a_key_that_cannot_ask(proxy, proxied_store):
+    assert not init_over_hidden_store(proxy, proxied_store, failure(403, "AccessDenied"))[1]

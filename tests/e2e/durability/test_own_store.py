@@ -120,6 +120,18 @@ def test_node_on_a_copy_does_not_join_the_original(start_cluster, store, tmp_pat
     assert cluster.add_node().call("GET", "k") == b"real"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a dead leader's store")
+def test_node_on_a_copy_does_not_lead_if_the_original_is_silent(start_cluster, store, tmp_path):
+    cluster = start_cluster(nodes=1, store=store)
+    original = cluster.nodes[0]
+    original.pause()
+    shutil.copytree(store, tmp_path / "copy")
+    staging = cluster.add_node(wait=False, store=tmp_path / "copy")
+    wait_until(lambda: not staging.running or "leads epoch" in staging.log(), "its verdict")
+    original.resume()
+    assert not staging.running
+
+
 def test_node_that_is_moved_to_an_old_copy_says_so(start_cluster, store, tmp_path):
     node = start_cluster(nodes=1, store=store).nodes[0]
     copy_while_paused(node, store, tmp_path / "copy")

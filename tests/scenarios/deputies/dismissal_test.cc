@@ -1,4 +1,7 @@
 // How the lead changes hands when the log names deputies (D3, D4).
+#include <gtest/gtest-spi.h>
+
+#include "base/envelope.h"
 #include "cluster/takeover.h"
 #include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/deputies/stories.h"
@@ -198,11 +201,32 @@ TEST_F(Dismissing, AnOperatorTakesOverInAFullStore) {
   EXPECT_EQ(cluster_.leader().Get("k"), "old");
 }
 
+TEST_F(Dismissing, ATakeoverRefusesALaterFormat) {
+  cluster_.Cycle();
+  cluster_.RunFor(2s);
+  Manifest manifest = leader().view()->checkpoint->manifest();
+  std::ranges::for_each(cluster_.nodes(), &TestNode::Kill);
+  ++manifest.cut.state.format;
+  const std::string name = ManifestName(manifest.ref);
+  cluster_.store().Write(name, Seal(cluster_.cluster_id(), name, manifest));
+  EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
+}
+
 TEST_F(Dismissing, ATakeoverOutlastsAFailedRequest) {
   std::ranges::for_each(seated_, &TestNode::Kill);
   const SimStore::Trap failing(cluster_.store(),
                                {StoreOp::kCreate, "", cluster_.outside().name(), 1}, Fate::kFail);
   TakeOverAndWrite();
+}
+
+// Expected to fail: no clock of the panel has counted the wait.
+TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadIfEveryMembersClockStood) {
+  CutThePanelOff();
+  std::ranges::for_each(seated_, &TestNode::FreezeWithClock);
+  TakeOverAndWrite();
+  std::ranges::for_each(seated_, &TestNode::Thaw);
+  const std::string value = leader().Get("k");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "LAGGING"), "old");
 }
 
 TEST_F(Dismissing, AnOperatorCannotTakeOverFromALeaderThatWrites) {
