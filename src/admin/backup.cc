@@ -123,6 +123,9 @@ Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ti
   CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish());
   CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
   next.tree = written->manifest().tree;
+  // The last moment at which a loser knows that no root names its uploads.
+  CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(last.storage()));
+  if (newest.root.checkpoint != last.manifest().ref) co_return Overtaken();
   co_return co_await SaveManifest(last.storage(), next);
 }
 
@@ -151,7 +154,11 @@ Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
   CO_ASSIGN_OR_RETURN(
       const auto leftovers,
       co_await ListUploads(last, last.manifest().closed_job_ticket + 1us, next.closed_job_ticket));
-  if (leftovers.empty()) co_return std::nullopt;
+  if (leftovers.empty()) {
+    // A loser's manifest holds up every sweep until the next root.
+    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(before));
+    if (swept) co_return std::nullopt;
+  }
   CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
   CO_ASSIGN_OR_RETURN(const Backups cleared, co_await Commit(before, next));
   co_return cleared;

@@ -21,7 +21,10 @@ class OfflineStorage {
  public:
   OfflineStorage(Store& store, ClusterId cluster)
       : cache_(*Cache::Open(store, cluster, {.memory_bytes = 64 * kMiB})),
-        storage_{&store, cache_.get(), cluster} {}
+        storage_{&store, cache_.get(), cluster} {
+    // A leader's sweeps list the store by turns. A backup's are too few for that.
+    storage_.tuning.listed_objects = INT64_MAX;
+  }
 
   const Storage& get() const { return storage_; }
 
