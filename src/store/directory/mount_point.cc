@@ -39,6 +39,12 @@ fs::path NoteOf(const std::string& path) {
   return home == nullptr ? fs::path() : fs::path(home) / ".local/state" / name;
 }
 
+std::string NotedIn(const fs::path& note) {
+  std::string point = "/";
+  std::getline(std::ifstream(note), point);
+  return point;
+}
+
 bool HoldsNothing(const fs::path& path) {
   std::error_code missing;
   return std::ranges::all_of(fs::directory_iterator(path, missing), [](const auto& entry) {
@@ -54,8 +60,7 @@ Status CheckVolumeIsMounted(const std::string& path) {
   const bool is_new = HoldsNothing(place);  // First, since looking sets off an automount.
   const std::string mounted = MountPointOf(place, "/proc/self/mounts");
   const fs::path note = NoteOf(place);
-  std::string noted = "/";
-  std::getline(std::ifstream(note), noted);
+  const std::string noted = NotedIn(note);
 
   const auto refuse = [&](const std::string& point, const std::string& sign) {
     return MakeError(ErrorCode::kUnavailable,
@@ -67,7 +72,17 @@ Status CheckVolumeIsMounted(const std::string& path) {
       is_new && listed.size() > mounted.size()) {
     return refuse(listed, "it from /etc/fstab");
   }
-  if (is_new && noted.size() > mounted.size()) return refuse(noted, note);
+  if (is_new) {
+    if (noted.size() > mounted.size()) return refuse(noted, note);
+    // Another store's note may name a mount that only its process had, such as a service's private
+    // /tmp. So it counts only if it names an empty folder.
+    for (const auto& other : fs::directory_iterator(note.parent_path(), error)) {
+      const std::string point = NotedIn(other);
+      if (point.size() > mounted.size() && place.starts_with(point) && HoldsNothing(point)) {
+        return refuse(point, other.path());
+      }
+    }
+  }
   if (noted != mounted && !note.empty()) {
     // A user who cannot write there still has /etc/fstab.
     fs::create_directories(note.parent_path(), error);

@@ -74,6 +74,16 @@ def test_no_store_is_made_where_a_volume_is_missing(
     assert not store.exists()
 
 
+def test_one_stores_note_guards_its_whole_volume(backups, tmp_path):
+    point, state = tmp_path / "point", {"XDG_STATE_HOME": str(tmp_path / "state")}
+    point.mkdir()
+    first = with_mounts(f"mount -t tmpfs tmpfs '{point}'", "init", "--store", point / "a", **state)
+    assert first.returncode == 0, first.stderr
+    command = ("restore", "--from", backups, "--store", point / "b")
+    assert "nothing is mounted" in varve(*command, check=False, env=os.environ | state).stderr
+    assert not any(point.iterdir())
+
+
 def test_a_backup_is_restored_from_a_read_only_image(backups, tmp_path):
     if os.getuid() != 0:
         pytest.skip("mounting an image takes root")
