@@ -15,7 +15,7 @@ class Relay(socketserver.StreamRequestHandler):
     def handle(self):
         while header := self.rfile.readline():
             words = [self.read_word() for _ in range(int(header[1:]))]
-            if b"TOKEN" in words or words[0] in (b"INCR", b"GETAT", b"CONFIG"):
+            if b"TOKEN" in words or words[0] in (b"INCR", b"GETAT", b"CONFIG", b"REPIN"):
                 self.server.copies.append(words)
                 reply = self.server.script(words)
             elif words[0] == b"NODES":
@@ -53,6 +53,7 @@ def stand_in(name="a"):
 class _Server(socketserver.ThreadingTCPServer):
     allow_reuse_address = True
     daemon_threads = True
+    request_queue_size = 64
 
 
 @contextlib.contextmanager

@@ -315,6 +315,20 @@ def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay, 
     assert was_reset
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-repin-shortens-a-pin.md"
+)
+def test_a_held_copy_of_a_repin_does_not_undo_a_later_one(relay, forward, shared_cluster):
+    node = shared_cluster.nodes[0]
+    pin_id, _ = node.call("PIN", "LATEST", 600)
+    relay.script = lambda words: forward(words) if len(relay.copies) > 1 else None
+    with varve.connect(relay.address) as db:
+        db.repin(pin_id, 300)
+        db.repin(pin_id, 3600)
+    forward(relay.copies[0])
+    assert {pin: seconds for pin, _, seconds in node.call("PINS")}[pin_id] > 600
+
+
 def test_a_setting_in_doubt_is_not_sent_again(relay):
     relay.script = lambda _: None if len(relay.copies) == 1 else b"+OK"
     with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
@@ -379,3 +393,53 @@ def test_an_unexpected_error_is_logged_and_does_not_end_a_renewal(start_cluster,
         with db.snapshot(pin_seconds=1):
             wait_until(lambda: len(tries) > 1, "a second renewal")
     assert "a garbled reply" in caplog.text
+
+
+class Forgettable(Relay):
+    """Falls silent once `server.is_forgotten` says so of the time at which it was opened."""
+
+    def setup(self):
+        self.opened = time.monotonic()
+        super().setup()
+
+    def read_word(self):
+        if self.server.is_forgotten(self.opened):
+            self.rfile.read()
+        return super().read_word()
+
+    def handle(self):
+        with contextlib.suppress(ConnectionError, ValueError):
+            super().handle()
+
+
+def test_one_dead_idle_connection_is_reason_to_drop_the_others(relay):
+    everyone = threading.Barrier(12)
+    relay.RequestHandlerClass = Forgettable
+    relay.is_forgotten = lambda _: False
+    relay.script = lambda _: b":%d" % everyone.wait(PATIENCE)
+    with varve.connect(relay.address, timeout=3, patience=20) as db:
+        with ThreadPoolExecutor(everyone.parties) as threads:
+            list(threads.map(lambda key: db.execute("INCR", key), range(everyone.parties)))
+        forgotten_at = time.monotonic()
+        relay.is_forgotten = lambda opened: opened < forgotten_at
+        relay.script = lambda _: b":2"
+        assert db.put("k", "v") == 2
+
+
+@pytest.mark.parametrize("due", ["a connection", "the clock", "the nodes"])
+def test_a_call_with_a_token_waits_for_nothing_past_its_limit(relay, monkeypatch, due):
+    monkeypatch.setattr(varve._writer, "_DELIVERY_SECONDS", 1)
+    relay.RequestHandlerClass = Forgettable
+    relay.is_forgotten = lambda _: False
+    with varve.connect(relay.address, timeout=PATIENCE) as db:
+        router = db._session._router
+        {
+            "a connection": router._current.drop_idle,
+            "the clock": router._current.clock.expire,
+            "the nodes": lambda: router._leave(router._current),
+        }[due]()
+        relay.is_forgotten = lambda _: True
+        began = time.monotonic()
+        with pytest.raises(varve.UnreachableError):
+            db.put("k", "v", token="mine")
+        assert time.monotonic() - began < PATIENCE / 2

@@ -37,7 +37,9 @@ class Deadlines:
 
         def choose() -> int:
             seconds = min(connection.socket_timeout, _LONGEST_SECONDS)
-            seconds = max(min(seconds, limit()) if limit else seconds, _SHORTEST_SECONDS)
+            if limit:
+                seconds = min(seconds, limit() - _SLACK_SECONDS)
+            seconds = max(seconds, _SHORTEST_SECONDS)
             deadline = self._fit(link.clock.reached_in(seconds))
             sent.append(_Copy(deadline, time.monotonic() + seconds))
             return deadline

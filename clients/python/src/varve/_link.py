@@ -87,11 +87,13 @@ class Link:
             on_failure.pop_all()
         return connection
 
-    def read_clock(self, connection: Any) -> None:
+    def read_clock(self, connection: Any, limit: Limit | None) -> None:
         """Makes `clock` fresh. If this fails, the connection is closed."""
         if self.clock.is_fresh():
             return
         try:
+            if limit:
+                connection.limit(limit())
             self._greet(connection)
         except redis.RedisError as error:
             connection.disconnect()

@@ -11,7 +11,7 @@ from . import errors
 from ._attempts import Attempts
 from ._connection import Access
 from ._forks import in_child
-from ._link import DOUBTFUL, Identity, Link, NoReplyError, is_own
+from ._link import DOUBTFUL, Identity, Limit, Link, NoReplyError, is_own
 from .values import Word, parse_nodes
 
 # A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
@@ -94,17 +94,17 @@ class Router:
             link = self._current
             connection = None
             try:
-                greeting_seconds = self._share(attempts, tried)
-                self._refresh(link, greeting_seconds)
+                limit = attempts.delivery_limit() if attempts.deadlines else None
+                greeting_seconds = self._share(attempts, tried, limit)
+                self._refresh(link, greeting_seconds, limit)
                 connection = link.open(extra_seconds, greeting_seconds)
                 if attempts.deadlines:
-                    link.read_clock(connection)
+                    link.read_clock(connection, limit)
                 # Connecting takes time, so this is the last thing before the copy leaves.
                 if attempts.over() and (failure or attempts.doubtful):
                     connection.disconnect()
                     raise failure or errors.UnreachableError("no time is left to send it again")
                 if attempts.deadlines:
-                    limit = attempts.delivery_limit()
                     return attempts.deadlines.exchange(link, connection, words, limit)
                 if not busy_seconds:
                     return link.exchange(connection, words)
@@ -117,6 +117,8 @@ class Router:
                     refusing.add(link)
                     if connection or refusing.issuperset(self._links.copy().values()):
                         raise
+                if isinstance(error, errors.UnreachableError):
+                    link.drop_idle()  # What broke one connection may have broken them all.
                 tried.add(link)
                 attempts.doubtful |= isinstance(error, DOUBTFUL)
                 self._leave(link)
@@ -175,12 +177,12 @@ class Router:
         """It guards changes to the links. A child's may be held by a thread that it lacks."""
         self._lock = threading.Lock()
 
-    def _share(self, attempts: Attempts, tried: set[Link]) -> float | None:
+    def _share(self, attempts: Attempts, tried: set[Link], limit: Limit | None) -> float:
         """How long a new connection may take, so that silent nodes leave time to try every one."""
         untried = len(self._links) - len(tried)
-        if not tried or untried <= 0:
-            return None
-        share = attempts.seconds_left() / (untried + 1)
+        share = limit() if limit else self._access.timeout
+        if tried and untried > 0:
+            share = attempts.seconds_left() / (untried + 1)
         return min(max(share, _LEAST_GREETING_SECONDS), self._access.timeout)
 
     def _leave(self, failed: Link) -> None:
@@ -193,16 +195,16 @@ class Router:
                 if self._current is not failed:
                     failed.drop_idle()
 
-    def _refresh(self, link: Link, greeting_seconds: float | None) -> None:
+    def _refresh(self, link: Link, greeting_seconds: float, limit: Limit | None) -> None:
         if time.monotonic() < self._next_discovery:
             return
         try:
-            self._discover(link, link.open(0, greeting_seconds))
+            self._discover(link, link.open(0, greeting_seconds), limit)
         except NoReplyError as error:  # It casts no doubt on the caller's request.
             raise errors.UnreachableError(str(error)) from None
 
-    def _discover(self, link: Link, connection: Any) -> None:
-        nodes = parse_nodes(link.exchange(connection, ["NODES"]))
+    def _discover(self, link: Link, connection: Any, limit: Limit | None = None) -> None:
+        nodes = parse_nodes(link.exchange(connection, ["NODES"], limit))
         listed = {node.address for node in nodes}
         with self._lock:
             now = time.monotonic()
