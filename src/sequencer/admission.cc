@@ -53,7 +53,8 @@ Task<> Admission::KeepDated() {
     for (Duration patience = kDatePatience; dated_ < needing_date_ && bytes_ > 0;) {
       const uint64_t before = dated_;
       tasks_.Spawn(ReadDate());
-      co_await date_read_.WaitUntil(Now() + patience);
+      // A directory answers at once.
+      if (dated_ == before) co_await date_read_.WaitUntil(Now() + patience);
       patience = dated_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
     }
   }
