@@ -9,6 +9,7 @@ import uuid
 
 import pytest
 from backups import back_up
+from durability.test_lying_store import replaced  # noqa: F401
 from harness import PATIENCE, varve
 from minio_server import BUCKET, running_minio
 from rig.nodes import BINARY
@@ -78,6 +79,58 @@ def test_a_backup_that_outlives_its_store_spares_the_next(serve, proxy, folder, 
     assert (old.returncode, "replaced" in old.output) == (1, True), old.output
     varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
     assert serve(tmp_path / "restored").digest() == node.digest()
+
+
+@pytest.mark.parametrize("taken_back", [False, True])
+@pytest.mark.parametrize("number", [3, 5])
+def test_a_root_that_lands_in_the_next_store_is_passed_over(serve, tmp_path, number, taken_back):
+    node, earlier, backups = serve(), tmp_path / "earlier", tmp_path / "backups"
+    for key in range(4):
+        node.call("PUT", key, "value")
+        back_up(node, earlier)
+    back_up(node, backups)
+    stray = f"roots/{number:016x}"
+    shutil.copy(earlier / stray, backups / stray)
+
+    for key in range(5):
+        varve("verify", "--store", backups)
+        report = varve("restore", "--from", backups, "--store", tmp_path / f"restored{key}").stdout
+        assert f"Restored {4 + key} rows" in report
+        node.call("PUT", f"later/{key}", "value")
+        back_up(node, backups)
+        if taken_back and key == 2:
+            (backups / stray).unlink()
+
+    (backups / f"roots/{number + 2:016x}").unlink()
+    assert f"has lost roots/{number + 2:016x}" in back_up(node, backups, check=False).stderr
+
+
+def test_a_damaged_root_is_not_taken_for_another_stores(serve, tmp_path):
+    node, backups = serve(), tmp_path / "backups"
+    for key in range(2):
+        node.call("PUT", key, "value")
+        back_up(node, backups)
+    root = max(backups.glob("roots/*"))
+    sound = root.read_bytes()
+    for offset, byte in enumerate(sound):
+        root.unlink()
+        root.write_bytes(sound[:offset] + bytes([byte ^ 1]) + sound[offset + 1 :])
+        done = varve("restore", "--from", backups, "--store", tmp_path / "restored", check=False)
+        assert f"CORRUPT roots/{root.name}" in done.stderr
+
+
+@pytest.mark.usefixtures("replaced")
+@pytest.mark.parametrize("part", ["/manifests/", "/roots/"])
+def test_two_backups_at_once_spare_a_store_whose_creates_replace(serve, proxy, tmp_path, part):
+    node = serve()
+    node.call("PUT", "first", "value")
+    back_up_directly(proxy, node)
+    node.call("PUT", "second", "value")
+    with held(proxy, "PUT", part, "backup", "--node", node.address, "--to", BACKUPS) as slow:
+        node.call("PUT", "third", "value")
+        back_up_directly(proxy, node)
+    expect_restores(serve, node, tmp_path / "restored")
+    assert (slow.returncode, "finished first" in slow.output) == (1, True), slow.output
 
 
 @pytest.mark.parametrize("part", ["/manifests/", "prefix=backups%2F$", "/tables/"])
