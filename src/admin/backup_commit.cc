@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "compaction/jobs.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -23,6 +26,16 @@ Task<Result<Backups>> LoadIfNewest(Storage storage, CheckpointRef ref) {
   CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(storage));
   if (newest.root.checkpoint != ref) co_return Overtaken();
   co_return newest;
+}
+
+// If the store hides a root, only the lack of the manifests before it shows that they are out of
+// date. A sweep finds them by a listing, which may hide them too.
+Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
+  if (AbsenceIn(store) == Absence::kProved) co_return kOk;
+  const Status deleted = co_await store.Delete(std::move(manifests));
+  if (deleted.ok()) co_return kOk;
+  co_return MakeError(deleted.error().code, "the backup is saved, but may not count: {}",
+                      deleted.error().message);
 }
 
 }  // namespace
@@ -49,18 +62,25 @@ Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
   CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, own));
   const auto is_rival = [own](CheckpointRef ref) { return ref.id == own.id && ref != own; };
   if (std::ranges::any_of(saved, is_rival)) co_return false;
-  CO_RETURN_IF_ERROR(co_await Sweep(backups.checkpoint));
+  // Garbage that stays costs only room, so it fails no backup.
+  if (const Status swept = co_await Sweep(backups.checkpoint); !swept.ok()) {
+    spdlog::warn("some of the backup store's garbage stays for now: {}", swept.error().message);
+  }
   co_return true;
 }
 
 Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
   const Storage storage = last.checkpoint->storage();
-  for (;;) {
+  for (std::vector<std::string> replaced;;) {
+    replaced.push_back(ManifestName(last.root.checkpoint));
     CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, last.root.checkpoint));
     CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, last.root.number, manifest.ref));
     CO_ASSIGN_OR_RETURN(last, co_await LoadIfNewest(storage, manifest.ref));
     CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(last));
-    if (swept) co_return last;
+    if (swept) {
+      CO_RETURN_IF_ERROR(co_await Retire(*storage.store, replaced));
+      co_return last;
+    }
     // The next root hides this one, whoever ends up with it.
     manifest = Renumbered(std::move(manifest));
     CO_RETURN_IF_ERROR(co_await SaveManifest(storage, manifest));

@@ -133,6 +133,20 @@ def test_two_backups_at_once_spare_a_store_whose_creates_replace(serve, proxy, t
     assert (slow.returncode, "finished first" in slow.output) == (1, True), slow.output
 
 
+def test_a_hidden_root_does_not_bring_back_the_backup_before(serve, proxy, folder, tmp_path):
+    node = serve()
+    node.call("PUT", "key", "old")
+    back_up_directly(proxy, node)
+    node.call("PUT", "key", "new")
+    nothing = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+    proxy.answer("GET", "manifests%2F", 200, nothing)
+    back_up(node, BACKUPS)
+
+    max(folder.glob("roots/*")).rename(tmp_path / "hidden")
+    done = varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored", check=False)
+    assert (done.returncode, "UNAVAILABLE" in done.stderr) == (1, True), done.stderr
+
+
 @pytest.mark.parametrize("part", ["/manifests/", "prefix=backups%2F$", "/tables/"])
 def test_an_overtaken_backup_does_not_blame_the_store(serve, proxy, part):
     node = serve()
