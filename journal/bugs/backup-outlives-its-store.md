@@ -10,6 +10,6 @@ one's, swept away its objects, and exited with 0. It had read the store's id onl
 
 Backups and restores now write through `OwnedStore`, as nodes do. It reads the id back around each create and before each delete,
 and takes back a root that has landed in another store. A backup that is killed just between such a root and its removal leaves the
-root behind. `verify` names it, and removing it is the cure.
+root behind, where it is [passed over](late-root-spoils-the-next-backup-store.md).
 
 Test: `test_a_backup_that_outlives_its_store_spares_the_next` in `tests/e2e/backup/test_backup_races.py` holds up a table, or the root itself.
