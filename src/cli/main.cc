@@ -56,6 +56,19 @@ void GuardStandardStreams() {
   }
 }
 
+void MaskHangUp(int how) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(how, &signals, nullptr);
+}
+
+// A node outlives SIGHUP, so that waits until the subcommand is known. This runs before the
+// libraries' constructors, which take most of the time before main.
+[[gnu::used, gnu::section(".preinit_array")]] void (*hold_hang_up)() = [] {
+  MaskHangUp(SIG_BLOCK);
+};
+
 int Main(int argc, char** argv) try {
   CLI::App app("Varve: a replicated key-value store that reads at any timestamp", "varve");
   app.set_version_flag("--version", "varve " VARVE_VERSION);
@@ -80,6 +93,7 @@ int Main(int argc, char** argv) try {
 
   PoolHeapPages();
   const CLI::App* command = app.get_subcommands().front();
+  if (command->get_name() != "serve") MaskHangUp(SIG_UNBLOCK);
   // Nodes must outlast whatever reads their output. The other commands wait for it, and lose none.
   const bool serving = command->get_name() == "serve" || command->get_name() == "up";
   if (serving) LogInBackground();

@@ -44,6 +44,18 @@ def test_a_node_serves_on_after_sighup(start_cluster):
     node.call("PUT", "a", "1")
 
 
+def test_sighup_does_not_end_a_node_that_is_starting(start_cluster, tmp_path):
+    pipe = tmp_path / "password"
+    os.mkfifo(pipe)
+    cluster = start_cluster(0, password_file=pipe, client_options={"password": "sesame"})
+    node = cluster.add_node(wait=False, prefix=HEARING)
+    with pipe.open("w") as password:  # This waits until the node is reading its options.
+        node.process.send_signal(signal.SIGHUP)
+        password.write("sesame")
+    node.wait_until_ready()
+    wait_until(lambda: "ignoring SIGHUP" in node.log())
+
+
 def test_a_node_with_no_network_yet_advertises_no_loopback(tmp_path):
     (tmp_path / "password").write_text("sesame")
     varve("init", "--store=store", cwd=tmp_path)
