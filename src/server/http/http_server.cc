@@ -25,7 +25,7 @@ std::string Serialize(HttpReply response, bool with_body) {
   message.keep_alive(false);
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
-  message.set(http::field::allow, "GET, HEAD");
+  message.set(http::field::allow, "GET, HEAD, OPTIONS");
   message.set("X-Content-Type-Options", "nosniff");
   message.set("Content-Security-Policy",
               "default-src 'none'; connect-src 'self'; img-src data:; "
@@ -69,8 +69,9 @@ class HttpServer::Exchange : private Stream::Handler {
 
   Task<> Answer() {
     const http::verb method = parser_.get().method();
-    if (method != http::verb::get && method != http::verb::head) {
-      co_return Reply({405, "only GET and HEAD are allowed\n"});
+    // HAProxy checks with OPTIONS by default, and needs the status that GET would give.
+    if (method != http::verb::get && method != http::verb::head && method != http::verb::options) {
+      co_return Reply({405, "only GET, HEAD and OPTIONS are allowed\n"});
     }
     const std::string_view target = parser_.get().target();
     const auto route = server_.routes_.find(target.substr(0, target.find('?')));

@@ -126,6 +126,13 @@ def test_prometheus_can_read_the_metrics(shared_cluster):
     assert after["varve_store_creates"].value > before["varve_store_creates"].value
 
 
+def test_a_balancer_may_probe_with_options(shared_cluster):
+    url = shared_cluster.leader().url
+    wait_until(lambda: fetch(url + "/readyz")[0] == 200)
+    assert fetch(url + "/readyz", "OPTIONS") == (200, "ok\n")
+    assert fetch(url + "/readyz/follower", "OPTIONS") == (503, "leading\n")
+
+
 def test_bad_http_requests_are_refused(shared_cluster):
     node = shared_cluster.nodes[0]
     assert fetch(node.url + "/nothing")[0] == 404
