@@ -112,6 +112,11 @@ TEST(RequestParser, RefusesALongInlineCommand) {
   EXPECT_THAT(Transcript(std::string(65 * kKiB, 'a')), FailsWith("too big inline"));
 }
 
+TEST(RequestParser, SkipsARequestPastALimitFromItsHeader) {
+  EXPECT_THAT(Transcript("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$2000000000\r\n"),
+              ElementsAre(Words{"SET", "<skipped>"}));
+}
+
 TEST(RequestParser, SkipsARequestPastALimitAndReadsTheNext) {
   const std::string stream = Frame({"WATCH", "longer", "k"}) + Frame({"GET", "k"});
   for (const FrameLimits& limits :
@@ -134,7 +139,8 @@ TEST(RequestParser, JudgesTheManualsSizesFromTheHeader) {
   const auto is_oversized = [](const std::string& stream) {
     RequestParser parser;
     std::string_view input = stream;
-    EXPECT_EQ(parser.Parse(input, {}), Outcome::kIncomplete);
+    const Outcome outcome = parser.Parse(input, {});
+    EXPECT_EQ(outcome, parser.request().oversized() ? Outcome::kSkipped : Outcome::kIncomplete);
     return parser.request().oversized();
   };
   EXPECT_FALSE(is_oversized("*1\r\n$67108864\r\n"));

@@ -84,7 +84,7 @@ Outcome RequestParser::ReadLine(std::string_view& input, const FrameLimits& limi
 
 Outcome RequestParser::ReadBody(std::string_view& input) {
   const std::string_view part = input.substr(0, bytes_left_);
-  if (!request_.skipped()) request_.Append(part);
+  if (!refused_ && !request_.skipped()) request_.Append(part);
   input.remove_prefix(part.size());
   bytes_left_ -= part.size();
   if (bytes_left_ > 0) return Outcome::kIncomplete;
@@ -101,7 +101,7 @@ Outcome RequestParser::ReadTerminator(std::string_view& input) {
     }
   }
   state_ = --arguments_left_ > 0 ? State::kMarker : State::kStart;
-  if (state_ == State::kMarker) return Outcome::kIncomplete;
+  if (state_ == State::kMarker || std::exchange(refused_, false)) return Outcome::kIncomplete;
   return request_.skipped() ? Outcome::kSkipped : Outcome::kRequest;
 }
 
@@ -134,6 +134,8 @@ Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& 
 Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits& limits) {
   if (!length || *length < 0) return Fail("invalid bulk length");
   bytes_left_ = static_cast<size_t>(*length);
+  state_ = State::kBody;
+  if (refused_) return Outcome::kIncomplete;
   declared_bytes_ += bytes_left_;
   const bool too_long =
       bytes_left_ > limits.argument_bytes || declared_bytes_ > limits.request_bytes;
@@ -147,8 +149,8 @@ Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits
                      request_.bytes() + bytes_left_ > limits.room_bytes;
   if (skips && !request_.oversized()) request_.Skip(oversized_);
   if (!request_.skipped()) request_.Begin(bytes_left_);
-  state_ = State::kBody;
-  return Outcome::kIncomplete;
+  refused_ = request_.oversized();
+  return refused_ ? Outcome::kSkipped : Outcome::kIncomplete;
 }
 
 Outcome RequestParser::Fail(std::string_view reason) {

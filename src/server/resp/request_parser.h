@@ -34,13 +34,13 @@ class RequestParser {
   enum class Outcome : uint8_t {
     kIncomplete,  // The input is used up.
     kRequest,     // request() is whole, and not empty.
-    kSkipped,     // A request has ended that was too large to keep. Only its name is kept.
+    kSkipped,     // A request is too large to keep. Only its name is kept.
     kMalformed,   // See error(). The rest of the stream has no meaning.
     kHttp,        // Likewise. A web page can make a browser send this, with commands in the body.
   };
 
-  // Consumes the front of `input`, up to the end of the next request. The caller clears request()
-  // before parsing the one after.
+  // Consumes the front of `input`, up to the end of the next request, or to the header that puts it
+  // past a limit. The caller clears request() before parsing the one after.
   Outcome Parse(std::string_view& input, const FrameLimits& limits);
 
   Request& request() { return request_; }
@@ -67,7 +67,8 @@ class RequestParser {
   size_t bytes_left_ = 0;  // Of the argument, or of its terminator.
   size_t declared_bytes_ = 0;
   bool oversized_ = false;
-  std::string line_;  // The start of a line whose end has not arrived.
+  bool refused_ = false;  // Parse has given kSkipped for this request, and discards its rest.
+  std::string line_;      // The start of a line whose end has not arrived.
   Request request_;
   std::string error_;
 };
