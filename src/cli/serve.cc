@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cli/certificate.h"
 #include "cli/node_process.h"
 #include "cli/options.h"
 #include "cli/status_port.h"
@@ -26,29 +27,10 @@ size_t FitConnections(size_t wanted, size_t threads) {
   return room;
 }
 
-// A node that its peers would refuse must not get the lead. But a lone node needs no authority.
-Status CheckCertificate(const ServeOptions& options, const Member& self) {
-  if (!options.server.tls) return kOk;
-  ASSIGN_OR_RETURN(const Address address, ParseAddress(self.peer_address));
-  const Status checked = options.server.tls->CheckOwnCertificate(address.host);
-  if (checked.ok()) return kOk;
-  const Error refusal = MakeError(
-      ErrorCode::kInvalid,
-      "other nodes would refuse the TLS certificate {}: {}. It must be signed by --tls-ca, and "
-      "name {}, which --advertise can change",
-      Quoted(options.tls.certificate_file), checked.error().message, address.host);
-  if (!checked.Is(ErrorCode::kNotFound) || !options.tls.authority_file.empty()) return refusal;
-  spdlog::warn("{}", refusal.message);
-  return kOk;
-}
-
 // The status page asks its own node as a client does, so it must trust a lone node's certificate,
 // whoever signed it. Links between nodes do not use this context.
-Result<TlsContextPtr> TlsForStatusPage(const ServeOptions& options, const Member& self) {
-  const TlsContextPtr& tls = options.server.tls;
-  if (!tls) return tls;
-  ASSIGN_OR_RETURN(const Address address, ParseAddress(self.peer_address));
-  return tls->CheckOwnCertificate(address.host).ok() ? tls : tls->TrustingOnlyItself();
+TlsContextPtr TlsForStatusPage(const TlsContextPtr& tls, const std::string& host) {
+  return !tls || tls->CheckOwnCertificate(host).ok() ? tls : tls->TrustingOnlyItself();
 }
 
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
@@ -92,12 +74,15 @@ Task<Status> Serve(ServeOptions options) {
   if (options.cache.disk_bytes > 0 && options.cache.directory.empty()) {
     co_return Error{ErrorCode::kInvalid, "--cache-dir is required, unless --cache-disk is 0"};
   }
+  const std::string tls_stamp = StampOf(options.tls);
   if (!options.tls.certificate_file.empty()) {
     CO_ASSIGN_OR_RETURN(options.server.tls, TlsContext::Load(options.tls));
   }
   CO_ASSIGN_OR_RETURN(NodePorts ports, NodePorts::Open(options));
-  CO_RETURN_IF_ERROR(CheckCertificate(options, ports.self));
-  CO_ASSIGN_OR_RETURN(const TlsContextPtr page_tls, TlsForStatusPage(options, ports.self));
+  CO_ASSIGN_OR_RETURN(const Address advertised, ParseAddress(ports.self.peer_address));
+  const TlsContextPtr& tls = options.server.tls;
+  if (tls) CO_RETURN_IF_ERROR(CheckCertificate(*tls, options.tls, advertised.host));
+  const TlsContextPtr page_tls = TlsForStatusPage(tls, advertised.host);
   options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
   StopSignals signals;
@@ -108,6 +93,7 @@ Task<Status> Serve(ServeOptions options) {
   running.Spawn(StartOrEnd(process, std::move(ports), end));
   running.Spawn(EndOnFailure(process, end));
   running.Spawn(EndOnSignal(signals, process, end));
+  if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host));
   const Status outcome = co_await end.future();
   running.Cancel();
   co_await process.Stop();

@@ -107,7 +107,7 @@ Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
 
 TlsContextPtr TlsContext::ForPeers(const TlsContextPtr& certified) {
   if (certified)
-    return std::make_shared<const TlsContext>(certified->context_, Trust::kCertifiedPeer);
+    return std::make_shared<const TlsContext>(certified->current_, Trust::kCertifiedPeer);
   std::shared_ptr<SSL_CTX> context = NewContext();
   // TLS 1.3 has no session without a certificate, though nobody will check this one.
   const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
@@ -123,16 +123,28 @@ TlsContextPtr TlsContext::ForPeers(const TlsContextPtr& certified) {
 }
 
 TlsContextPtr TlsContext::TrustingOnlyItself() const {
-  return std::make_shared<const TlsContext>(context_, Trust::kOnlyItself);
+  return std::make_shared<const TlsContext>(current_, Trust::kOnlyItself);
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::current() const {
+  const std::lock_guard lock(current_->mutex);
+  return current_->context;
+}
+
+void TlsContext::ReplaceWith(const TlsContext& renewed) const {
+  std::shared_ptr<SSL_CTX> context = renewed.current();
+  const std::lock_guard lock(current_->mutex);
+  current_->replaced.push_back(std::exchange(current_->context, std::move(context)));
 }
 
 Status TlsContext::CheckOwnCertificate(const std::string& host) const {
+  const std::shared_ptr<SSL_CTX> context = current();
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
-  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_.get()),
-                      SSL_CTX_get0_certificate(context_.get()), chain);
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context.get()),
+                      SSL_CTX_get0_certificate(context.get()), chain);
   X509_STORE_CTX_set_default(check.get(), "ssl_server");
   X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
   if (X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str()) != 1) {
@@ -148,7 +160,7 @@ Status TlsContext::CheckOwnCertificate(const std::string& host) const {
 }
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_host)
-    : ssl_(SSL_new(context.context_.get()), SSL_free) {
+    : ssl_(SSL_new(context.current().get()), SSL_free) {
   BIO* pipe = NewPipe();
   SSL_set_bio(ssl_.get(), pipe, pipe);
   using enum TlsContext::Trust;

@@ -3,8 +3,10 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "net/write_queue.h"
@@ -26,8 +28,20 @@ class TlsContext {
 
   enum class Trust : uint8_t { kServerChecked, kOnlyItself, kCertifiedPeer, kAnyPeer };
 
+  // What a context shares with those that are made from it.
+  struct Current {
+    std::mutex mutex;
+    std::shared_ptr<SSL_CTX> context;
+    // Kept, since OpenSSL counts its sessions' references in a way that TSan cannot see.
+    std::vector<std::shared_ptr<SSL_CTX>> replaced;
+  };
+
   explicit TlsContext(std::shared_ptr<SSL_CTX> context, Trust trust = Trust::kServerChecked)
-      : context_(std::move(context)), trust_(trust) {}
+      : TlsContext(std::make_shared<Current>(), trust) {
+    current_->context = std::move(context);
+  }
+  TlsContext(std::shared_ptr<Current> current, Trust trust)
+      : current_(std::move(current)), trust_(trust) {}
 
   // For links between nodes, whose ends prove a secret over the ChannelBinding. With `certified`,
   // both ends demand a trusted certificate too. If that is null, a new key stands in for one.
@@ -38,11 +52,15 @@ class TlsContext {
   // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
   // if no trusted authority signed it.
   Status CheckOwnCertificate(const std::string& host) const;
+  // New sessions of this context, and of those made from it, use the other's certificates and key.
+  void ReplaceWith(const TlsContext& renewed) const;
 
  private:
   friend class TlsSession;
 
-  std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<SSL_CTX> current() const;
+
+  std::shared_ptr<Current> current_;
   Trust trust_;
 };
 

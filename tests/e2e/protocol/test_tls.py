@@ -51,6 +51,29 @@ def secured(start_cluster, certify):
     return cluster, context
 
 
+def test_a_renewed_certificate_is_taken_up_unless_peers_would_refuse_it(secured, certify):
+    cluster, context = secured
+    node = cluster.nodes[0]
+
+    def install(renewed):
+        for option in ("tls_cert", "tls_key"):
+            renewed[option].replace(node.options[option])
+
+    def presented():
+        with contextlib.closing(Wire(node.port, context)) as wire:
+            assert wire("PING") == "PONG"
+            return wire.socket.getpeercert()["subject"][0][0][1]
+
+    with contextlib.closing(Wire(node.port, context)) as earlier:
+        install(certify("misnamed", host="DNS:other.test"))
+        wait_until(lambda: "keeps its old certificate" in node.log())
+        assert presented() == "good"
+        install(certify("renewed"))
+        wait_until(lambda: presented() == "renewed")
+        assert earlier("PING") == "PONG"
+    assert cluster.add_node().call("PUT", "key", "value")
+
+
 @pytest.mark.parametrize(
     ("flaw", "cause"),
     [({"signed": False}, "self-signed"), ({"host": "DNS:other.test"}, "mismatch")],
