@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <thread>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+
+#include "net/resolver.h"
 
 namespace varve {
 namespace {
@@ -74,16 +75,12 @@ bool Endpoint::IsWildcard() const {
 
 Result<Endpoint> Resolve(const Address& address) { return LookUp(address, 0); }
 
-Future<Result<Endpoint>> ResolveAsync(Address address) {
-  const Promise<Result<Endpoint>> promise;
+Future<Result<Endpoint>> ResolveAsync(const Address& address) {
   if (auto numeric = LookUp(address, AI_NUMERICHOST); numeric.ok()) {
-    promise.Set(std::move(numeric));
-  } else {
-    std::thread([promise, address = std::move(address)] {
-      promise.Set(Resolve(address));
-    }).detach();
+    return Future<Result<Endpoint>>::Ready(std::move(numeric));
   }
-  return promise.future();
+  static const auto resolver = std::make_shared<Resolver>(Resolve);
+  return resolver->Find(address);
 }
 
 }  // namespace varve

@@ -40,6 +40,6 @@ struct Endpoint {
 // Blocks while a name is looked up. Prefers IPv4.
 Result<Endpoint> Resolve(const Address& address);
 // Never blocks. Ready at once for a number.
-Future<Result<Endpoint>> ResolveAsync(Address address);
+Future<Result<Endpoint>> ResolveAsync(const Address& address);
 
 }  // namespace varve

@@ -43,10 +43,19 @@ std::mt19937_64 SeededFromSystem() {
 }  // namespace
 
 void Pollable::Attach(Descriptor descriptor, uint32_t events) {
+  const Status attached = TryAttach(std::move(descriptor), events);
+  INVARIANT(attached.ok(), attached.error().message);
+}
+
+Status Pollable::TryAttach(Descriptor descriptor, uint32_t events) {
   loop_ = &EventLoop::Current();
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  if (epoll_ctl(loop_->poller_.number(), EPOLL_CTL_ADD, descriptor.number(), &event) != 0) {
+    return MakeError(ErrorCode::kUnavailable, "epoll refused a descriptor: {}", SystemMessage());
+  }
   descriptor_ = std::move(descriptor);
   awaited_ = events;
-  loop_->Control(EPOLL_CTL_ADD, descriptor_, events, this);
+  return kOk;
 }
 
 Descriptor Pollable::Detach() {
@@ -61,7 +70,7 @@ Descriptor Pollable::Detach() {
 }
 
 void Pollable::Await(uint32_t events) {
-  if (std::exchange(awaited_, events) == events) return;
+  if (std::exchange(awaited_, events) == events || !descriptor_.valid()) return;
   loop_->Control(EPOLL_CTL_MOD, descriptor_, events, this);
 }
 

@@ -16,6 +16,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "base/executor.h"
+#include "base/result.h"
 #include "net/descriptor.h"
 #include "net/pacer.h"
 #include "net/slow_turns.h"
@@ -40,6 +41,8 @@ class Pollable : public boost::intrusive::list_base_hook<
 
   // Takes `descriptor` to the current loop, and waits for the epoll `events`, level-triggered.
   void Attach(Descriptor descriptor, uint32_t events);
+  // The same, where the system's refusal must not end the process. It then closes the descriptor.
+  Status TryAttach(Descriptor descriptor, uint32_t events);
   // Leaves the loop, and gives up the descriptor. No callback comes until it is attached again.
   Descriptor Detach();
   // Changes the events to wait for. Free if they are the same.

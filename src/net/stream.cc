@@ -65,7 +65,7 @@ Stream::~Stream() {
 }
 
 Task<> Stream::Dial(Address address) {
-  const Result<Endpoint> endpoint = co_await ResolveAsync(std::move(address));
+  const Result<Endpoint> endpoint = co_await ResolveAsync(address);
   if (!endpoint.ok()) co_return Fail(endpoint.error());
   Descriptor dialler(
       socket(endpoint->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -84,7 +84,8 @@ void Stream::Adopt(Descriptor socket, uint32_t events) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 9);
-  Attach(std::move(socket), events);
+  if (const Status watched = TryAttach(std::move(socket), events); !watched.ok())
+    Fail(watched.error());
 }
 
 void Stream::Write(std::string_view bytes) {
@@ -135,7 +136,8 @@ void Stream::WatchOtherEnd(Duration silence) {
 }
 
 void Stream::Join(Descriptor socket) {
-  Attach(std::move(socket), awaited());
+  if (const Status watched = TryAttach(std::move(socket), awaited()); !watched.ok())
+    Fail(watched.error());
   DeferToTurnEnd();
 }
 

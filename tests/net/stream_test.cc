@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -55,6 +56,15 @@ TEST_F(StreamPair, ARefusedDialClosesLaterWithTheCause) {
   ASSERT_TRUE(RunUntil([&] { return !client_.closed.empty(); }));
   EXPECT_EQ(client_.closed, "Connection refused");
   EXPECT_FALSE(client_.opened);
+}
+
+TEST_F(StreamPair, OneThatEpollRefusesClosesWithTheCause) {
+  server_.stream =
+      std::make_unique<Stream>(server_, Descriptor(open("/dev/null", O_RDWR | O_CLOEXEC)));
+  server_.stream->WatchOtherEnd(1s);
+  server_.stream->Write("reply");
+  ASSERT_TRUE(RunUntil([&] { return !server_.closed.empty(); }));
+  EXPECT_THAT(server_.closed, HasSubstr("epoll refused"));
 }
 
 TEST_F(StreamPair, AnUntrustedCertificateIsRefused) {
