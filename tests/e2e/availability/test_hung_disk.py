@@ -84,7 +84,7 @@ def test_a_node_stops_and_starts(start_cluster, monkeypatch):
     node.stop()
     node.start()
     assert scan(node) == values
-    assert "starts without its disk cache" in node.log()
+    wait_until(lambda: "starts without its disk cache" in node.log())
 
     flag.unlink()
     wait_until_the_disk_is_read(node, values)

@@ -67,7 +67,7 @@ def test_a_node_waits_for_its_store(waiting_node, bring_up):
     assert fetch(f"{waiting_node.url}/readyz") == (503, "starting\n")
     bring_up()
     wait_until(lambda: fetch(f"{waiting_node.url}/readyz")[0] == 200, "the node")
-    assert "the store answered after" in waiting_node.log()
+    wait_until(lambda: "the store answered after" in waiting_node.log())
 
 
 def test_a_waiting_node_takes_no_write_that_it_could_apply_later(waiting_node, bring_up):

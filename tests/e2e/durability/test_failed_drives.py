@@ -149,7 +149,7 @@ def test_a_node_starts_on_a_full_cache_disk_and_uses_it_later(tmp_path, start_cl
                 (disk / f"other{number}").touch()
         cluster = start_cluster(nodes=0)
         node = cluster.add_node(cache_dir=disk / "cache")
-        assert "without its disk cache, until there is room" in node.log()
+        wait_until(lambda: "without its disk cache, until there is room" in node.log())
         for other in disk.glob("other*"):
             other.unlink()
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from backups import back_up, contents, expect_refused, timestamps
-from harness import varve
+from harness import varve, wait_until
 from release_data import Release, rows_at
 
 
@@ -82,7 +82,7 @@ def test_node_names_a_lost_root_and_starts_from_the_newest(release, start_cluste
     name = lose(release / "store", "roots", 0)
     node = start_cluster(nodes=1, store=release / "store").nodes[0]
     assert rows_at(node, "LATEST") == release.rows_at(release.expected["commits"][-1][0])
-    assert name in node.log()
+    wait_until(lambda: name in node.log())
 
 
 @pytest.mark.parametrize(("folder", "name"), [("restored", "cluster"), ("backups", "backup")])

@@ -115,7 +115,7 @@ def node_on_full_store(proxied_store, proxy, start_cluster):
 
 
 def test_a_full_store_is_probed_once_it_has_room(proxy, node_on_full_store):
-    assert "the store is full" in node_on_full_store.log()
+    wait_until(lambda: "the store is full" in node_on_full_store.log())
     proxy.intercept = lambda *_: None
     wait_until(lambda: "passed its trial" in node_on_full_store.log(), "the probe")
 
@@ -286,5 +286,5 @@ def test_a_node_with_a_fast_clock_spares_live_temporary_files(start_cluster, tmp
     live.write_text("half of a table")
 
     cluster.add_node(prefix=clock.prefix)
-    time.sleep(1)
+    time.sleep(7)  # Two sweeps, which are 5 s apart.
     assert live.exists()

@@ -25,7 +25,7 @@ def test_store_that_runs_out_of_inodes_frees_itself(disk, start_cluster):
     # Each takes an inode, and no checkpoint is due.
     for _ in range(2000):
         acknowledged = wait_until(lambda: node.call("INCR", "count"), "room")
-    assert any("the store is full" in node.log() for node in cluster.nodes)
+    wait_until(lambda: any("the store is full" in node.log() for node in cluster.nodes))
     assert int(wait_until(lambda: node.call("GET", "count"))) == acknowledged >= 2000
 
 
