@@ -25,10 +25,11 @@ void CheckOutcome(History& history, const Write& write) {
 // Whether the cluster's clock would be near the deadline by `when`, had it lost no time. A leader
 // allows for a second of the store's, and for another by which its clock may be behind.
 bool WouldBeDue(const History& history, Timestamp deadline, WorldTime when) {
-  return std::ranges::any_of(history.clocks, [&](const ClockSighting& seen) {
+  const auto shows_due = [&](const ClockSighting& seen) {
     const auto since = std::chrono::ceil<Duration>(when - seen.when);
     return since >= 0s && seen.clock + since + 2 * kClockTolerance >= deadline;
-  });
+  };
+  return shows_due({{}, World::kGenesis}) || std::ranges::any_of(history.clocks, shows_due);
 }
 
 void CheckDeadline(History& history, const Truth& truth, const Write& write) {

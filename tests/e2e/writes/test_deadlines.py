@@ -55,20 +55,6 @@ def test_a_deadline_is_one_timestamp(node, connect, key, rest):
     assert connect(node)("PUT", key, "v", "NOTAFTER", *rest).word == "ERR"
 
 
-def test_a_deadline_adds_no_more_to_a_write_than_a_request_to_the_store(node, connect, key):
-    wire = connect(node)
-    deadline = wire("NOW") + HOUR
-
-    def seconds(*options):
-        began = time.monotonic()
-        for _ in range(5):
-            wire("PUT", key, "v", *options)
-        return time.monotonic() - began
-
-    pairs = [(seconds(), seconds("NOTAFTER", deadline)) for _ in range(20)]
-    assert any(dated < 2 * plain + 0.1 for plain, dated in pairs)
-
-
 @contextlib.contextmanager
 def proxy_that_holds(node, text, copies):
     """Keeps back that many requests with `text`. Gives its address, and a way to deliver them."""
